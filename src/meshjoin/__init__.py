@@ -1,0 +1,1 @@
+"""Continuous SQL joins inside a mesh of battery-powered sensor nodes."""

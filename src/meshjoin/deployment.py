@@ -1,0 +1,120 @@
+"""What is known about a deployment before any frame is sent.
+
+A node is given the `Settings` and its own `Station`. The base is given the whole `Deployment`.
+Everything else is learnt over the air. Measured values are integers in units of their column's
+last decimal place: 8.5 in a DECIMAL(5,1) column is 85.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+
+BASE = 0
+MAX_NODE_ID = 65_534
+VALUE_MIN, VALUE_MAX = -32_768, 32_767
+
+Values = tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Column:
+    name: str
+    precision: int
+    scale: int
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    period_ms: int
+    burst: int
+    columns: tuple[Column, ...]
+
+
+@dataclass(frozen=True)
+class Hardware:
+    ram_bytes: int = 32_768
+    flash_bytes: int = 524_288
+    battery_j: float = 21_600
+    idle_mw: float = 0.33
+
+
+@dataclass(frozen=True)
+class Radio:
+    range_m: float = 250
+    loss: float = 0.15
+    bitrate: int = 20_000
+    payload_bytes: int = 40
+    overhead_bytes: int = 20
+    hop_latency_ms: int = 50
+    wake_ms: float = 1
+    tx_mw: float = 67
+    rx_mw: float = 24
+    loss_burst_ms: int = 0  # mean length of a link's bad spell; 0 means independent losses
+
+    def airtime_us(self, payload_bytes: int) -> int:
+        return (self.overhead_bytes + payload_bytes) * 8_000_000 // self.bitrate
+
+    def awake_s(self, payload_bytes: float) -> float:
+        """How long sender and addressee each pay for one frame."""
+        return (self.overhead_bytes + payload_bytes) * 8 / self.bitrate + self.wake_ms / 1000
+
+
+@dataclass(frozen=True)
+class Settings:
+    name: str
+    tables: Mapping[str, Table]
+    warmup_ms: int
+    duration_ms: int
+    drain_ms: int = 120_000
+    deadline_ms: int = 60_000
+    season_days: float = 180
+    must_last_season: bool = False
+    hardware: Hardware = Hardware()
+    radio: Radio = Radio()
+
+    @property
+    def finish_ms(self) -> int:
+        return self.duration_ms + self.drain_ms
+
+
+@dataclass(frozen=True)
+class Station:
+    """One row of nodes.csv. `kind` is "base", "relay" or the name of the table that it measures."""
+
+    node: int
+    kind: str
+    x: int
+    y: int
+    static: Mapping[str, int | str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class History:
+    """Snapshots of one table in a past season, column by column. Rows with equal `ts` belong together."""
+
+    node: Sequence[int]
+    ts: Sequence[int]
+    columns: tuple[Sequence[int], ...]
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """`stations` is sorted by node id, so the base comes first. Arrays are indexed by that order."""
+
+    settings: Settings
+    stations: tuple[Station, ...]
+    history: Mapping[str, History] = field(default_factory=dict)
+
+    @cached_property
+    def index_of(self) -> dict[int, int]:
+        return {station.node: index for index, station in enumerate(self.stations)}
+
+    @cached_property
+    def width(self) -> int:
+        """The most columns that any table has."""
+        return max(len(table.columns) for table in self.settings.tables.values())
+
+    def battery_j(self, station: Station) -> float:
+        """A `battery_j` column in nodes.csv gives nodes unequal batteries."""
+        return float(station.static.get("battery_j", self.settings.hardware.battery_j))

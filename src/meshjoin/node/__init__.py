@@ -1,0 +1,1 @@
+"""The program that every battery node runs."""

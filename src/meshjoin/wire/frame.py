@@ -1,0 +1,14 @@
+"""What the radio carries: an encrypted payload, and the parts of the overhead that software sees."""
+
+from typing import NamedTuple
+
+BROADCAST = -1
+TAG_BYTES = 4
+
+
+class Frame(NamedTuple):
+    src: int
+    dst: int
+    counter: int  # 32 bits
+    payload: bytes
+    tag: bytes
