@@ -1,0 +1,91 @@
+"""Cuts a file of SQL into statements, without judging them.
+
+One bad query must not stop the others, so this never fails and never counts parentheses. A statement
+ends at a semicolon, or where the next CREATE QUERY begins. A quote or comment that is never closed is
+an ordinary character here, and is left for the parser to complain about.
+"""
+
+import re
+from collections.abc import Iterator
+from itertools import islice
+from typing import NamedTuple
+
+NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,63}")  # a query's name is also the name of a file
+
+_PIECE = re.compile(r"""[\s\ufeff]+|--[^\r\n]*|/\*|'[^']*'|"[^"]*"|[^\s;'"/(-]+|.""", re.DOTALL)
+_COMMENT_MARK = re.compile(r"/\*|\*/")
+_NEXT_HEADER = re.compile(r"(?:\n[ \t]*CREATE\s+QUERY\b|;\s*CREATE\s+QUERY\s+\w+\s+AS\b)", re.IGNORECASE)
+
+
+class Statement(NamedTuple):
+    """`sql` runs from the first word to the last, without the semicolon. `line` counts from 1."""
+
+    name: str
+    sql: str
+    line: int
+
+
+class _Word(NamedTuple):
+    text: str
+    start: int
+
+
+def split_statements(text: str) -> list[Statement]:
+    statements = []
+    line, counted = 1, 0
+    for words in _group(list(_words(text))):
+        start, end = words[0].start, words[-1].start + len(words[-1].text)
+        line, counted = line + text.count("\n", counted, start), start
+        statements.append(Statement(_name(words) or f"statement_{line}", text[start:end], line))
+    return statements
+
+
+def statement_name(sql: str) -> str | None:
+    """The name after CREATE QUERY, if it is one that a query may have."""
+    return _name(list(islice(_words(sql), 3)))
+
+
+def _name(words: list[_Word]) -> str | None:
+    if len(words) < 3 or not _is_header(words[:2]):
+        return None
+    name = words[2].text.strip('"')
+    return name if NAME.fullmatch(name) and name.upper() != "AS" else None
+
+
+def _is_header(words: list[_Word]) -> bool:
+    return [word.text.upper() for word in words] == ["CREATE", "QUERY"]
+
+
+def _group(words: list[_Word]) -> Iterator[list[_Word]]:
+    group: list[_Word] = []
+    for index, word in enumerate(words):
+        if group and (word.text == ";" or _is_header(words[index : index + 2])):
+            yield group
+            group = []
+        if word.text != ";":
+            group.append(word)
+    if group:
+        yield group
+
+
+def _words(text: str) -> Iterator[_Word]:
+    """Everything but white space and comments. Quoted text is one word."""
+    at = 0
+    while match := _PIECE.match(text, at):
+        piece, start, at = match.group(), match.start(), match.end()
+        if piece == "/*" and (end := _comment_end(text, start)):
+            at = end
+        elif piece[0] in "'\"" and _NEXT_HEADER.search(piece):
+            at = start + 1  # the closing quote belongs to a later statement
+            yield _Word(piece[0], start)
+        elif not (piece[0].isspace() or piece.startswith(("--", "\ufeff"))):
+            yield _Word(piece, start)
+
+
+def _comment_end(text: str, start: int) -> int | None:
+    depth = 0
+    for mark in _COMMENT_MARK.finditer(text, start):
+        depth += 1 if mark.group() == "/*" else -1
+        if depth == 0:
+            return mark.end()
+    return None
