@@ -1,0 +1,1 @@
+"""The `meshjoin` command. Each group of commands has its own module."""

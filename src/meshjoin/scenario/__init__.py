@@ -1,0 +1,1 @@
+"""Scenario folders: reading and checking them, writing them, generating them, importing real data."""

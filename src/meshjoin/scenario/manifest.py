@@ -1,0 +1,201 @@
+"""scenario.toml, both ways.
+
+The models below say what a valid file is. Keys that they do not know are ignored, because the format
+may grow. Defaults come from `meshjoin.deployment`, their one home.
+"""
+
+import json
+import re
+import tomllib
+from collections.abc import Mapping, Sequence
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Annotated, Any
+
+from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError
+from pydantic import NonNegativeFloat as NonNegative
+from pydantic import PositiveFloat as Positive
+
+from meshjoin.deployment import Column, Hardware, Radio, Settings, Table
+from meshjoin.scenario.model import Origin, Scenario, ScenarioError
+from meshjoin.scenario.rows import read_text
+
+RESERVED_COLUMNS = frozenset({"node", "ts", "pos", "kind", "x", "y"})
+RESERVED_KINDS = frozenset({"base", "relay"})
+NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
+_DECIMAL = re.compile(r"DECIMAL\s*\(\s*(\d+)\s*(?:,\s*(\d+)\s*)?\)", re.IGNORECASE)
+_MAX_PRECISION = 38
+
+Count = Annotated[int, Field(gt=0)]
+
+
+class _Section(BaseModel):
+    model_config = ConfigDict(allow_inf_nan=False)
+
+
+class _Node(_Section):
+    ram_bytes: Count = Hardware.ram_bytes
+    flash_bytes: Count = Hardware.flash_bytes
+    battery_j: Positive = Hardware.battery_j
+    idle_mw: NonNegative = Hardware.idle_mw
+
+
+class _Radio(_Section):
+    range_m: Positive = Radio.range_m
+    loss: float = Field(Radio.loss, ge=0, lt=1)
+    bitrate: Count = Radio.bitrate
+    payload_bytes: Count = Radio.payload_bytes
+    overhead_bytes: int = Field(Radio.overhead_bytes, ge=0)
+    hop_latency_ms: int = Field(Radio.hop_latency_ms, ge=0)
+    wake_ms: NonNegative = Radio.wake_ms
+    tx_mw: NonNegative = Radio.tx_mw
+    rx_mw: NonNegative = Radio.rx_mw
+    loss_burst_ms: int = Field(Radio.loss_burst_ms, ge=0)
+
+
+class _Table(_Section):
+    period_s: float = Field(ge=0.001)
+    burst: Count = 1
+    columns: dict[str, str] = Field(min_length=1)
+
+
+class _Origin(_Section):
+    latitude: float = Field(gt=-90, lt=90)
+    longitude: float = Field(ge=-180, le=180)
+    start: AwareDatetime
+
+
+class _File(_Section):
+    name: str = ""
+    seed: int = Field(1, ge=0)
+    warmup_s: NonNegative
+    duration_s: Positive
+    drain_s: NonNegative = Settings.drain_ms / 1000
+    deadline_s: Positive = Settings.deadline_ms / 1000
+    season_days: Positive = Settings.season_days
+    must_last_season: bool = Settings.must_last_season
+    may_refuse: list[str] = []
+    node: _Node = _Node()
+    radio: _Radio = _Radio()
+    tables: dict[str, _Table] = Field(min_length=1)
+    origin: _Origin | None = None
+
+
+@dataclass(frozen=True)
+class Manifest:
+    settings: Settings
+    seed: int
+    may_refuse: frozenset[str]
+    origin: Origin | None
+
+
+class _BadKey(Exception):
+    def __init__(self, keys: Sequence[int | str], problem: str) -> None:
+        super().__init__(f"{'.'.join(map(str, keys))}: {problem}")
+        self.keys = [str(key) for key in keys]
+
+
+def read_manifest(path: Path) -> Manifest:
+    text = read_text(path)
+    try:
+        return _manifest(tomllib.loads(text), default_name=path.resolve().parent.name)
+    except tomllib.TOMLDecodeError as error:
+        place = re.search(r" \(at line (\d+), column \d+\)", str(error))
+        line = int(place[1]) if place else len(text.splitlines())
+        raise ScenarioError.at(path, line, str(error).partition(" (at ")[0]) from None
+    except _BadKey as error:
+        raise ScenarioError.at(path, _line_of(text, error.keys), str(error)) from None
+
+
+def _manifest(document: dict[str, Any], default_name: str) -> Manifest:
+    try:
+        file = _File.model_validate(document)
+    except ValidationError as error:
+        first = error.errors()[0]
+        raise _BadKey(first["loc"], first["msg"].lower()) from None
+    if file.duration_s < file.warmup_s:
+        raise _BadKey(["duration_s"], f"must not be less than warmup_s, {file.warmup_s:g}")
+    settings = Settings(
+        name=file.name or default_name,
+        tables={name: _table(name, table) for name, table in file.tables.items()},
+        warmup_ms=round(file.warmup_s * 1000),
+        duration_ms=round(file.duration_s * 1000),
+        drain_ms=round(file.drain_s * 1000),
+        deadline_ms=round(file.deadline_s * 1000),
+        season_days=file.season_days,
+        must_last_season=file.must_last_season,
+        hardware=Hardware(**file.node.model_dump()),
+        radio=Radio(**file.radio.model_dump()),
+    )
+    origin = Origin(**file.origin.model_dump()) if file.origin else None
+    return Manifest(settings, file.seed, frozenset(file.may_refuse), origin)
+
+
+def _table(name: str, table: _Table) -> Table:
+    if name in RESERVED_KINDS or not NAME.fullmatch(name):
+        raise _BadKey(["tables", name], "cannot be the name of a table")
+    columns = []
+    for column, declared in table.columns.items():
+        keys = ["tables", name, "columns", column]
+        if column.lower() in RESERVED_COLUMNS or not NAME.fullmatch(column):
+            raise _BadKey(keys, "cannot be the name of a measured column")
+        match = _DECIMAL.fullmatch(declared.strip())
+        precision, scale = (int(match[1]), int(match[2] or 0)) if match else (0, 0)
+        if not max(scale, 1) <= precision <= _MAX_PRECISION:
+            raise _BadKey(keys, f"the type must look like DECIMAL(5,1), not {declared!r}")
+        columns.append(Column(column, precision, scale))
+    return Table(name, round(table.period_s * 1000), table.burst, tuple(columns))
+
+
+def _line_of(text: str, keys: list[str]) -> int:
+    """The line that sets the longest prefix of `keys`. tomllib keeps no positions."""
+    section: list[str] = []
+    best_line, best_depth = 1, 0
+    for number, line in enumerate(text.splitlines(), start=1):
+        if header := re.match(r"\s*\[([^\]]+)\]", line):
+            here = section = header[1].strip().split(".")
+        else:
+            here = section + line.partition("=")[0].strip().split(".")
+        if len(here) > best_depth and keys[: len(here)] == here:
+            best_line, best_depth = number, len(here)
+    return best_line
+
+
+def manifest_text(scenario: Scenario) -> str:
+    settings = scenario.deployment.settings
+    top = {
+        "name": settings.name,
+        "seed": scenario.seed,
+        "warmup_s": settings.warmup_ms / 1000,
+        "duration_s": settings.duration_ms / 1000,
+        "drain_s": settings.drain_ms / 1000,
+        "deadline_s": settings.deadline_ms / 1000,
+        "season_days": settings.season_days,
+        "must_last_season": settings.must_last_season,
+        "may_refuse": sorted(scenario.may_refuse),
+    }
+    sections: dict[str, Mapping[str, object]] = {
+        "node": asdict(settings.hardware),
+        "radio": asdict(settings.radio),
+    }
+    for table in settings.tables.values():
+        sections[f"tables.{table.name}"] = {
+            "period_s": table.period_ms / 1000,
+            "burst": table.burst,
+            "columns": {c.name: f"DECIMAL({c.precision},{c.scale})" for c in table.columns},
+        }
+    if origin := scenario.origin:
+        sections["origin"] = asdict(origin) | {"start": origin.start.isoformat()}
+    return "\n".join([_pairs(top), *(f"[{name}]\n{_pairs(keys)}" for name, keys in sections.items())])
+
+
+def _pairs(keys: Mapping[str, object]) -> str:
+    return "".join(f"{key} = {_literal(value)}\n" for key, value in keys.items())
+
+
+def _literal(value: object) -> str:
+    if isinstance(value, dict):
+        return "{ " + ", ".join(_pairs(value).splitlines()) + " }"
+    if isinstance(value, float) and value.is_integer():
+        return str(int(value))
+    return json.dumps(value, ensure_ascii=False)

@@ -1,0 +1,109 @@
+"""Parquet files of measurements, both ways: exact decimals on disk, scaled integers in memory.
+
+A decimal is stored as its scaled integer, so the conversion reinterprets bytes and never rounds.
+"""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Column, Table
+from meshjoin.scenario.model import ScenarioError, Trace
+
+_WIDEST = 38  # digits in a 128-bit decimal
+
+
+@dataclass(frozen=True, eq=False)
+class Measurements:
+    """Rows of one table: `values` has a row of scaled integers for each (node, ts)."""
+
+    node: NDArray[np.int64]
+    ts: NDArray[np.int64]
+    values: NDArray[np.int16]
+
+    def traces(self, nodes: Collection[int]) -> Iterator[tuple[int, Trace]]:
+        order = np.lexsort((self.ts, self.node))
+        by_node, ts, values = self.node[order], self.ts[order], self.values[order]
+        for node in nodes:
+            first, last = np.searchsorted(by_node, [node, node + 1])
+            yield node, Trace(ts[first:last], values[first:last])
+
+
+def value_range(column: Column) -> tuple[int, int]:
+    """The scaled values that fit both the column's digits and a node's 16 bits."""
+    most = 10**column.precision - 1
+    return max(VALUE_MIN, -most), min(VALUE_MAX, most)
+
+
+def read_measurements(path: Path, table: Table, sensors: Collection[int], earliest_ms: float) -> Measurements:
+    try:
+        with pq.ParquetFile(path) as file:
+            stored = file.read()
+    except (OSError, pa.ArrowException) as error:
+        problem = "is not a readable Parquet file" if path.exists() else "is missing"
+        raise ScenarioError.at(path, None, problem) from error
+    node, ts = (_integers(path, stored, name, scale=0) for name in ("node", "ts"))
+    _refuse(path, ~np.isin(node, list(sensors)), f"the node is not a {table.name} sensor in nodes.csv")
+    _refuse(path, ts < earliest_ms, "ts is before the start")
+    order = np.lexsort((ts, node))
+    repeated = np.zeros(len(order), dtype=bool)
+    repeated[order[1:]] = (np.diff(node[order]) == 0) & (np.diff(ts[order]) == 0)
+    _refuse(path, repeated, "the node already has a reading at this ts")
+    values = np.empty((len(node), len(table.columns)), dtype=np.int16)
+    for index, column in enumerate(table.columns):
+        scaled, (least, most) = _integers(path, stored, column.name, column.scale), value_range(column)
+        span = f"{least / 10**column.scale:g} and {most / 10**column.scale:g}"
+        _refuse(path, (scaled < least) | (scaled > most), f"{column.name} must be between {span}")
+        values[:, index] = scaled
+    return Measurements(node, ts, values)
+
+
+def _integers(path: Path, stored: pa.Table, name: str, scale: int) -> NDArray[np.int64]:
+    if name not in stored.column_names:
+        raise ScenarioError.at(path, None, f"has no column {name}")
+    column = stored[name]
+    if not len(column):
+        return np.zeros(0, dtype=np.int64)
+    _refuse(path, column.is_null().to_numpy(), f"{name} is empty")
+    try:
+        decimals = column.cast(pa.decimal128(_WIDEST, scale)).combine_chunks()
+    except pa.ArrowException:
+        raise ScenarioError.at(path, None, f"{name} must hold numbers with {scale} decimal places") from None
+    low, high = np.frombuffer(decimals.buffers()[1], dtype=np.int64, count=2 * len(column)).reshape(-1, 2).T
+    _refuse(path, high != low >> 63, f"{name} is too large")
+    return low.copy()
+
+
+def _refuse(path: Path, bad: NDArray[np.bool_], problem: str) -> None:
+    if bad.any():
+        raise ScenarioError.at(path, None, f"row {bad.argmax() + 1}: {problem}")
+
+
+def as_arrow(table: Table, rows: Measurements) -> pa.Table:
+    columns = {"node": pa.array(rows.node, pa.int32()), "ts": pa.array(rows.ts, pa.int64())}
+    for index, column in enumerate(table.columns):
+        low = rows.values[:, index].astype(np.int64)
+        words = pa.py_buffer(np.column_stack([low, low >> 63]).tobytes())
+        kind = pa.decimal128(column.precision, column.scale)
+        columns[column.name] = pa.Array.from_buffers(kind, len(low), [None, words])
+    return pa.table(columns)
+
+
+def gathered(table: Table, traces: Collection[tuple[int, Trace]]) -> Measurements:
+    """The inverse of `Measurements.traces`."""
+    no_times, no_values = np.zeros(0, np.int64), np.zeros((0, len(table.columns)), np.int16)
+    return Measurements(
+        np.concatenate([no_times, *(np.full(len(trace.ts), node) for node, trace in traces)]),
+        np.concatenate([no_times, *(trace.ts for _, trace in traces)]),
+        np.concatenate([no_values, *(trace.values for _, trace in traces)]),
+    )
+
+
+def write_measurements(path: Path, table: Table, rows: Measurements) -> None:
+    path.parent.mkdir(exist_ok=True)
+    pq.write_table(as_arrow(table, rows), path, compression="zstd")

@@ -1,0 +1,108 @@
+"""A scenario in memory: a deployment, and everything that will happen to it.
+
+The base may see only `Scenario.deployment`. Readings, links and faults are for the emulator and the
+verifier. This module imports nothing heavy, so that a process that forks nodes can stay lean.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from meshjoin.deployment import Deployment
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
+FAULT_KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
+METRES_PER_DEGREE = 111_195  # of latitude, on a sphere of the Earth's mean radius
+
+
+class ScenarioError(Exception):
+    """Something is wrong with the user's files. The message is one line and says where."""
+
+    @classmethod
+    def at(cls, path: Path, line: int | None, problem: str) -> ScenarioError:
+        return cls(f"{path}:{line}: {problem}" if line else f"{path}: {problem}")
+
+
+@dataclass(frozen=True)
+class ScheduledQuery:
+    """`sql` is the whole CREATE QUERY statement. Only the base parses it, so it may be malformed."""
+
+    name: str
+    sql: str
+    submit_ms: int = 0
+    drop_ms: int | None = None
+
+
+@dataclass(frozen=True)
+class Fault:
+    """`kind` is one of FAULT_KINDS. With no `end_ms` it lasts for good."""
+
+    start_ms: int
+    end_ms: int | None
+    kind: str
+    nodes: tuple[int, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Trace:
+    """What one sensor will measure: ascending times in ms, and a row of scaled values for each."""
+
+    ts: NDArray[np.int64]
+    values: NDArray[np.int16]
+
+
+@dataclass(frozen=True)
+class Origin:
+    """Where x = y = 0 is, and when ts = 0 was. x runs east and y north.
+
+    The projection is flat: distances are good to about 0.2% within 10 km at middle latitudes.
+    """
+
+    latitude: float
+    longitude: float
+    start: datetime
+
+    @property
+    def _metres_per_degree_east(self) -> float:
+        return METRES_PER_DEGREE * math.cos(math.radians(self.latitude))
+
+    def time_of(self, ts_ms: int) -> datetime:
+        return self.start + timedelta(milliseconds=ts_ms)
+
+    def ts_ms_of(self, time: datetime) -> int:
+        return round((time - self.start) / timedelta(milliseconds=1))
+
+    def lat_lon_of(self, x: float, y: float) -> tuple[float, float]:
+        longitude = self.longitude + x / self._metres_per_degree_east
+        return self.latitude + y / METRES_PER_DEGREE, _wrapped(longitude)
+
+    def xy_of(self, latitude: float, longitude: float) -> tuple[int, int]:
+        east = _wrapped(longitude - self.longitude) * self._metres_per_degree_east
+        return round(east), round((latitude - self.latitude) * METRES_PER_DEGREE)
+
+
+def _wrapped(degrees: float) -> float:
+    return (degrees + 180) % 360 - 180
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """`queries` is in file order. `readings` has a trace for every sensor, empty if it measures nothing."""
+
+    folder: Path
+    deployment: Deployment
+    seed: int
+    may_refuse: frozenset[str]
+    queries: tuple[ScheduledQuery, ...]
+    faults: tuple[Fault, ...]
+    links: Mapping[tuple[int, int], float] | None
+    readings: Mapping[int, Trace]
+    origin: Origin | None = None

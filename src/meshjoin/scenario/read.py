@@ -1,0 +1,151 @@
+"""From a scenario folder to a `Scenario`, or to one error that names the file and line.
+
+Whatever this returns is consistent: every node, table and query that one file mentions exists in the
+others. The SQL alone is left unchecked, since a bad query is for the base to refuse.
+"""
+
+import math
+import re
+from array import array
+from collections.abc import Collection, Container, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, Station
+from meshjoin.query.statements import split_statements
+from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest
+from meshjoin.scenario.measurements import Measurements, read_measurements
+from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario, ScenarioError, ScheduledQuery, Trace
+from meshjoin.scenario.rows import Row, read_rows, read_text
+
+NODE_COLUMNS = ("node", "kind", "x", "y")
+FAULT_COLUMNS = ("start_s", "end_s", "kind", "nodes")
+LINK_COLUMNS = ("src", "dst", "pdr")
+SCHEDULE_COLUMNS = ("query", "submit_s", "drop_s")
+MAX_COORDINATE_M = 20_000_000  # half way round the Earth
+
+_INTEGER = re.compile(r"[+-]?[0-9]{1,18}")
+
+
+def read_scenario(folder: Path | str) -> Scenario:
+    folder = Path(folder)
+    if not folder.is_dir():
+        raise ScenarioError.at(folder, None, "there is no such scenario folder")
+    manifest = read_manifest(folder / "scenario.toml")
+    stations = _read_stations(folder / "nodes.csv", manifest.settings)
+    nodes = {station.node for station in stations}
+    readings: dict[int, Trace] = {}
+    history: dict[str, History] = {}
+    for name, table in manifest.settings.tables.items():
+        sensors = [station.node for station in stations if station.kind == name]
+        present, past = (folder / part / f"{name}.parquet" for part in ("readings", "history"))
+        if sensors:
+            readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
+        if past.exists():
+            history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
+    faults, links = folder / "faults.csv", folder / "links.csv"
+    return Scenario(
+        folder=folder,
+        deployment=Deployment(manifest.settings, stations, history),
+        seed=manifest.seed,
+        may_refuse=manifest.may_refuse,
+        queries=_read_queries(folder / "queries.sql", folder / "schedule.csv"),
+        faults=read_faults(faults, nodes) if faults.exists() else (),
+        links=_read_links(links, nodes) if links.exists() else None,
+        readings=readings,
+        origin=manifest.origin,
+    )
+
+
+def as_history(rows: Measurements) -> History:
+    node, ts, *columns = (
+        array("q", c.astype("int64").tobytes()) for c in (rows.node, rows.ts, *rows.values.T)
+    )
+    return History(node, ts, tuple(columns))
+
+
+def _read_stations(path: Path, settings: Settings) -> tuple[Station, ...]:
+    rows = list(read_rows(path, NODE_COLUMNS))
+    names = [name for name in rows[0].cells if name and name not in NODE_COLUMNS] if rows else []
+    measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
+    if taken := [name for name in names if name.lower() in measured | RESERVED_COLUMNS]:
+        raise ScenarioError.at(path, 1, f"{taken[0]} is already the name of a table's column")
+    static = {name: static_column(rows, name) for name in names}
+    stations: dict[int, Station] = {}
+    for index, row in enumerate(rows):
+        node, kind = row.integer("node", 0, MAX_NODE_ID), row.cells["kind"]
+        if node in stations:
+            raise row.error(f"node {node} is listed twice")
+        if kind not in settings.tables and kind not in RESERVED_KINDS:
+            raise row.error(f"kind must be base, relay or a table in scenario.toml, not {kind!r}")
+        if (kind == "base") != (node == BASE):
+            raise row.error(f"node {BASE}, and no other, must be the base")
+        if "battery_j" in names and node != BASE and row.number("battery_j") <= 0:
+            raise row.error("battery_j must be more than 0")
+        x, y = (row.integer(axis, -MAX_COORDINATE_M, MAX_COORDINATE_M) for axis in "xy")
+        stations[node] = Station(node, kind, x, y, {name: static[name][index] for name in names})
+    if BASE not in stations:
+        raise ScenarioError.at(path, 1, f"there is no node {BASE}, the base")
+    return tuple(stations[node] for node in sorted(stations))
+
+
+def static_column(rows: Sequence[Row], name: str) -> Sequence[int | str]:
+    """Integers if every cell is one, otherwise text. A gap among integers is more likely a slip."""
+    cells = [row.cells[name] for row in rows]
+    if name == "battery_j":
+        return [
+            round(row.number(name)) if row.cells["kind"] != "base" or row.cells[name] else 0 for row in rows
+        ]
+    if not any(cells) or not all(_INTEGER.fullmatch(cell) for cell in cells if cell):
+        return cells
+    if "" in cells:
+        raise rows[cells.index("")].error(f"{name} is empty, but holds integers in the other rows")
+    return [int(cell) for cell in cells]
+
+
+def _read_queries(path: Path, schedule: Path) -> tuple[ScheduledQuery, ...]:
+    queries = [ScheduledQuery(each.name, each.sql) for each in split_statements(read_text(path))]
+    names = {query.name for query in queries}
+    times: dict[str, tuple[int, int | None]] = {}
+    for row in read_rows(schedule, SCHEDULE_COLUMNS) if schedule.exists() else ():
+        name, submit_ms, drop_ms = row.cells["query"], row.time_ms("submit_s") or 0, row.time_ms("drop_s")
+        if name not in names:
+            raise row.error(f"there is no query {name!r} in queries.sql")
+        if name in times:
+            raise row.error(f"{name} is scheduled twice")
+        if drop_ms is not None and drop_ms < submit_ms:
+            raise row.error(f"{name} is dropped before it is submitted")
+        times[name] = submit_ms, drop_ms
+    return tuple(
+        replace(query, submit_ms=times[query.name][0], drop_ms=times[query.name][1])
+        if query.name in times
+        else query
+        for query in queries
+    )
+
+
+def read_faults(path: Path | str, nodes: Container[int] | None = None) -> tuple[Fault, ...]:
+    """Faults in order of their start. Given `nodes`, a fault may name no others."""
+    faults = []
+    for row in read_rows(Path(path), FAULT_COLUMNS):
+        start_ms, end_ms, kind = row.time_ms("start_s"), row.time_ms("end_s"), row.cells["kind"]
+        if start_ms is None:
+            raise row.error("start_s is empty")
+        if end_ms is not None and end_ms < start_ms:
+            raise row.error("the fault ends before it starts")
+        if kind not in FAULT_KINDS:
+            raise row.error(f"kind must be one of {', '.join(FAULT_KINDS)}, not {kind!r}")
+        faults.append(Fault(start_ms, end_ms, kind, row.nodes("nodes", nodes)))
+    return tuple(sorted(faults, key=lambda fault: fault.start_ms))
+
+
+def _read_links(path: Path, nodes: Collection[int]) -> dict[tuple[int, int], float]:
+    links: dict[tuple[int, int], float] = {}
+    for row in read_rows(path, LINK_COLUMNS):
+        src, dst = row.integer("src"), row.integer("dst")
+        if src not in nodes or dst not in nodes or src == dst:
+            raise row.error("src and dst must be two different nodes of nodes.csv")
+        if (src, dst) in links:
+            raise row.error(f"the link from {src} to {dst} is listed twice")
+        links[src, dst] = row.number("pdr", 0, 1)
+    return links

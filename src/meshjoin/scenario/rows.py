@@ -1,0 +1,82 @@
+"""Text files read so that every complaint names its file and line."""
+
+import csv
+import io
+import math
+from collections.abc import Container, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from meshjoin.scenario.model import ScenarioError
+
+
+def read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")  # spreadsheets write a byte order mark
+    except OSError as error:
+        raise ScenarioError.at(path, None, f"cannot be read: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        line = error.object.count(b"\n", 0, error.start) + 1
+        raise ScenarioError.at(path, line, "is not UTF-8 text") from None
+
+
+@dataclass(frozen=True)
+class Row:
+    """One line of a CSV file. A cell that is absent reads as empty."""
+
+    path: Path
+    line: int
+    cells: Mapping[str, str]
+
+    def error(self, problem: str) -> ScenarioError:
+        return ScenarioError.at(self.path, self.line, problem)
+
+    def number(self, column: str, least: float = -math.inf, most: float = math.inf) -> float:
+        text = self.cells[column]
+        try:
+            value = float(text)
+        except ValueError:
+            value = math.nan
+        if not math.isfinite(value):
+            raise self.error(f"{column} must be a number, not {text!r}")
+        if not least <= value <= most:
+            raise self.error(f"{column} must be between {least:g} and {most:g}, not {text}")
+        return value
+
+    def integer(self, column: str, least: float = -math.inf, most: float = math.inf) -> int:
+        value = self.number(column, least, most)
+        if not value.is_integer():
+            raise self.error(f"{column} must be a whole number, not {self.cells[column]}")
+        return int(value)
+
+    def time_ms(self, column: str) -> int | None:
+        """A cell in seconds from the start, or None if it is empty."""
+        return round(self.number(column, least=0) * 1000) if self.cells[column] else None
+
+    def nodes(self, column: str, known: Container[int] | None) -> tuple[int, ...]:
+        words = self.cells[column].split()
+        if not words:
+            raise self.error(f"{column} names no node")
+        for word in words:
+            if not word.isdecimal() or (known is not None and int(word) not in known):
+                raise self.error(f"{column} names {word}, which is not a node in nodes.csv")
+        return tuple(dict.fromkeys(int(word) for word in words))
+
+
+def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
+    reader = csv.reader(io.StringIO(read_text(path)))
+    try:
+        header = [name.strip() for name in next(reader, [])]
+        if lacking := [name for name in required if name not in header]:
+            raise ScenarioError.at(path, 1, f"the header lacks {', '.join(lacking)}")
+        if len(set(header)) < len(header):
+            raise ScenarioError.at(path, 1, "the header names a column twice")
+        for record in reader:
+            cells = [cell.strip() for cell in record]
+            if any(cells[len(header) :]):
+                raise ScenarioError.at(path, reader.line_num, f"{len(cells)} cells for {len(header)} columns")
+            if any(cells):
+                cells += [""] * (len(header) - len(cells))
+                yield Row(path, reader.line_num, dict(zip(header, cells, strict=False)))
+    except csv.Error as error:
+        raise ScenarioError.at(path, reader.line_num, str(error)) from None
