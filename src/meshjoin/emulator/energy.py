@@ -1,0 +1,69 @@
+"""Batteries: what is left in each, which are empty, and how long the rest will last.
+
+The radio's share comes from the medium's accounts, and the idle draw from the clock alone. The
+forecast treats warm-up as a one-off cost and supposes that the weather after it goes on for ever.
+"""
+
+from collections.abc import Mapping
+from math import inf
+from typing import NamedTuple
+
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.emulator.medium import Transceiver
+
+SECONDS_PER_DAY = 86_400
+
+
+class Account(NamedTuple):
+    """One row of energy.csv. `radio_j` and `radio_mw` are for the time after warm-up."""
+
+    node: int
+    warmup_radio_j: float
+    radio_j: float
+    radio_mw: float
+    left_j: float
+    days: float
+
+
+class Batteries:
+    def __init__(self, deployment: Deployment, transceivers: Mapping[int, Transceiver]) -> None:
+        self._idle_mw = deployment.settings.hardware.idle_mw
+        self._transceivers = transceivers
+        self._capacity_mj = {s.node: deployment.battery_j(s) * 1000 for s in deployment.stations}
+        self._capacity_mj[BASE] = inf
+        self._live = [(transceivers[node], mj) for node, mj in self._capacity_mj.items() if node != BASE]
+        self._meter_start: tuple[int, dict[int, float]] = 0, self._spent_mj()
+        self._meter_stop: tuple[int, dict[int, float]] | None = None
+
+    def left_mj(self, node: int, now_ms: int) -> float:
+        idle_mj = self._idle_mw * now_ms / 1000
+        return max(0.0, self._capacity_mj[node] - self._transceivers[node].spent_mj - idle_mj)
+
+    def newly_empty(self, now_ms: int) -> list[int]:
+        idle_mj = self._idle_mw * now_ms / 1000
+        empty = [radio.node for radio, capacity_mj in self._live if radio.spent_mj + idle_mj >= capacity_mj]
+        if empty:
+            self._live = [(radio, mj) for radio, mj in self._live if radio.node not in empty]
+        return empty
+
+    def start_meter(self, now_ms: int) -> None:
+        self._meter_start = now_ms, self._spent_mj()
+
+    def stop_meter(self, now_ms: int) -> None:
+        self._meter_stop = now_ms, self._spent_mj()
+
+    def accounts(self, now_ms: int) -> list[Account]:
+        start_ms, before = self._meter_start
+        stop_ms, after = self._meter_stop or (now_ms, self._spent_mj())
+        accounts = []
+        for node in sorted(self._capacity_mj.keys() - {BASE}):
+            radio_mj = after[node] - before[node]
+            radio_mw = radio_mj * 1000 / max(1, stop_ms - start_ms)
+            draw_mw, usable_mj = radio_mw + self._idle_mw, max(0.0, self._capacity_mj[node] - before[node])
+            days = usable_mj / draw_mw / SECONDS_PER_DAY if draw_mw else inf
+            left_j = self.left_mj(node, now_ms) / 1000
+            accounts.append(Account(node, before[node] / 1000, radio_mj / 1000, radio_mw, left_j, days))
+        return accounts
+
+    def _spent_mj(self) -> dict[int, float]:
+        return {node: radio.spent_mj for node, radio in self._transceivers.items()}

@@ -1,0 +1,56 @@
+"""Who can hear whom, and which frames get through.
+
+Bursty loss is a Gilbert-Elliott chain on each directed link: a good spell delivers every frame and a
+bad one none. The chain is in continuous time, so its state need only be drawn when a frame asks for
+it, and the share of time that is bad equals the link's ordinary loss.
+"""
+
+from math import exp
+from random import Random
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from meshjoin.scenario.model import Scenario
+
+Links = dict[int, dict[int, float]]
+"""For each sender, the share of its frames that each listener hears. No share is zero."""
+
+
+def links_of(scenario: Scenario) -> Links:
+    stations, radio = scenario.deployment.stations, scenario.deployment.settings.radio
+    links: Links = {station.node: {} for station in stations}
+    if scenario.links is not None:
+        for (src, dst), pdr in sorted(scenario.links.items()):
+            if pdr > 0 and src != dst:
+                links[src][dst] = pdr
+    elif radio.loss < 1:
+        tree = KDTree(np.array([(station.x, station.y) for station in stations]))
+        for a, b in sorted(tree.query_pairs(radio.range_m)):
+            one, other = stations[a].node, stations[b].node
+            links[one][other] = links[other][one] = 1 - radio.loss
+    return links
+
+
+class IndependentLoss:
+    def __init__(self, rng: Random) -> None:
+        self._draw = rng.random
+
+    def delivers(self, src: int, dst: int, pdr: float, now_us: int) -> bool:
+        return self._draw() < pdr
+
+
+class BurstyLoss:
+    def __init__(self, rng: Random, bad_spell_ms: int) -> None:
+        self._draw = rng.random
+        self._bad_spell_us = bad_spell_ms * 1000
+        self._last_seen: dict[tuple[int, int], tuple[int, bool]] = {}
+
+    def delivers(self, src: int, dst: int, pdr: float, now_us: int) -> bool:
+        chance = pdr
+        if seen := self._last_seen.get((src, dst)):
+            then_us, was_good = seen
+            chance += (was_good - pdr) * exp((then_us - now_us) / (self._bad_spell_us * pdr))
+        good = self._draw() < chance
+        self._last_seen[src, dst] = now_us, good
+        return good

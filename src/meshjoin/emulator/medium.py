@@ -1,0 +1,128 @@
+"""The one radio channel: it carries frames, loses some, acknowledges, and charges for all of it.
+
+The timetable keeps frames apart, so here a frame fails only by loss, a partition or a radio that is
+off. Its fate is settled as its last bit goes out. A frame whose sender went off the air at any
+moment before that is not sent at all. The medium does no I/O: it appends rows to a list that its
+owner drains.
+"""
+
+from collections.abc import Callable
+from random import Random
+from typing import Protocol
+
+from meshjoin.deployment import Radio
+from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.links import BurstyLoss, IndependentLoss, Links
+from meshjoin.emulator.timetable import Timetable
+from meshjoin.wire.frame import BROADCAST, Frame
+
+LoggedFrame = tuple[int, int, int, int, bytes, bool, list[int]]
+"""queued_us, start_us, src, dst, data, ack, heard."""
+
+
+class Listener(Protocol):
+    def hear(self, frame: Frame) -> None: ...
+
+    def sent(self, dst: int, acked: bool) -> None: ...
+
+
+class Transceiver:
+    """One node's radio chip."""
+
+    __slots__ = ("interruptions", "links", "listener", "node", "on", "partitions", "resets", "spent_mj")
+    listener: Listener
+
+    def __init__(self, node: int, links: dict[int, float]) -> None:
+        self.node = node
+        self.links = links
+        self.on = True
+        self.partitions = 0  # a bit for each partition that lists this node
+        self.spent_mj = 0.0
+        self.interruptions = 0
+        self.resets = 0
+
+    def switch(self, on: bool) -> None:
+        self.interruptions += self.on != on
+        self.on = on
+
+    def reset(self) -> None:
+        """Power was cut: whoever boots next is told nothing about the frames handed over so far."""
+        self.resets += 1
+
+
+class Medium:
+    def __init__(self, radio: Radio, links: Links, agenda: Agenda, rng: Random, log: list[LoggedFrame]):
+        self.transceivers = {node: Transceiver(node, listeners) for node, listeners in links.items()}
+        self.eavesdropper: Callable[[Frame], None] | None = None
+        self._agenda = agenda
+        self._log = log
+        self._latency_us = radio.hop_latency_ms * 1000
+        sizes = range(radio.payload_bytes + 1)
+        self._airtime_us = [radio.airtime_us(size) for size in sizes]
+        self._tx_mj = [radio.awake_s(size) * radio.tx_mw for size in sizes]
+        self._rx_mj = [radio.awake_s(size) * radio.rx_mw for size in sizes]
+        self.timetable = Timetable(links, ack_us=self._airtime_us[0])
+        loss = BurstyLoss(rng, radio.loss_burst_ms) if radio.loss_burst_ms else IndependentLoss(rng)
+        self._delivers = loss.delivers
+
+    def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:
+        """Make one attempt at `frame`, then tell the sender's listener how it went."""
+        size, agenda = len(frame.payload), self._agenda
+        if size >= len(self._airtime_us):
+            raise ValueError(f"node {sender.node} handed over {size} bytes, more than a frame holds")
+        ready_us = max(queued_us + self._latency_us, agenda.now_us)
+        if not sender.on:
+            agenda.at(ready_us, self._report, sender, sender.resets, frame.dst, False)
+            return
+        airtime_us = self._airtime_us[size]
+        start_us = self.timetable.book(sender.node, frame.dst, airtime_us, ready_us, agenda.now_us)
+        booking = sender, sender.resets, sender.interruptions, frame, queued_us, start_us
+        agenda.at(start_us + airtime_us, self._finish, *booking)
+
+    def _finish(
+        self,
+        sender: Transceiver,
+        resets: int,
+        interruptions: int,
+        frame: Frame,
+        queued_us: int,
+        start_us: int,
+    ) -> None:
+        dst, now_us = frame.dst, self._agenda.now_us
+        if sender.interruptions != interruptions:
+            self._report(sender, resets, dst, False)
+            return
+        if self.eavesdropper:
+            self.eavesdropper(frame)
+        heard = self._radiate(sender, dst, frame.payload, queued_us, start_us, ack=False)
+        if dst == BROADCAST:
+            self._agenda.at(now_us, self._report, sender, resets, dst, False)
+        else:
+            acked = bool(
+                heard and self._radiate(self.transceivers[dst], sender.node, b"", now_us, now_us, True)
+            )
+            self._agenda.at(now_us + self._airtime_us[0], self._report, sender, resets, dst, acked)
+        for node in heard:
+            self.transceivers[node].listener.hear(frame)
+
+    def _radiate(
+        self, sender: Transceiver, dst: int, data: bytes, queued_us: int, start_us: int, ack: bool
+    ) -> list[int]:
+        """Charge for one transmission, log it, and return who heard it."""
+        src, links, rx_mj = sender.node, sender.links, self._rx_mj[len(data)]
+        sender.spent_mj += self._tx_mj[len(data)]
+        heard = []
+        for node in links if dst == BROADCAST else (dst,) if dst in links else ():
+            receiver = self.transceivers[node]
+            if receiver.on:
+                receiver.spent_mj += rx_mj
+                if receiver.partitions == sender.partitions and self._delivers(
+                    src, node, links[node], start_us
+                ):
+                    heard.append(node)
+        self._log.append((queued_us, start_us, src, dst, data, ack, heard))
+        return heard
+
+    def _report(self, sender: Transceiver, resets: int, dst: int, acked: bool) -> None:
+        if sender.resets == resets:
+            sender.listener.sent(dst, acked)

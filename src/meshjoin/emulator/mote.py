@@ -1,0 +1,176 @@
+"""One node as the world sees it: a radio, a sensor, a timer, and the faults that hold it down.
+
+This is the one place that decides which events reach a program. Where and how the program runs is
+the `Device`'s business, and that is all that the two drivers differ in. Faults are counted, not
+flagged, so they may overlap in any way: the node runs again when the last one lets go.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import Any, Protocol
+
+from meshjoin.deployment import Station, Values
+from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.board import Usage
+from meshjoin.emulator.energy import Batteries
+from meshjoin.emulator.medium import Medium
+from meshjoin.emulator.sensor import Sensor
+from meshjoin.node.ports import NEVER
+from meshjoin.wire.frame import Frame
+
+POWER_CUTS = ("crash", "wipe", "rollback")
+# A reading due this soon after a power cut is being written as the power fails. It must stay
+# inside the 2 s by which a fault's edges may be out.
+BROWN_OUT_MS = 1_500
+
+Reading = tuple[int, Values]
+
+
+class Device(Protocol):
+    """Runs a program. It answers through `Mote.take_effects` and `Mote.note_saved`, now or later."""
+
+    def boot(self, now_ms: int) -> None: ...
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None: ...
+
+    def sample(self, now_ms: int, values: Values | None) -> None: ...
+
+    def cut_power(self, while_writing: Reading | None) -> None: ...
+
+    def spoil_flash(self, kind: str, now_ms: int) -> None:
+        """Wipe or roll back, while the power is off."""
+
+    def freeze(self, frozen: bool) -> None: ...
+
+    def usage(self) -> Usage: ...
+
+
+class Mote:
+    device: Device
+
+    def __init__(
+        self,
+        station: Station,
+        sensor: Sensor | None,
+        agenda: Agenda,
+        medium: Medium,
+        batteries: Batteries,
+        saved: list[tuple[int, int]],
+    ) -> None:
+        self.station, self.node, self.sensor = station, station.node, sensor
+        self.powered = self.running = False
+        self._agenda, self._medium, self._batteries, self._saved = agenda, medium, batteries, saved
+        self._radio = medium.transceivers[self.node]
+        self._radio.listener = self
+        self._faults: Counter[str] = Counter()
+        self._wake_at_ms = self._alarm_ms = NEVER
+        self._last_timer_ms = -1
+        self._unreported: list[tuple[int, bool]] = []  # on_sent calls that wait for a pause to end
+        self._orders: list[tuple[str, str, int]] = []  # the operator's calls that wait for the base
+
+    def start(self, device: Device) -> None:
+        self.device = device
+        self._settle(NEVER)
+        if self.sensor:
+            self._agenda.first_at(self.sensor.due_ms * 1000, self.node, self._tick)
+
+    def take_effects(self, at_us: int, outbox: Iterable[Frame], wake_at_ms: int) -> None:
+        for frame in outbox:
+            self._medium.hand_over(self._radio, frame, at_us)
+        self._wake_at_ms = wake_at_ms
+        if wake_at_ms < self._alarm_ms:
+            self._set_alarm()
+
+    def note_saved(self, ts: int) -> None:
+        self._saved.append((self.node, ts))
+
+    def hear(self, frame: Frame) -> None:
+        if self._radio.on:
+            self.device.call("on_frame", self._agenda.now_us // 1000, frame)
+
+    def sent(self, dst: int, acked: bool) -> None:
+        if self.running:
+            self.device.call("on_sent", self._agenda.now_us // 1000, dst, acked)
+        else:
+            self._unreported.append((dst, acked))
+
+    def order(self, method: str, text: str, first_tried_ms: int) -> None:
+        """Submit or drop a query, as soon as the base runs."""
+        if self.running:
+            self.device.call(method, self._agenda.now_ms, text, first_tried_ms)
+        else:
+            self._orders.append((method, text, first_tried_ms))
+
+    def strike(self, kind: str, until_ms: int) -> None:
+        self._faults[kind] += 1
+        self._settle(until_ms)
+        if kind in ("wipe", "rollback"):
+            self.device.spoil_flash(kind, self._agenda.now_ms)
+
+    def release(self, kind: str) -> None:
+        self._faults[kind] -= 1
+        self._settle(NEVER)
+
+    def _settle(self, until_ms: int) -> None:
+        """Bring the device and the radio into the state that the faults now dictate."""
+        was_running = self.running
+        has_power = not any(self._faults[kind] for kind in POWER_CUTS)
+        self.running = has_power and not self._faults["pause"]
+        self._radio.switch(self.running and not self._faults["sleep"])
+        if self.powered and not has_power:
+            self._cut_power(self._reading_at_risk(until_ms) if was_running else None)
+        elif self.running and not self.powered:
+            self.powered = True
+            self.device.boot(self._agenda.now_ms)
+        elif self.powered and self.running != was_running:
+            self.device.freeze(not self.running)
+        if self.running and not was_running:
+            self._catch_up()
+
+    def _cut_power(self, while_writing: Reading | None) -> None:
+        self.device.cut_power(while_writing)
+        self.powered = False
+        self._radio.reset()
+        self._unreported.clear()
+        self._wake_at_ms = NEVER
+
+    def _reading_at_risk(self, until_ms: int) -> Reading | None:
+        if self.sensor and self.sensor.due_ms < min(until_ms, self._agenda.now_ms + BROWN_OUT_MS):
+            values = self.sensor.peek()
+            return None if values is None else (self.sensor.due_ms, values)
+        return None
+
+    def _catch_up(self) -> None:
+        unreported, orders, self._unreported, self._orders = self._unreported, self._orders, [], []
+        for outcome in unreported:
+            self.sent(*outcome)
+        for order in orders:
+            self.order(*order)
+        self._set_alarm()
+
+    def _tick(self) -> None:
+        sensor = self.sensor
+        assert sensor
+        now_ms, values = sensor.due_ms, sensor.take()
+        self._agenda.first_at(sensor.due_ms * 1000, self.node, self._tick)
+        if self.running:
+            self.device.sample(now_ms, values)
+
+    def _set_alarm(self) -> None:
+        # At most one timer a millisecond, so that time passes even for a program that is always due.
+        alarm_ms = max(self._wake_at_ms, self._last_timer_ms + 1)
+        if alarm_ms < self._alarm_ms:
+            self._alarm_ms = alarm_ms
+            self._agenda.at(alarm_ms * 1000, self._ring, alarm_ms)
+
+    def _ring(self, alarm_ms: int) -> None:
+        if alarm_ms != self._alarm_ms:
+            return  # an earlier alarm took its place
+        self._alarm_ms, now_ms = NEVER, self._agenda.now_us // 1000
+        if not self.running:
+            return
+        if self._wake_at_ms > now_ms:
+            self._set_alarm()
+        else:
+            self._last_timer_ms, self._wake_at_ms = now_ms, NEVER
+            self.device.call("on_timer", now_ms, self._batteries.left_mj(self.node, now_ms))

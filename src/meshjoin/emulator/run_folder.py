@@ -1,0 +1,152 @@
+"""The folder that a run leaves behind.
+
+The two long records, frames and saved readings, stream out in row groups. `run.json` is written
+first and again last, so a folder that holds one is ours to replace, and one that says
+`"finished": true` is whole.
+"""
+
+import csv
+import json
+import shutil
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from pkgutil import resolve_name
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.emulator.board import Software, Usage
+from meshjoin.emulator.energy import Account
+from meshjoin.scenario.measurements import gathered, write_measurements
+from meshjoin.scenario.model import Fault, Trace
+from meshjoin.scenario.write import write_faults
+
+ROW_GROUP_ROWS = 50_000
+SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
+FRAMES = pa.schema(
+    {
+        "queued_us": pa.int64(),
+        "start_us": pa.int64(),
+        "src": pa.int32(),
+        "dst": pa.int32(),
+        "data": pa.binary(),
+        "ack": pa.bool_(),
+        "heard": pa.list_(pa.int32()),
+    }
+)
+
+
+@dataclass(frozen=True)
+class Summary:
+    """`days` until the first battery, that of `hottest_node`, is empty. `radio_j` is after warm-up."""
+
+    ended_ms: int
+    frames: int
+    saved_readings: int
+    rejected_frames: int
+    outages: int
+    peak_ram_bytes: int
+    radio_j: float
+    days: float
+    hottest_node: int
+
+
+def clear(path: Path) -> None:
+    """Remove an earlier run, and refuse to remove anything else."""
+    if _is_vacant(path):
+        return
+    if not (path / "run.json").is_file() or (path / "scenario.toml").exists():
+        raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
+    shutil.rmtree(path)
+
+
+def _is_vacant(path: Path) -> bool:
+    return not path.exists() or (path.is_dir() and not any(path.iterdir()))
+
+
+class ParquetStream:
+    def __init__(self, path: Path, schema: pa.Schema) -> None:
+        self.rows: list[Any] = []
+        self._written = 0
+        self._schema = schema
+        self._writer = pq.ParquetWriter(path, schema, compression="zstd")
+
+    def __len__(self) -> int:
+        return self._written + len(self.rows)
+
+    def flush(self) -> None:
+        if self.rows:
+            columns = [[row[index] for row in self.rows] for index in range(len(self._schema))]
+            self._writer.write_table(pa.table(columns, schema=self._schema))
+            self._written += len(self.rows)
+            self.rows.clear()
+
+    def close(self) -> None:
+        self.flush()
+        self._writer.close()
+
+
+class RunFolder:
+    def __init__(self, path: Path, deployment: Deployment, software: Software, **facts: object) -> None:
+        if not _is_vacant(path):
+            raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
+        path.mkdir(parents=True, exist_ok=True)
+        self.path = path
+        self.store_path = path / "base.sqlite"
+        self._deployment, self._software, self._facts = deployment, software, facts
+        self._write_facts({"finished": False})
+        self.frames = ParquetStream(path / "frames.parquet", FRAMES)
+        self.saved = ParquetStream(path / "saved.parquet", SAVED)
+
+    def spill(self) -> None:
+        for stream in (self.frames, self.saved):
+            if len(stream.rows) >= ROW_GROUP_ROWS:
+                stream.flush()
+
+    def write_readings(self, traces: Mapping[int, Trace]) -> None:
+        """What the sensors really measured, where that is not what the scenario says."""
+        for name, table in self._deployment.settings.tables.items():
+            own = [(s.node, traces[s.node]) for s in self._deployment.stations if s.kind == name]
+            write_measurements(self.path / "readings" / f"{name}.parquet", table, gathered(table, own))
+
+    def finish(
+        self,
+        now_ms: int,
+        usage: Mapping[int, Usage],
+        accounts: Sequence[Account],
+        outages: Sequence[Fault],
+        facts: Mapping[str, object],
+    ) -> Summary:
+        self.frames.close()
+        self.saved.close()
+        memory = ((node, *used) for node, used in usage.items() if node != BASE)
+        self._write_csv("memory.csv", ("node", *Usage._fields), memory)
+        self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
+        write_faults(self.path / "outages.csv", outages)
+        if self.store_path.exists():
+            resolve_name(self._software.archive)(self.store_path, self._deployment).export(self.path)
+        hottest = min(accounts, key=lambda account: account.days)
+        summary = Summary(
+            ended_ms=now_ms,
+            frames=len(self.frames),
+            saved_readings=len(self.saved),
+            rejected_frames=sum(used.rejected_frames for used in usage.values()),
+            outages=len(outages),
+            peak_ram_bytes=max(used.peak_ram_bytes for used in usage.values()),
+            radio_j=round(sum(account.radio_j for account in accounts), 2),
+            days=round(hottest.days, 1),
+            hottest_node=hottest.node,
+        )
+        finished = now_ms >= self._deployment.settings.finish_ms
+        self._write_facts({"finished": finished, **facts, **vars(summary)})
+        return summary
+
+    def _write_facts(self, more: Mapping[str, object]) -> None:
+        (self.path / "run.json").write_text(json.dumps({**self._facts, **more}, indent=2) + "\n")
+
+    def _write_csv(self, name: str, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+        with (self.path / name).open("w", newline="") as file:
+            csv.writer(file, lineterminator="\n").writerows([header, *rows])

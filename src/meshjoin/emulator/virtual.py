@@ -1,0 +1,222 @@
+"""The driver for virtual time: every program in this process, answering each event at once.
+
+Nothing here reads a clock or unseeded randomness, so the same scenario and seed give the same run,
+down to the bytes on the air.
+"""
+
+import gc
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from hashlib import blake2s
+from pathlib import Path
+from pkgutil import resolve_name
+from typing import Any
+
+from meshjoin.deployment import BASE, Values
+from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage
+from meshjoin.emulator.flash import Chip
+from meshjoin.emulator.mote import Mote, Reading
+from meshjoin.emulator.run_folder import RunFolder, Summary
+from meshjoin.emulator.world import World
+from meshjoin.scenario.model import Fault, Scenario
+from meshjoin.wire.frame import Frame
+
+PROGRESS_STEP_MS = 10_000
+# Events make many short-lived tuples and no cycles. At Python's default of 700 allocations between
+# collections, the collector keeps walking the whole mesh for nothing.
+ALLOCATIONS_PER_COLLECTION = 200_000
+
+
+def simulate(
+    scenario: Scenario,
+    out: Path,
+    strategy: str = "auto",
+    seed: int = 1,
+    progress: Callable[[int], None] | None = None,
+) -> Summary:
+    """Run a scenario to its end. `progress` is called now and then with the mesh time in ms."""
+    simulation = Simulation(scenario, out, strategy, seed)
+    finish_ms = scenario.deployment.settings.finish_ms
+    try:
+        while simulation.now_ms < finish_ms:
+            simulation.run_until(min(simulation.now_ms + PROGRESS_STEP_MS, finish_ms))
+            if progress:
+                progress(simulation.now_ms)
+    finally:
+        summary = simulation.finish()
+    return summary
+
+
+class Simulation:
+    """A mesh that can be run a stretch at a time, looked into, and harmed."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        out: Path,
+        strategy: str = "auto",
+        seed: int = 1,
+        software: Software = MESHJOIN,
+    ) -> None:
+        deployment = scenario.deployment
+        folder = RunFolder(out, deployment, software, strategy=str(strategy), seed=seed, speed=None)
+        self.key = blake2s(f"key/{seed}".encode(), digest_size=16).digest()
+        self.store_path = folder.store_path
+        self.world = World(scenario, folder, seed)
+        self.nodes: dict[int, Any] = {}
+        """The program of each node that has power, the base's included."""
+        firmware = Firmware(software, deployment.settings, self.key, seed)
+
+        def boot_base(now_ms: int) -> Any:
+            make, base_seed = resolve_name(software.base), firmware.seed_for(BASE, now_ms)
+            return make(deployment, self.key, self.store_path, strategy, now_ms, base_seed, durable=False)
+
+        self.world.start(
+            lambda mote: (
+                _VirtualBase(mote, self.world.agenda, self.nodes, boot_base)
+                if mote.node == BASE
+                else _VirtualNode(mote, self.world.agenda, self.nodes, firmware)
+            )
+        )
+
+    @property
+    def now_ms(self) -> int:
+        return self.world.agenda.now_ms
+
+    @property
+    def base(self) -> Any:
+        """The base's program, or None while it is crashed. What it is told here takes effect at once."""
+        return self.nodes.get(BASE)
+
+    def run_until(self, time_ms: int, or_when: Callable[[], bool] | None = None) -> bool:
+        """Run up to `time_ms`. Stop early, and return True, right after an event makes `or_when` hold."""
+        self._collect_from_base()
+        step, limit_us = self.world.agenda.step, time_ms * 1000
+        with _rare_collections():
+            while step(limit_us):
+                if or_when and or_when():
+                    return True
+        return False
+
+    def inject(self, fault: Fault) -> None:
+        self.world.inject(fault)
+
+    def inject_frame(self, node: int, frame: Frame) -> None:
+        """Have `node` hear a frame from an attacker: it takes no air, and is not logged."""
+        self.world.motes[node].hear(frame)
+
+    def eavesdrop(self, on_frame: Callable[[Frame], None] | None) -> None:
+        """Be shown every frame that is sent from now on, as an attacker would record it."""
+        self.world.medium.eavesdropper = on_frame
+
+    def finish(self) -> Summary:
+        """Stop where the run now stands, and write its folder."""
+        if self.base:
+            self.world.motes[BASE].device.cut_power(None)
+        return self.world.finish()
+
+    def _collect_from_base(self) -> None:
+        device = self.world.motes[BASE].device
+        assert isinstance(device, _VirtualBase)
+        if self.base:
+            device.collect()
+
+
+@contextmanager
+def _rare_collections() -> Iterator[None]:
+    thresholds = gc.get_threshold()
+    gc.set_threshold(ALLOCATIONS_PER_COLLECTION)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+class _VirtualDevice:
+    _program: Any
+
+    def __init__(self, mote: Mote, agenda: Agenda, programs: dict[int, Any]) -> None:
+        self._mote, self._agenda, self._programs = mote, agenda, programs
+        self._past_lives = Usage()
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        getattr(self._program, method)(now_ms, *args)
+        self.collect()
+
+    def collect(self) -> None:
+        program = self._program
+        self._mote.take_effects(self._agenda.now_us, program.outbox, program.wake_at_ms)
+        program.outbox.clear()
+
+    def freeze(self, frozen: bool) -> None:
+        """A program that is not called is frozen already."""
+
+    def usage(self) -> Usage:
+        alive = self._mote.node in self._programs
+        return self._past_lives.followed_by(self._usage_since_boot()) if alive else self._past_lives
+
+    def _usage_since_boot(self) -> Usage:
+        return Usage(rejected_frames=self._program.rejected_frames)
+
+    def _begin_life(self, program: Any) -> None:
+        self._program = self._programs[self._mote.node] = program
+        self.collect()
+
+    def _end_life(self) -> None:
+        self._past_lives = self.usage()
+        del self._programs[self._mote.node]
+
+
+class _VirtualNode(_VirtualDevice):
+    def __init__(self, mote: Mote, agenda: Agenda, programs: dict[int, Any], firmware: Firmware) -> None:
+        super().__init__(mote, agenda, programs)
+        self._chip = Chip.in_memory(firmware.settings.hardware.flash_bytes)
+        self._board = Board(mote.station, firmware, self._chip)
+
+    def boot(self, now_ms: int) -> None:
+        self._board.boot(now_ms)
+        self._begin_life(self._board.program)
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        self._chip.now_ms = now_ms
+        getattr(self._program, method)(now_ms, *args)
+        self.collect()
+
+    def sample(self, now_ms: int, values: Values | None) -> None:
+        if self._board.sample(now_ms, values):
+            self._mote.note_saved(now_ms)
+        self.collect()
+
+    def cut_power(self, while_writing: Reading | None) -> None:
+        if while_writing and self._board.sample_as_power_fails(*while_writing):
+            self._mote.note_saved(while_writing[0])
+        self._chip.cut_power()
+        self._end_life()
+
+    def spoil_flash(self, kind: str, now_ms: int) -> None:
+        self._board.spoil_flash(kind, now_ms)
+
+    def _usage_since_boot(self) -> Usage:
+        return self._board.usage()
+
+
+class _VirtualBase(_VirtualDevice):
+    def __init__(
+        self, mote: Mote, agenda: Agenda, programs: dict[int, Any], make: Callable[[int], Any]
+    ) -> None:
+        super().__init__(mote, agenda, programs)
+        self._make = make
+
+    def boot(self, now_ms: int) -> None:
+        self._begin_life(self._make(now_ms))
+
+    def cut_power(self, while_writing: Reading | None) -> None:
+        self._end_life()
+        self._program.close()
+
+    def sample(self, now_ms: int, values: Values | None) -> None:
+        raise AssertionError("the base has no sensor")
+
+    def spoil_flash(self, kind: str, now_ms: int) -> None:
+        """The base keeps its store on a proper disk: for it, these faults are only a crash."""

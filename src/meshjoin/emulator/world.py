@@ -1,0 +1,144 @@
+"""A scenario in motion: the medium, the motes, and the faults and queries on their schedule.
+
+Both drivers step the same world, so the radio, the faults and the records of a run mean the same
+in virtual time as between processes. A fault that is not in the scenario (one injected live, an
+empty battery, a process killed from outside) is an *outage*, and is written down so that the run
+can still be verified.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+from random import Random
+
+from meshjoin.deployment import BASE, Station
+from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.energy import Batteries
+from meshjoin.emulator.links import links_of
+from meshjoin.emulator.medium import Medium
+from meshjoin.emulator.mote import Device, Mote
+from meshjoin.emulator.run_folder import RunFolder, Summary
+from meshjoin.emulator.sensor import Sensor
+from meshjoin.node.ports import NEVER
+from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
+
+BATTERY_CHECK_MS = 1_000  # how long a node can outlive its battery
+TIDY_UP_MS = 60_000
+
+
+class World:
+    def __init__(self, scenario: Scenario, folder: RunFolder, seed: int) -> None:
+        self.scenario, self.folder = scenario, folder
+        self.settings = scenario.deployment.settings
+        self.agenda = Agenda()
+        rng = Random(f"medium/{seed}")
+        self.medium = Medium(self.settings.radio, links_of(scenario), self.agenda, rng, folder.frames.rows)
+        self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
+        self.motes = {
+            s.node: Mote(s, self._sensor_of(s), self.agenda, self.medium, self.batteries, folder.saved.rows)
+            for s in scenario.deployment.stations
+        }
+        self._faults = list(scenario.faults)  # outages follow; a fault's place here is its number
+        self._weather_changed = False
+
+    def start(self, device_for: Callable[[Mote], Device]) -> None:
+        """Boot every node at time 0, and put the scenario on the agenda."""
+        agenda = self.agenda
+        for mote in self.motes.values():
+            mote.start(device_for(mote))
+        for number in range(len(self._faults)):
+            self._schedule(number)
+        order = self.motes[BASE].order
+        for query in self.scenario.queries:
+            agenda.at(query.submit_ms * 1000, order, "submit", query.sql, query.submit_ms)
+            if query.drop_ms is not None:
+                agenda.at(query.drop_ms * 1000, order, "drop", query.name, query.drop_ms)
+        agenda.at(self.settings.warmup_ms * 1000, self.batteries.start_meter, self.settings.warmup_ms)
+        agenda.at(self.settings.duration_ms * 1000, self.batteries.stop_meter, self.settings.duration_ms)
+        self._check_batteries()
+        self._tidy_up()
+
+    def inject(self, fault: Fault) -> int:
+        """Add an outage, from now if its start has passed. Returns its number, for `end`."""
+        if fault.kind not in FAULT_KINDS:
+            raise ValueError(f"unknown fault {fault.kind!r}: expected one of {', '.join(FAULT_KINDS)}")
+        if not fault.nodes:
+            raise ValueError("a fault needs at least one node")
+        if unknown := sorted(set(fault.nodes) - self.motes.keys()):
+            raise ValueError(f"there is no node {unknown[0]}")
+        start_ms = max(fault.start_ms, self.agenda.now_ms)
+        if fault.end_ms is not None and fault.end_ms <= start_ms:
+            raise ValueError("a fault must end after it starts")
+        self._faults.append(replace(fault, start_ms=start_ms))
+        self._schedule(len(self._faults) - 1)
+        return len(self._faults) - 1
+
+    def end(self, number: int) -> None:
+        """End an outage that was injected with no end."""
+        end_ms = self.agenda.now_ms + 1
+        self._faults[number] = replace(self._faults[number], end_ms=end_ms)
+        self.agenda.at(end_ms * 1000, self._release, number)
+
+    def storm(
+        self, x: float, y: float, radius_m: float, until_ms: int, values: Mapping[str, Mapping[int, int]]
+    ) -> int:
+        """Override what the sensors in a circle measure, by table and column index. Returns how many."""
+        struck = 0
+        for mote in self.motes.values():
+            station = mote.station
+            inside = (station.x - x) ** 2 + (station.y - y) ** 2 <= radius_m**2
+            if inside and mote.sensor and station.kind in values:
+                mote.sensor.override(until_ms, values[station.kind])
+                struck += 1
+        self._weather_changed |= struck > 0
+        return struck
+
+    @property
+    def outages(self) -> list[Fault]:
+        return self._faults[len(self.scenario.faults) :]
+
+    def finish(self, **facts: object) -> Summary:
+        """Write all that the emulator knows to the run folder. `facts` go into run.json."""
+        if self._weather_changed:
+            traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
+            self.folder.write_readings(traces)
+        now_ms = self.agenda.now_ms
+        usage = {node: mote.device.usage() for node, mote in self.motes.items()}
+        return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, facts)
+
+    def _sensor_of(self, station: Station) -> Sensor | None:
+        table = self.settings.tables.get(station.kind)
+        return Sensor(self.scenario.readings[station.node], table.period_ms) if table else None
+
+    def _schedule(self, number: int) -> None:
+        fault = self._faults[number]
+        self.agenda.at(fault.start_ms * 1000, self._strike, number)
+        if fault.end_ms is not None:
+            self.agenda.at(fault.end_ms * 1000, self._release, number)
+
+    def _strike(self, number: int) -> None:
+        fault = self._faults[number]
+        for node in fault.nodes:
+            if fault.kind == "partition":
+                self.medium.transceivers[node].partitions |= 1 << number
+            else:
+                self.motes[node].strike(fault.kind, NEVER if fault.end_ms is None else fault.end_ms)
+
+    def _release(self, number: int) -> None:
+        fault = self._faults[number]
+        for node in fault.nodes:
+            if fault.kind == "partition":
+                self.medium.transceivers[node].partitions &= ~(1 << number)
+            else:
+                self.motes[node].release(fault.kind)
+
+    def _check_batteries(self) -> None:
+        now_ms = self.agenda.now_ms
+        if empty := self.batteries.newly_empty(now_ms):
+            self.inject(Fault(now_ms, None, "crash", tuple(empty)))
+        self.agenda.at((now_ms + BATTERY_CHECK_MS) * 1000, self._check_batteries)
+
+    def _tidy_up(self) -> None:
+        """Keep memory flat however long the run."""
+        self.medium.timetable.forget_past(self.agenda.now_us)
+        self.folder.spill()
+        self.agenda.at(self.agenda.now_us + TIDY_UP_MS * 1000, self._tidy_up)

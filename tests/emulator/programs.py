@@ -1,0 +1,126 @@
+"""The smallest programs that exercise a driver: nodes log each reading and pass it to the base.
+
+Each keeps a diary of the events it was given. The base's store is a file of JSON lines.
+"""
+
+import json
+import struct
+from collections import deque
+from pathlib import Path
+from zlib import crc32
+
+from meshjoin.emulator.board import Software
+from meshjoin.node.ports import NEVER
+from meshjoin.wire.frame import BROADCAST, Frame
+
+RELAYS = Software(*(f"{__name__}:{name}" for name in ("Relay", "saved_times", "Sink", "Archive")))
+RECORD = struct.Struct("<II")
+READING = struct.Struct("<HIh")
+BEACON_MS = 60_000
+
+
+def saved_times(flash, table, flash_bytes):
+    times = []
+    for offset in range(0, flash_bytes, RECORD.size):
+        ts, check = RECORD.unpack(flash.read(offset, RECORD.size))
+        if check != _check(ts):
+            break
+        times.append(ts)
+    return times
+
+
+def _check(ts):
+    return crc32(b"%d" % ts)
+
+
+class Relay:
+    """Sends readings on to the node in its `parent` column, until acknowledged. Beacons its log's length."""
+
+    rejected_frames = 0
+
+    def __init__(self, station, settings, key, flash, now_ms, seed):
+        self.node, self.parent, self.flash = station.node, station.static["parent"], flash
+        self.logged = len(saved_times(flash, None, settings.hardware.flash_bytes))
+        self.outbox, self.queue, self.diary = [], deque(), deque(maxlen=200)
+        self.wake_at_ms = now_ms + 1 + seed % BEACON_MS
+        self.peak_ram_bytes = 0
+
+    def on_sample(self, now_ms, values):
+        self.diary.append((now_ms, "sample", values))
+        if values is not None:
+            self.flash.write(self.logged * RECORD.size, RECORD.pack(now_ms, _check(now_ms)))
+            self.flash.sync()
+            self.logged += 1
+            if values[0]:
+                self._enqueue(READING.pack(self.node, now_ms, values[0]))
+
+    def on_timer(self, now_ms, battery_mj):
+        if now_ms >= self.wake_at_ms:
+            self.diary.append((now_ms, "timer", battery_mj))
+            self.outbox.append(Frame(self.node, BROADCAST, 0, b"%d" % self.logged, b""))
+            self.wake_at_ms = now_ms + BEACON_MS
+
+    def on_frame(self, now_ms, frame):
+        self.diary.append((now_ms, "frame", frame.src))
+        if frame.tag:
+            self.rejected_frames += 1
+        elif frame.dst != BROADCAST:
+            self._enqueue(frame.payload)
+
+    def on_sent(self, now_ms, dst, acked):
+        self.diary.append((now_ms, "sent", dst, acked))
+        if dst != BROADCAST:
+            if acked:
+                self.queue.popleft()
+            self._send()
+
+    def _enqueue(self, payload):
+        if payload not in self.queue:
+            self.queue.append(payload)
+            self.peak_ram_bytes = max(self.peak_ram_bytes, len(self.queue) * READING.size)
+            if len(self.queue) == 1:
+                self._send()
+
+    def _send(self):
+        if self.queue:
+            self.outbox.append(Frame(self.node, self.parent, 0, self.queue[0], b""))
+
+
+class Sink:
+    rejected_frames = 0
+    wake_at_ms = NEVER
+
+    def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True):
+        self.outbox = []
+        self.store = store_path.open("a", buffering=1)
+        self._note("boot", now_ms)
+
+    def on_frame(self, now_ms, frame):
+        if frame.dst != BROADCAST:
+            self._note("reading", now_ms, *READING.unpack(frame.payload))
+
+    def submit(self, now_ms, sql, submitted_ms=None):
+        self._note("submit", now_ms, sql, submitted_ms)
+
+    def drop(self, now_ms, name, dropped_ms=None):
+        self._note("drop", now_ms, name, dropped_ms)
+
+    def close(self):
+        self.store.close()
+
+    def _note(self, *entry):
+        print(json.dumps(entry), file=self.store)
+
+
+class Archive:
+    def __init__(self, store_path, deployment):
+        self.store_path = store_path
+
+    def export(self, run_folder):
+        (run_folder / "exported").write_text(self.store_path.read_text())
+
+
+def noted(run_folder: Path, kind: str) -> list[tuple]:
+    """What the base wrote down, as its archive exported it."""
+    entries = map(json.loads, (run_folder / "exported").read_text().splitlines())
+    return [tuple(entry[1:]) for entry in entries if entry[0] == kind]
