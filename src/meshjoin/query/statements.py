@@ -12,7 +12,9 @@ from typing import NamedTuple
 
 NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,63}")  # a query's name is also the name of a file
 
-_PIECE = re.compile(r"""[\s\ufeff]+|--[^\r\n]*|/\*|'[^']*'|"[^"]*"|[^\s;'"/(-]+|.""", re.DOTALL)
+_PIECE = re.compile(
+    r"""[\s\ufeff]+|--[^\r\n]*|/\*|'[^']*'|"[^"]*"|(?:[^\s;'"/(-]|-(?!-)|/(?!\*))+|.""", re.DOTALL
+)
 _COMMENT_MARK = re.compile(r"/\*|\*/")
 _NEXT_HEADER = re.compile(r"(?:\n[ \t]*CREATE\s+QUERY\b|;\s*CREATE\s+QUERY\s+\w+\s+AS\b)", re.IGNORECASE)
 

@@ -1,0 +1,135 @@
+"""One query bound to one deployment: which stations pair up, which readings join, and what rows result.
+
+This is the base's last word on a query. The mesh may send it too many readings, or send one twice, and
+`matches` applies the whole predicate again. `may_match` answers from bounds alone, and errs only toward
+"maybe", so a pair that it rules out needs no readings to be proved empty.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.deployment import Deployment
+from meshjoin.query.algebra import conjunction
+from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.kernels import box_kernel, exact_kernel
+from meshjoin.query.model import TRUE, TS_LIMIT_MS, Query
+from meshjoin.query.pairs import static_pairs
+from meshjoin.query.rows import arrow_table, unique_rows
+from meshjoin.query.statics import statics_of
+
+CHUNK_PAIRS = 32_768  # pairs of readings tested at once, which bounds the memory that non-matches take
+
+_ALL = slice(None)
+_ANY_TIME = (0, TS_LIMIT_MS)
+_NONE = np.empty(0, np.int64)
+
+
+class Join:
+    """`left[k]` and `right[k]` are the station indices of the k-th pair that passes the static predicate."""
+
+    def __init__(self, query: Query, deployment: Deployment) -> None:
+        self.query = query
+        self._statics = statics = statics_of(deployment)
+        self.left, self.right = static_pairs(statics, query.tables, query.static)
+        stations = len(deployment.stations)
+        self._paired = [np.bincount(side, minlength=stations) > 0 for side in (self.left, self.right)]
+        self.sources: np.ndarray = self._paired[0] | self._paired[1]
+        self._members = [statics.members(table) for table in query.tables]
+        self._may_match = box_kernel(conjunction(*query.own, query.joint), statics, sides=(0, 1))
+        self._may_pass = [box_kernel(own, statics, sides=(side,)) for side, own in enumerate(query.own)]
+        self._own = [exact_kernel(own, statics) for own in query.own]
+        self._joint = exact_kernel(query.joint, statics)
+        self._outputs = [exact_kernel(output.expr, statics) for output in query.outputs]
+
+    def static_row(self, station_index: int, static_columns: tuple[str, ...]) -> tuple[int, ...]:
+        """A station's static values as predicate code expects them. They are the same for every query."""
+        return tuple(int(self._statics.array(name)[station_index]) for name in static_columns)
+
+    def may_match(
+        self, left: Boxes, right: Boxes, pairs: np.ndarray | None = None, span: tuple[int, int] | None = None
+    ) -> np.ndarray:
+        """Over the pairs, or the chosen ones: False only where no readings in the boxes and span can join."""
+        a, b = (self.left, self.right) if pairs is None else (self.left[pairs], self.right[pairs])
+        start_ms, end_ms = span or _ANY_TIME
+        return self._may_match(left, a, a, right, b, b, start_ms, end_ms - 1)
+
+    def may_pass(self, side: int, boxes: Boxes) -> np.ndarray:
+        """Over stations: False for other tables, and where no reading in the box can pass `own[side]`."""
+        passes = self._may_pass[side](boxes, _ALL, _ALL, boxes, _ALL, _ALL, 0, TS_LIMIT_MS - 1)
+        return passes & self._members[side]
+
+    def matches(self, left: Readings, right: Readings) -> tuple[np.ndarray, np.ndarray]:
+        """Indices into `left` and `right` of all pairs of readings that join, taken to share a window."""
+        if not len(lefts := self._passing(0, left)) or not len(rights := self._passing(1, right)):
+            return _NONE, _NONE
+        found_i, found_j = [_NONE], [_NONE]
+        for i, j in self._candidates(left, lefts, right, rights):
+            if self.query.joint != TRUE:
+                holds = np.flatnonzero(np.broadcast_to(self._joint(left, i, right, j), i.shape))
+                i, j = i[holds], j[holds]
+            found_i.append(i)
+            found_j.append(j)
+        return np.concatenate(found_i), np.concatenate(found_j)
+
+    def project(self, left: Readings, right: Readings, i: np.ndarray, j: np.ndarray) -> np.ndarray:
+        """The select list as int64 [rows, outputs], without repeats if the query is DISTINCT."""
+        columns = np.empty((len(self._outputs), len(i)), np.int64)
+        for position, output in enumerate(self._outputs):
+            columns[position] = output(left, i, right, j)
+        return np.ascontiguousarray(unique_rows(columns.T) if self.query.distinct else columns.T)
+
+    def to_arrow(self, rows: np.ndarray) -> pa.Table:
+        return arrow_table(self.query.outputs, rows)
+
+    def _passing(self, side: int, readings: Readings) -> np.ndarray:
+        passes = self._own[side](readings, _ALL, readings, _ALL)
+        return (self._paired[side][readings.station] & passes).nonzero()[0]
+
+    def _candidates(
+        self, left: Readings, lefts: np.ndarray, right: Readings, rights: np.ndarray
+    ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """Chunks of the pairs of passing readings whose stations pair up, less some that cannot join."""
+        left_starts, left_counts = self._runs(left.station[lefts])
+        right_starts, right_counts = self._runs(right.station[rights])
+        sizes = left_counts[self.left] * right_counts[self.right]
+        live = sizes.nonzero()[0]
+        a, b = self.left[live], self.right[live]
+        # In a large join it pays to try each left reading against a right station's bounds first.
+        is_large = self.query.joint != TRUE and sizes.sum() > CHUNK_PAIRS
+        bounds = _bounds(right.values[rights], right_starts, right_counts) if is_large else None
+        for pair, position in _expand(left_starts[a], left_counts[a]):
+            i, partner = lefts[position], b[pair]
+            if bounds is not None:
+                points = Boxes(left.values, left.values)
+                hopeful = self._may_match(points, i, a[pair], bounds, partner, partner, 0, TS_LIMIT_MS - 1)
+                i, partner = i[hopeful], partner[hopeful]
+            for row, right_position in _expand(right_starts[partner], right_counts[partner]):
+                yield i[row], rights[right_position]
+
+    def _runs(self, stations: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Where each station's run starts in a sorted array, and its length."""
+        counts = np.bincount(stations, minlength=len(self.sources))
+        return counts.cumsum() - counts, counts
+
+
+def _bounds(values: np.ndarray, starts: np.ndarray, counts: np.ndarray) -> Boxes:
+    """The box around each station's run of values. It is meaningless for a station that has none."""
+    present = counts.nonzero()[0]
+    lo, hi = np.zeros((2, len(counts), values.shape[1]), np.int64)
+    lo[present] = np.minimum.reduceat(values, starts[present])
+    hi[present] = np.maximum.reduceat(values, starts[present])
+    return Boxes(lo, hi)
+
+
+def _expand(starts: np.ndarray, counts: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """Every position in every run, beside the number of its run, about `CHUNK_PAIRS` at a time."""
+    ends = counts.cumsum()
+    shifts = starts - (ends - counts)
+    first = done = 0
+    while first < len(counts):
+        last = max(int(ends.searchsorted(done + CHUNK_PAIRS, side="right")), first + 1)
+        run = np.arange(first, last).repeat(counts[first:last])
+        yield run, np.arange(done, done + len(run)) + shifts[run]
+        first, done = last, done + len(run)

@@ -1,0 +1,127 @@
+"""A query once it is understood: names resolved, types checked, and nothing left but integers.
+
+Decimals are scaled to whole numbers and text is replaced by order-preserving codes, so an expression
+means the same on a node, in numpy and in SQL. Side 0 is the FROM table and side 1 the JOIN table.
+"""
+
+from dataclasses import dataclass
+from difflib import get_close_matches
+from typing import Self
+
+from meshjoin.query.code import Op
+
+TS_LIMIT_MS = 2**40  # 34 years: all times are taken to lie below this
+
+
+@dataclass(frozen=True)
+class Constant:
+    value: int
+
+
+@dataclass(frozen=True)
+class Time:
+    """The `ts` of a reading."""
+
+    side: int
+
+
+@dataclass(frozen=True)
+class Static:
+    """A column of nodes.csv."""
+
+    side: int
+    name: str
+
+
+@dataclass(frozen=True)
+class Measured:
+    """A column of the side's own table, by position."""
+
+    side: int
+    index: int
+
+
+@dataclass(frozen=True)
+class Operation:
+    """AND and OR take two or more operands. Build these with `query.algebra`, which simplifies."""
+
+    op: Op
+    operands: tuple["Expr", ...] = ()
+
+
+Field = Time | Static | Measured
+Expr = Constant | Field | Operation
+
+TRUE = Operation(Op.TRUE)
+FALSE = Operation(Op.FALSE)
+
+
+@dataclass(frozen=True)
+class Integer:
+    pass
+
+
+@dataclass(frozen=True)
+class Decimal:
+    precision: int
+    scale: int
+
+
+@dataclass(frozen=True)
+class Text:
+    """The code `2 * i + 1` stands for `dictionary[i]`."""
+
+    dictionary: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Output:
+    """One item of the select list."""
+
+    name: str
+    expr: Expr
+    type: Integer | Decimal | Text
+
+
+@dataclass(frozen=True)
+class Query:
+    """Two readings in one window join if `static`, both of `own`, and `joint` all hold.
+
+    `static` has the conjuncts that mention only static columns, and so defines the query's sources.
+    `own[side]` has the others that concern that side alone, and `joint` has the rest.
+    """
+
+    name: str
+    sql: str
+    tables: tuple[str, str]
+    distinct: bool
+    size_ms: int
+    advance_ms: int
+    static: Expr
+    own: tuple[Expr, Expr]
+    joint: Expr
+    outputs: tuple[Output, ...]
+
+
+class QueryError(Exception):
+    """What is wrong with a statement, and where. Lines and columns count from 1 within the statement."""
+
+    def __init__(self, problem: str, line: int, column: int) -> None:
+        super().__init__(problem, line, column)
+        self.problem, self.line, self.column = problem, line, column
+
+    def __str__(self) -> str:
+        return f"line {self.line}, column {self.column}: {self.problem}"
+
+    @classmethod
+    def at(cls, sql: str, offset: int, problem: str) -> Self:
+        printable = "".join(c if c.isprintable() else ascii(c)[1:-1] for c in problem)
+        return cls(printable, sql.count("\n", 0, offset) + 1, offset - sql.rfind("\n", 0, offset))
+
+
+def suggestion(wrong: str, choices: list[str]) -> str:
+    """The end of a sentence that complains of `wrong`: the nearest choice, or else all of them."""
+    by_folded = {choice.lower(): choice for choice in choices}
+    if near := get_close_matches(wrong.lower(), by_folded, n=1):
+        return f"; did you mean {by_folded[near[0]]}?"
+    return f"; the choices are {', '.join(choices)}"

@@ -1,0 +1,35 @@
+"""Resolves a static predicate, once, into the pairs of stations that pass it."""
+
+from functools import lru_cache
+
+import numpy as np
+
+from meshjoin.query.algebra import split_by_side
+from meshjoin.query.boxes import Readings
+from meshjoin.query.kernels import exact_kernel
+from meshjoin.query.model import Expr
+from meshjoin.query.statics import Statics
+
+_BLOCK_PAIRS = 16_384  # tested at once: the temporaries stay in the processor's cache
+
+
+@lru_cache(maxsize=256)
+def static_pairs(statics: Statics, tables: tuple[str, str], static: Expr) -> tuple[np.ndarray, np.ndarray]:
+    """Station indices, sorted by left and then by right. Queries share them, so they are read-only."""
+    *own, joint = split_by_side(static)
+    index = np.arange(len(statics.array("node")))
+    stations = Readings(index, ts=index[:0], values=index[:0])  # a static predicate reads only `station`
+    left, right = (
+        np.flatnonzero(statics.members(table) & exact_kernel(term, statics)(stations, index, stations, index))
+        for table, term in zip(tables, own, strict=True)
+    )
+    holds = exact_kernel(joint, statics)
+    passes = np.empty((len(left), len(right)), bool)
+    step = 1 + _BLOCK_PAIRS // max(len(right), 1)
+    for start in range(0, len(left), step):
+        passes[start : start + step] = holds(stations, left[start : start + step, None], stations, right)
+    i, j = np.divmod(np.flatnonzero(passes), max(len(right), 1))
+    pairs = left[i], right[j]
+    for side in pairs:
+        side.flags.writeable = False
+    return pairs

@@ -1,0 +1,75 @@
+"""The static columns of a deployment, as integers over its stations.
+
+Text goes through one sorted dictionary of every string in nodes.csv. Known strings get odd codes, and
+any other gets the even code between its neighbours. So codes compare as the strings do, and depend on
+the deployment alone: a node's static row serves every query.
+"""
+
+import weakref
+from bisect import bisect_left
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.deployment import Deployment, Station
+
+
+class StaticColumn(NamedTuple):
+    """`values` has None for a station that lacks the column."""
+
+    is_text: bool
+    values: tuple[int | None, ...]
+
+
+class Statics:
+    def __init__(self, stations: tuple[Station, ...]) -> None:
+        rows = [{**s.static, "node": s.node, "kind": s.kind, "x": s.x, "y": s.y} for s in stations]
+        names = dict.fromkeys(["node", "kind", "x", "y", *(name for row in rows for name in row)])
+        texts = {name for row in rows for name, value in row.items() if isinstance(value, str)}
+        self.dictionary = tuple(sorted({str(row[name]) for row in rows for name in texts & row.keys()}))
+        self.columns = {name: self._encode([row.get(name) for row in rows], name in texts) for name in names}
+        self._kinds = np.array([station.kind for station in stations])
+        self._arrays: dict[str, np.ndarray] = {}
+        self._bounds: dict[tuple[str, str], tuple[int, int] | None] = {}
+
+    def code_of(self, text: str) -> int:
+        index = bisect_left(self.dictionary, text)
+        return 2 * index + (self.dictionary[index : index + 1] == (text,))
+
+    def members(self, table: str) -> np.ndarray:
+        """A mask over stations: those that measure `table`."""
+        return self._kinds == table
+
+    def bounds(self, table: str, name: str) -> tuple[int, int] | None:
+        """The least and greatest value among a table's stations, or None if one of them has no value."""
+        if (table, name) not in self._bounds:
+            values = [self.columns[name].values[index] for index in np.flatnonzero(self.members(table))]
+            known = [value for value in values if value is not None]
+            whole = len(known) == len(values)
+            self._bounds[table, name] = (min(known, default=0), max(known, default=0)) if whole else None
+        return self._bounds[table, name]
+
+    def array(self, name: str) -> np.ndarray:
+        """A column as int64. Absent and oversized values become 0: a query that could see one is refused."""
+        if name not in self._arrays:
+            values = [v if v is not None and v.bit_length() < 64 else 0 for v in self.columns[name].values]
+            self._arrays[name] = np.array(values, np.int64)
+        return self._arrays[name]
+
+    def _encode(self, cells: list[int | str | None], is_text: bool) -> StaticColumn:
+        def encode(cell: int | str) -> int:
+            return self.code_of(str(cell)) if is_text else int(cell)
+
+        return StaticColumn(is_text, tuple(None if cell is None else encode(cell) for cell in cells))
+
+
+_by_deployment: dict[int, Statics] = {}
+
+
+def statics_of(deployment: Deployment) -> Statics:
+    """Built once for a deployment (which is frozen, but not hashable), and freed with it."""
+    key = id(deployment)
+    if key not in _by_deployment:
+        _by_deployment[key] = Statics(deployment.stations)
+        weakref.finalize(deployment, _by_deployment.pop, key)
+    return _by_deployment[key]
