@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from sqlglot import exp
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment, Table
+from meshjoin.query.dialect import error_at
 from meshjoin.query.fixed import Number
 from meshjoin.query.model import TS_LIMIT_MS, Measured, QueryError, Static, Time, suggestion
 from meshjoin.query.statics import statics_of
-from meshjoin.query.syntax import error_at
 
 
 @dataclass(frozen=True)
@@ -29,7 +29,7 @@ class Scope:
     def __init__(self, sql: str, select: exp.Select, deployment: Deployment) -> None:
         self._sql = sql
         self.statics = statics_of(deployment)
-        left, right = self._joined_tables(select)
+        left, right = select.args["from_"].this, select.args["joins"][0].this
         self.tables = (self._table(left, deployment), self._table(right, deployment))
         self._aliases = [left.alias_or_name.lower(), right.alias_or_name.lower()]
         if self._aliases[0] == self._aliases[1]:
@@ -50,18 +50,6 @@ class Scope:
             either = " or ".join(f"{alias}.{column.name}" for alias in self._aliases)
             raise self.error(column, f"both tables have a column {column.name}; did you mean {either}?")
         return self._value(column, *found[0])
-
-    def _joined_tables(self, select: exp.Select) -> tuple[exp.Expr, exp.Expr]:
-        joins = select.args.get("joins") or []
-        if not select.args.get("from_") or len(joins) != 1:
-            place = joins[1] if len(joins) > 1 else select.args.get("from_") or select
-            raise self.error(place, "a query must join exactly two tables: FROM table JOIN table ON ...")
-        join = joins[0]
-        if join.kind not in ("", "INNER", "CROSS"):
-            raise self.error(join, "only inner joins are supported")
-        if join.kind != "CROSS" and not join.args.get("on"):
-            raise self.error(join, "the join has no condition; write JOIN table ON condition")
-        return select.args["from_"].this, join.this
 
     def _table(self, node: exp.Expr, deployment: Deployment) -> Table:
         tables = deployment.settings.tables

@@ -1,0 +1,102 @@
+"""Random queries mean the same in numpy, in node code and in DuckDB, and bounds never hide a match."""
+
+from itertools import product
+
+import numpy as np
+import pyarrow as pa
+from hypothesis import given, reject, settings
+from hypothesis import strategies as st
+
+from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.code import Predicate
+from meshjoin.query.compile import compile_predicate, conjunction, static_columns_of
+from meshjoin.query.join import Join
+from meshjoin.query.model import QueryError
+from tests.query import sample
+from tests.query.sample import STATIONS, bag, duckdb_answer, select_sql
+from tests.query.strategies import conditions, measurements, select_lists, table_pairs
+
+predicates = table_pairs.flatmap(lambda tables: st.tuples(st.just(tables), conditions(tables)))
+projections = table_pairs.flatmap(lambda tables: st.tuples(st.just(tables), select_lists(tables)))
+thorough = settings(max_examples=200, deadline=None, derandomize=True)
+
+
+def admitted(select: str) -> Join:
+    try:
+        return sample.join(select)
+    except QueryError as error:
+        assert "overflow" in error.problem
+        reject()
+
+
+def matches_on_a_node(join: Join, measured: Readings) -> list[tuple[int, int]]:
+    whole = conjunction(join.query.static, *join.query.own, join.query.joint)
+    columns = static_columns_of(whole)
+    predicate = Predicate(compile_predicate(whole, columns))
+    rows = [
+        (int(ts), *join.static_row(station, columns), *values.tolist())
+        for station, ts, values in zip(*measured, strict=True)
+    ]
+    kinds = [STATIONS[station].kind for station in measured.station]
+    sides = ([i for i, kind in enumerate(kinds) if kind == table] for table in join.query.tables)
+    return [(i, j) for i, j in product(*sides) if predicate.holds(rows[i], rows[j])]
+
+
+def boxes_around(measured: Readings) -> Boxes:
+    lo, hi = np.full((len(STATIONS), 2), 32_767), np.full((len(STATIONS), 2), -32_768)
+    np.minimum.at(lo, measured.station, measured.values)
+    np.maximum.at(hi, measured.station, measured.values)
+    return Boxes(lo, hi)
+
+
+def pairs_of(a: np.ndarray, b: np.ndarray) -> list[tuple[int, int]]:
+    return sorted(zip(a.tolist(), b.tolist(), strict=True))
+
+
+@thorough
+@given(predicates, measurements)
+def test_the_base_and_the_nodes_find_the_matches_that_duckdb_finds(predicate, measured):
+    tables, where = predicate
+    join = admitted(select_sql(where, tables=tables))
+    truth = sorted(bag(duckdb_answer(select_sql(where, "a.i, b.i", tables), measured)))
+    assert pairs_of(*join.matches(measured, measured)) == truth
+    assert matches_on_a_node(join, measured) == truth
+
+
+@thorough
+@given(projections, measurements)
+def test_rows_have_the_values_and_scales_that_duckdb_gives(projection, measured):
+    tables, items = projection
+    select = select_sql(select=items, tables=tables)
+    join = admitted(select)
+    ours = join.to_arrow(join.project(measured, measured, *join.matches(measured, measured)))
+    truth = duckdb_answer(select, measured)
+    ours.validate(full=True)
+    assert bag(ours) == bag(truth)
+    for our_type, true_type in zip(ours.schema.types, truth.schema.types, strict=True):
+        assert pa.types.is_integer(our_type) == pa.types.is_integer(true_type)
+        assert getattr(our_type, "scale", None) == getattr(true_type, "scale", None)
+
+
+@thorough
+@given(predicates, measurements)
+def test_bounds_never_rule_out_a_match(predicate, measured):
+    join = admitted(select_sql(predicate[1], tables=predicate[0]))
+    i, j = join.matches(measured, measured)
+    a, b = measured.station[i], measured.station[j]
+    boxes = boxes_around(measured)
+    for span in (None, (int(measured.ts.min()), int(measured.ts.max()) + 1)):
+        may = join.may_match(boxes, boxes, span=span)
+        assert set(pairs_of(a, b)) <= set(pairs_of(join.left[may], join.right[may]))
+    assert join.may_pass(0, boxes)[a].all() and join.may_pass(1, boxes)[b].all()
+
+
+@thorough
+@given(predicates, measurements)
+def test_bounds_that_are_points_give_the_exact_answer(predicate, measured):
+    join = admitted(select_sql(predicate[1], tables=predicate[0]))
+    stations, first = np.unique(measured.station, return_index=True)
+    single = Readings(stations, np.full(len(first), 5), measured.values[first])
+    i, j = join.matches(single, single)
+    may = join.may_match(boxes_around(single), boxes_around(single), span=(5, 6))
+    assert pairs_of(join.left[may], join.right[may]) == pairs_of(stations[i], stations[j])
