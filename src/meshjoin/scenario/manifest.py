@@ -42,15 +42,15 @@ class _Node(_Section):
 
 class _Radio(_Section):
     range_m: Positive = Radio.range_m
-    loss: float = Field(Radio.loss, ge=0, lt=1)
+    loss: float = Field(default=Radio.loss, ge=0, lt=1)
     bitrate: Count = Radio.bitrate
     payload_bytes: Count = Radio.payload_bytes
-    overhead_bytes: int = Field(Radio.overhead_bytes, ge=0)
-    hop_latency_ms: int = Field(Radio.hop_latency_ms, ge=0)
+    overhead_bytes: int = Field(default=Radio.overhead_bytes, ge=0)
+    hop_latency_ms: int = Field(default=Radio.hop_latency_ms, ge=0)
     wake_ms: NonNegative = Radio.wake_ms
     tx_mw: NonNegative = Radio.tx_mw
     rx_mw: NonNegative = Radio.rx_mw
-    loss_burst_ms: int = Field(Radio.loss_burst_ms, ge=0)
+    loss_burst_ms: int = Field(default=Radio.loss_burst_ms, ge=0)
 
 
 class _Table(_Section):
@@ -67,7 +67,7 @@ class _Origin(_Section):
 
 class _File(_Section):
     name: str = ""
-    seed: int = Field(1, ge=0)
+    seed: int = Field(default=1, ge=0)
     warmup_s: NonNegative
     duration_s: Positive
     drain_s: NonNegative = Settings.drain_ms / 1000

@@ -1,0 +1,1 @@
+"""Invents scenarios. Start at `recipe.Recipe` for what can be asked for, and `build.generate` to get it."""

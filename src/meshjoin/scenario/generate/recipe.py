@@ -1,0 +1,108 @@
+"""What to generate. The same recipe always gives the same scenario."""
+
+import math
+from dataclasses import dataclass, replace
+from enum import StrEnum
+
+from meshjoin.deployment import Hardware, Radio, Settings
+from meshjoin.scenario.model import ScenarioError
+
+MIN_NODES, MAX_NODES = 5, 10_000
+
+
+class Shape(StrEnum):
+    BASIN = "basin"  # gauges and probes mixed over an oval, with the base inside it
+    GORGE = "gorge"  # a long strip with relays down its middle, and the base at its mouth
+    REGIONS = "regions"  # gauges in one patch and probes in another, joined to the base by relays
+
+
+class Weather(StrEnum):
+    DRY = "dry"
+    STORM = "storm"  # one moving cell, already raining when the warm-up ends
+    FRONT = "front"  # a band that sweeps the whole basin
+    STEADY = "steady"  # moderate rain everywhere
+    CLOUDBURST = "cloudburst"  # a cell that sits on one gauge cluster, whose gauges then sample in bursts
+    ONSET = "onset"  # dry, then a downpour from one moment to the next
+
+
+class Past(StrEnum):
+    TYPICAL = "typical"  # dry spells, and weather of the recipe's kind in other places
+    MISLEADING = "misleading"  # rain everywhere on soil that stays dry: every selectivity is wrong
+    NONE = "none"
+
+
+class Workload(StrEnum):
+    FLOOD = "flood"  # what flood operators ask: rain against soil, near each other
+    CROSSCHECK = "crosscheck"  # self-joins that no single-table filter helps
+    VARIED = "varied"  # every part of the SQL, and odd windows
+
+
+@dataclass(frozen=True)
+class Recipe:
+    name: str = "generated"
+    seed: int = 1
+
+    nodes: int = 900  # not counting the base
+    shape: Shape = Shape.BASIN
+    distance_m: int = 1500  # from the base to the head of the gorge, or to where the regions' roads part
+    separation_m: int = 1000  # between the centres of the two regions
+    gauge_share: float = 1 / 3
+    stream_share: float = 0  # of sensors that belong to a third table, with three columns and its own period
+    sparse_ids: bool = False
+    patchy: bool = False  # links.csv, with asymmetric links of every quality
+    battery_spread: float = 0  # batteries hold between 1 - spread and 1 times the usual
+    hardware: Hardware = Hardware()  # noqa: RUF009 (frozen)
+    radio: Radio = Radio()  # noqa: RUF009 (frozen)
+
+    warmup_s: int = 900
+    duration_s: int = 4500
+    deadline_s: int = Settings.deadline_ms // 1000
+    must_last_season: bool = False
+
+    weather: Weather = Weather.STORM
+    history: Past = Past.TYPICAL
+    noise: float = 1  # 1 is a good sensor, whose last digit flickers now and then
+    jitter_ms: int = 0
+    skip_share: float = 0  # of samples that are never taken
+    busy_share: float = 0  # of sensors that always sample in bursts
+    burst: int = 20  # how many times faster a sensor samples in a burst
+
+    queries: int = 40
+    workload: Workload = Workload.FLOOD
+    scheduled_share: float = 0  # of queries that come late or are dropped early
+    repeated_rows: bool = False  # also ask queries whose results hold the same row many times
+
+    faults: int = 0
+
+    def __post_init__(self) -> None:
+        limits = {
+            "nodes": (MIN_NODES, MAX_NODES),
+            "duration_s": (self.warmup_s + 1, math.inf),
+            "jitter_ms": (0, 4000),
+            "burst": (1, 100),
+            "deadline_s": (1, math.inf),
+            "battery_spread": (0, 0.99),
+        }
+        for name, value in vars(self).items():
+            least, most = limits.get(name, (0, 1 if name.endswith("_share") else math.inf))
+            if isinstance(value, int | float) and not least <= value <= most:
+                raise ScenarioError(f"{name} must be between {least} and {most}, not {value}")
+
+
+_RECIPES = {
+    "demo": Recipe(warmup_s=360, duration_s=900),
+    "small": Recipe(nodes=60, queries=5, warmup_s=300, duration_s=1200),
+    "storm": Recipe(duration_s=8100),
+    "dry": Recipe(weather=Weather.DRY),
+    "front": Recipe(weather=Weather.FRONT, duration_s=3300),
+    "cloudburst": Recipe(weather=Weather.CLOUDBURST, queries=5, duration_s=3900),
+    "onset": Recipe(weather=Weather.ONSET, history=Past.MISLEADING, duration_s=2700),
+    "patchy": Recipe(patchy=True),
+    "ragged": Recipe(jitter_ms=400, skip_share=0.02, busy_share=0.01, burst=10, battery_spread=0.3),
+    "gorge": Recipe(shape=Shape.GORGE, nodes=80, distance_m=3000, queries=8),
+    "regions": Recipe(shape=Shape.REGIONS, nodes=70, queries=4, weather=Weather.STEADY),
+    "crosscheck": Recipe(workload=Workload.CROSSCHECK, queries=4),
+    "varied": Recipe(nodes=120, workload=Workload.VARIED, queries=24, stream_share=0.1, duration_s=2100),
+    "chaos": Recipe(faults=80, scheduled_share=0.1, duration_s=5100),
+}
+PRESETS = {name: replace(recipe, name=name) for name, recipe in _RECIPES.items()}

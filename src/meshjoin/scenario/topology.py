@@ -1,0 +1,91 @@
+"""Who can hear whom, worked out from a scenario's files, and where that graph is weak.
+
+Matrices are indexed by position in `Deployment.stations`, so the base is row 0.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components, shortest_path
+from scipy.spatial import KDTree
+
+from meshjoin.deployment import Station
+from meshjoin.scenario.model import Scenario
+
+WORKING_PDR = 0.5  # the promises count on a link only if it delivers this much each way
+
+
+def positions(stations: Sequence[Station]) -> NDArray[np.float64]:
+    return np.array([(station.x, station.y) for station in stations], dtype=float)
+
+
+def within(xy: NDArray[np.float64], range_m: float) -> csr_array:
+    one, other = KDTree(xy).query_pairs(range_m, output_type="ndarray").T
+    ends = np.concatenate([one, other]), np.concatenate([other, one])
+    return csr_array((np.ones(2 * len(one)), ends), shape=(len(xy), len(xy)))
+
+
+def delivery_ratios(scenario: Scenario) -> csr_array:
+    """Entry [src, dst] is the share of frames that the link delivers. It is absent if there is no link."""
+    deployment, radio = scenario.deployment, scenario.deployment.settings.radio
+    if scenario.links is None:
+        return within(positions(deployment.stations), radio.range_m) * (1 - radio.loss)
+    src, dst = ([deployment.index_of[ends[side]] for ends in scenario.links] for side in (0, 1))
+    size = len(deployment.stations)
+    return csr_array((list(scenario.links.values()), (src, dst)), shape=(size, size), dtype=float)
+
+
+def working_links(ratios: csr_array) -> csr_array:
+    good = ratios >= WORKING_PDR
+    return good.multiply(good.T).tocsr()
+
+
+def reaches_base(links: csr_array, usable: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Which nodes have a route to the base through `usable` nodes alone."""
+    reached = np.zeros(len(usable), dtype=bool)
+    if usable[0]:
+        _, component = connected_components(links[usable][:, usable], directed=False)
+        reached[usable] = component == component[0]
+    return reached
+
+
+def hops_to_base(links: csr_array) -> NDArray[np.float64]:
+    return shortest_path(links, unweighted=True, indices=0)
+
+
+@dataclass(frozen=True)
+class Survey:
+    """`single_points` maps a node to the others that lose the base if it alone fails."""
+
+    nodes: int
+    mean_neighbours: float
+    base_neighbours: int
+    most_hops: int
+    unreachable: tuple[int, ...]
+    single_points: dict[int, tuple[int, ...]]
+    silent_sensors: tuple[int, ...]
+
+
+def survey(scenario: Scenario) -> Survey:
+    ids = np.array([station.node for station in scenario.deployment.stations])
+    links = working_links(delivery_ratios(scenario))
+    hops, neighbours = hops_to_base(links), links.sum(axis=1)
+    reached = np.isfinite(hops)
+    single_points = {}
+    for index in np.flatnonzero(reached)[1:]:
+        others = reached.copy()
+        others[index] = False
+        if len(stranded := ids[others & ~reaches_base(links, others)]):
+            single_points[int(ids[index])] = tuple(stranded.tolist())
+    return Survey(
+        nodes=len(ids) - 1,
+        mean_neighbours=float(neighbours.mean()),
+        base_neighbours=int(neighbours[0]),
+        most_hops=int(hops[reached].max()),
+        unreachable=tuple(ids[~reached].tolist()),
+        single_points=single_points,
+        silent_sensors=tuple(node for node, trace in scenario.readings.items() if not len(trace.ts)),
+    )
