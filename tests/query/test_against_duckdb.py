@@ -4,6 +4,7 @@ from itertools import product
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
@@ -100,3 +101,12 @@ def test_bounds_that_are_points_give_the_exact_answer(predicate, measured):
     i, j = join.matches(single, single)
     may = join.may_match(boxes_around(single), boxes_around(single), span=(5, 6))
     assert pairs_of(join.left[may], join.right[may]) == pairs_of(stations[i], stations[j])
+
+
+@pytest.mark.parametrize("comparator", ["<", "<=", ">", ">=", "=", "<>"])
+@pytest.mark.parametrize("threshold", ["0.15", "-0.15", "0.10"])
+def test_a_threshold_finer_than_its_column_is_rounded_the_right_way(comparator, threshold):
+    measured = sample.readings(*((1, 0, mm, 0) for mm in range(-3, 4)), (2, 0, 0, 0))
+    where = f"a.mm {comparator} {threshold}"
+    truth = sorted(bag(duckdb_answer(select_sql(where, "a.i, b.i"), measured)))
+    assert pairs_of(*sample.join(select_sql(where)).matches(measured, measured)) == truth
