@@ -1,0 +1,105 @@
+"""The lean parent of a machine's node processes: it forks them, signals them and watches them.
+
+It loads the node's code and nothing heavy, and freezes the garbage collector's view of it, so that
+a thousand children go on sharing those pages.
+"""
+
+import gc
+import os
+import signal
+import traceback
+from collections.abc import Iterator
+from contextlib import closing
+from functools import partial
+from multiprocessing.connection import Connection
+from pkgutil import resolve_name
+from typing import NoReturn
+
+from meshjoin.emulator.board import Board
+from meshjoin.emulator.flash import Chip
+from meshjoin.emulator.processes.children import attach
+from meshjoin.emulator.processes.host import Audit, Command, Died, Freeze, Kill, Saved, Share, Spoil, Start
+from meshjoin.emulator.processes.worker import die_with, respond_as_node, serve
+
+WATCH_EVERY_S = 0.02
+
+
+class Forker:
+    def __init__(self, pipe: Connection, share: Share) -> None:
+        self._pipe, self._share = pipe, share
+        self._pid_of: dict[int, int] = {}
+        self._started: dict[int, Start] = {}
+
+    def run(self) -> None:
+        """Until the command None."""
+        self._share.node_folder.mkdir(parents=True, exist_ok=True)
+        resolve_name(self._share.firmware.software.node)
+        gc.freeze()
+        while True:
+            if deaths := list(self._deaths()):
+                self._pipe.send(deaths)
+            if self._pipe.poll(WATCH_EVERY_S):
+                if (command := self._pipe.recv()) is None:
+                    break
+                self._obey(command)
+        for node in list(self._pid_of):
+            self._kill(node)
+
+    def _obey(self, command: Command) -> None:
+        match command:
+            case Start():
+                self._start(command)
+            case Kill(node) if node in self._pid_of:
+                self._kill(node)
+            case Freeze(node, frozen) if node in self._pid_of:
+                os.kill(self._pid_of[node], signal.SIGSTOP if frozen else signal.SIGCONT)
+            case Spoil(node, kind, now_ms):
+                with closing((board := self._board(node)).chip):
+                    board.spoil_flash(kind, now_ms)
+            case Audit(node, times):
+                with closing((board := self._board(node)).chip):
+                    self._pipe.send([Saved(node, sorted(set(times).intersection(board.saved_times())))])
+
+    def _start(self, start: Start) -> None:
+        parent_pid = os.getpid()
+        if (pid := os.fork()) == 0:
+            self._become_node(start, parent_pid)
+        self._pid_of[start.node], self._started[pid] = pid, start
+        self._share.node_folder.joinpath(f"{start.node}.pid").write_text(f"{pid}\n")
+
+    def _become_node(self, start: Start, parent_pid: int) -> NoReturn:
+        try:
+            die_with(parent_pid)
+            self._pipe.close()
+            serve(self._share.medium, *start, partial(respond_as_node, self._board(start.node)))
+        except Exception:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+    def _kill(self, node: int) -> None:
+        pid = self._pid_of[node]
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        self._forget(pid)
+
+    def _deaths(self) -> Iterator[Died]:
+        while self._started and (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            pid, status = ended
+            yield Died(*self._forget(pid), os.waitstatus_to_exitcode(status))
+
+    def _forget(self, pid: int) -> Start:
+        start = self._started.pop(pid)
+        del self._pid_of[start.node]
+        self._share.node_folder.joinpath(f"{start.node}.pid").unlink(missing_ok=True)
+        return start
+
+    def _board(self, node: int) -> Board:
+        share = self._share
+        chip = Chip.in_file(share.node_folder / f"{node}.flash", share.firmware.settings.hardware.flash_bytes)
+        return Board(share.stations[node], share.firmware, chip)
+
+
+if __name__ == "__main__":
+    connection = attach()
+    Forker(connection, connection.recv()).run()

@@ -1,0 +1,131 @@
+"""A host keeps the node processes of one machine, and their flash files.
+
+The medium only posts commands and collects notices. It never waits for a host, which may be far
+away or frozen. A host carries out its commands in order, so a node's flash is audited or spoilt only
+after its process is dead, and before the next one starts.
+"""
+
+import signal
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple, Protocol
+
+from meshjoin.deployment import Station
+from meshjoin.emulator.board import Firmware
+from meshjoin.emulator.processes.children import spawn, tell
+from meshjoin.emulator.processes.worker import Rendezvous
+
+
+class Start(NamedTuple):
+    node: int
+    life: int
+
+
+class Kill(NamedTuple):
+    node: int
+
+
+class Freeze(NamedTuple):
+    node: int
+    frozen: bool
+
+
+class Spoil(NamedTuple):
+    node: int
+    kind: str
+    now_ms: int
+
+
+class Audit(NamedTuple):
+    """Which of these readings, whose samples were never answered, reached the flash?"""
+
+    node: int
+    times: list[int]
+
+
+class Saved(NamedTuple):
+    node: int
+    times: list[int]
+
+
+class Died(NamedTuple):
+    """A process ended unasked. A negative `exit_code` is the signal that killed it."""
+
+    node: int
+    life: int
+    exit_code: int
+
+
+Command = Start | Kill | Freeze | Spoil | Audit
+Notice = Saved | Died
+
+
+@dataclass(frozen=True)
+class Share:
+    """One host's part of a run."""
+
+    stations: Mapping[int, Station]
+    firmware: Firmware
+    node_folder: Path
+    medium: Rendezvous
+
+
+class Host(Protocol):
+    def post(self, command: Command) -> None: ...
+
+    def notices(self) -> list[Notice]:
+        """What has happened since the last call. Does not block."""
+
+    def close(self) -> list[Notice]:
+        """Finish the commands posted, end every process, and return the last notices."""
+
+
+class LocalHost:
+    """The host of this machine: a lean process that forks the nodes. If it is killed, they die too."""
+
+    def __init__(self, share: Share) -> None:
+        self._share = share
+        self._lives: dict[int, int] = {}
+        self._spawn()
+
+    def post(self, command: Command) -> None:
+        if isinstance(command, Start):
+            self._lives[command.node] = command.life
+        tell(self._pipe, command)
+
+    def notices(self) -> list[Notice]:
+        notices, gone = self._read(timeout_s=0)
+        if gone:
+            if (exit_code := self._reap()) >= 0:
+                raise ChildProcessError(f"the process that forks the nodes failed with code {exit_code}")
+            notices += [Died(node, life, -signal.SIGKILL) for node, life in self._lives.items()]
+            self._spawn()
+        return notices
+
+    def close(self) -> list[Notice]:
+        if self._pipe.closed:
+            return []
+        self._process.send_signal(signal.SIGCONT)
+        tell(self._pipe, None)
+        notices, _ = self._read(timeout_s=None)
+        self._reap()
+        return notices
+
+    def _spawn(self) -> None:
+        self._process, self._pipe = spawn("meshjoin.emulator.processes.forker")
+        tell(self._pipe, self._share)
+
+    def _reap(self) -> int:
+        self._pipe.close()
+        return self._process.wait()
+
+    def _read(self, timeout_s: float | None) -> tuple[list[Notice], bool]:
+        """The notices in the pipe, and whether its other end is gone."""
+        notices: list[Notice] = []
+        try:
+            while self._pipe.poll(timeout_s):
+                notices += self._pipe.recv()
+        except (EOFError, ConnectionError):
+            return notices, True
+        return notices, False

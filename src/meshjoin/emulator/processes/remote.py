@@ -1,0 +1,129 @@
+"""A program in another process, as a `Device` of the world.
+
+A fault of the scenario first lets the process answer what it was already told, then sends a real
+signal. A mishap goes the other way: a process that is killed or falls silent becomes an outage of
+the world, so that the mesh and the run folder agree with what really happened.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from meshjoin.deployment import Values
+from meshjoin.emulator.board import Usage
+from meshjoin.emulator.mote import Mote, Reading
+from meshjoin.emulator.processes.host import Audit, Died, Freeze, Host, Kill, Spoil, Start
+from meshjoin.emulator.processes.switchboard import Event, Line, Switchboard
+from meshjoin.emulator.processes.worker import Answer
+from meshjoin.emulator.world import World
+from meshjoin.scenario.model import Fault
+from meshjoin.wire.frame import Frame
+
+# How far mesh time may pass an unanswered event. A frame waits out the hop latency anyway, so only
+# the excess over that is visible, as a slow CPU. A sample waits for a real disk, and starts nothing urgent.
+SLOW_CPU_MS = 30
+SLOW_FLASH_MS = 500
+RESTART_AFTER_MS = 1_000
+SAMPLES = ("sample", "sample_as_power_fails")
+
+
+@dataclass(frozen=True)
+class Context:
+    """What all the devices of a run share. `wait_until` attends to the processes while mesh time stands."""
+
+    world: World
+    switchboard: Switchboard
+    wait_until: Callable[[Callable[[], bool]], None]
+
+
+class RemoteDevice:
+    def __init__(self, mote: Mote, host: Host, context: Context, patience_s: float) -> None:
+        self._mote, self._host, self._context, self._patience_s = mote, host, context, patience_s
+        self._agenda = context.world.agenda
+        self._lookahead_us = (context.world.settings.radio.hop_latency_ms + SLOW_CPU_MS) * 1000
+        self._life = 0
+        self._line: Line | None = None
+        self._past_lives, self._since_boot = Usage(), tuple(Usage())
+        self._silence: int | None = None  # the number of the outage that stands for it
+        self._frozen = False
+
+    @property
+    def settled(self) -> bool:
+        """No answer is worth waiting for."""
+        return self._line is None or self._line.silent or not self._line.unanswered
+
+    def boot(self, now_ms: int) -> None:
+        self._life += 1
+        self._line = Line(self._mote.node, self._life, self, self._patience_s)
+        self._context.switchboard.connect(self._line)
+        self._host.post(Start(self._mote.node, self._life))
+        self.call("boot", now_ms)
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        self._send(method, now_ms, tuple(args[0]) if method == "on_frame" else args, self._lookahead_us)
+
+    def sample(self, now_ms: int, values: Values | None) -> None:
+        self._send("sample", now_ms, (values,), SLOW_FLASH_MS * 1000)
+
+    def cut_power(self, while_writing: Reading | None) -> None:
+        if while_writing:
+            self.call("sample_as_power_fails", *while_writing)
+        self._context.wait_until(lambda: self.settled)
+        self.kill()
+
+    def kill(self) -> None:
+        self._host.post(Kill(self._mote.node))
+        self._end_life()
+
+    def spoil_flash(self, kind: str, now_ms: int) -> None:
+        self._host.post(Spoil(self._mote.node, kind, now_ms))
+
+    def freeze(self, frozen: bool) -> None:
+        self._context.wait_until(lambda: not frozen or self.settled)
+        frozen = frozen and self._silence is None  # a silent process must stay free to answer
+        if frozen != self._frozen:
+            self._frozen = frozen
+            self._host.post(Freeze(self._mote.node, frozen))
+
+    def usage(self) -> Usage:
+        return self._past_lives.followed_by(Usage(*self._since_boot))
+
+    def answered(self, event: Event, answer: Answer) -> None:
+        outbox, wake_at_ms, self._since_boot, result = answer
+        self._mote.take_effects(event.sent_us, [Frame(*fields) for fields in outbox], wake_at_ms)
+        if result and event.method in SAMPLES:
+            self._mote.note_saved(event.now_ms)
+
+    def silence_changed(self, silent: bool) -> None:
+        world = self._context.world
+        if silent:
+            self._silence = world.inject(Fault(self._agenda.now_ms, None, "pause", (self._mote.node,)))
+        elif self._silence is not None:
+            world.end(self._silence)
+            self._silence = None
+
+    def died(self, death: Died) -> None:
+        if self._line is None or death.life != self._life:
+            return
+        if death.exit_code >= 0:  # a bug, which an outage would only excuse
+            raise ChildProcessError(f"the program of node {death.node} failed: see the error above")
+        self._end_life()
+        now_ms = self._agenda.now_ms
+        self._context.world.inject(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (death.node,)))
+
+    def _send(self, method: str, now_ms: int, args: tuple[Any, ...], lookahead_us: int) -> None:
+        if self._line:
+            now_us = self._agenda.now_us
+            self._context.switchboard.send(
+                self._line, Event(now_us, now_us + lookahead_us, method, now_ms, args)
+            )
+
+    def _end_life(self) -> None:
+        line, self._line = self._line, None
+        if line is None:
+            return
+        self._context.switchboard.disconnect(line)
+        self._past_lives, self._since_boot, self._frozen = self.usage(), tuple(Usage()), False
+        self.silence_changed(False)
+        if in_doubt := [event.now_ms for event in line.unanswered if event.method in SAMPLES]:
+            self._host.post(Audit(line.node, in_doubt))

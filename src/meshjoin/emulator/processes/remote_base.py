@@ -1,0 +1,102 @@
+"""The base's process from the medium's side: keeping it, and serving the service inside it."""
+
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from meshjoin.deployment import BASE
+from meshjoin.emulator.mote import Mote
+from meshjoin.emulator.processes.base_process import BaseSetup
+from meshjoin.emulator.processes.children import spawn, tell
+from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start
+from meshjoin.emulator.processes.remote import Context, RemoteDevice
+from meshjoin.emulator.processes.switchboard import Event
+from meshjoin.emulator.processes.worker import Answer
+from meshjoin.scenario.model import Fault
+
+ORDERS = ("submit", "drop")
+POLL_EVERY_S = 0.025  # real time: the longest that a call from the service waits for an idle base
+# Real time for the service to tell its client of a fault, which may well kill the service.
+FAULT_NOTICE_S = 0.2
+
+
+class BaseHost:
+    """A `Host` of the base alone. Its store is on a proper disk, which no fault spoils."""
+
+    def __init__(self, setup: BaseSetup, pid_path: Path) -> None:
+        self._setup, self._pid_path = setup, pid_path
+        self._process: subprocess.Popen[bytes] | None = None
+        self._life = 0
+
+    def post(self, command: Command) -> None:
+        match command:
+            case Start(_, life):
+                self._life = life
+                self._process, pipe = spawn("meshjoin.emulator.processes.base_process")
+                self._pid_path.write_text(f"{self._process.pid}\n")
+                with pipe:
+                    tell(pipe, (self._setup, life))
+            case Kill():
+                self.close()
+            case Freeze(_, frozen) if self._process:
+                self._process.send_signal(signal.SIGSTOP if frozen else signal.SIGCONT)
+
+    def notices(self) -> list[Notice]:
+        if self._process is None or (exit_code := self._process.poll()) is None:
+            return []
+        self.close()
+        return [Died(BASE, self._life, exit_code)]
+
+    def close(self) -> list[Notice]:
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+            self._pid_path.unlink(missing_ok=True)
+        return []
+
+
+class RemoteBase(RemoteDevice):
+    def __init__(self, mote: Mote, host: BaseHost, context: Context, patience_s: float, speed: float) -> None:
+        super().__init__(mote, host, context, patience_s)
+        self._speed = speed
+        self._unconfirmed: list[tuple[str, tuple[Any, ...]]] = []
+
+    def boot(self, now_ms: int) -> None:
+        """Orders that died with the last process are given again. Repeating one does no harm."""
+        super().boot(now_ms)
+        for method, args in self._unconfirmed:
+            super().call(method, now_ms, *args)
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        if method in ORDERS:
+            self._unconfirmed.append((method, args))
+        super().call(method, now_ms, *args)
+
+    def keep_polling(self) -> None:
+        if self._mote.running:
+            self.call("poll", self._agenda.now_ms)
+        self._agenda.at(self._agenda.now_us + round(POLL_EVERY_S * self._speed * 1e6), self.keep_polling)
+
+    def answered(self, event: Event, answer: Answer) -> None:
+        super().answered(event, answer)
+        if event.method in ORDERS:
+            del self._unconfirmed[0]
+        elif event.method == "poll":
+            for ticket, what, args in answer[-1]:
+                try:
+                    outcome = (self._inject if what == "inject" else self._storm)(*args), None
+                except ValueError as error:
+                    self.call("resolve", self._agenda.now_ms, ticket, None, str(error))
+                else:
+                    self.call("resolve", self._agenda.now_ms, ticket, *outcome)
+
+    def _inject(self, kind: str, nodes: list[int], duration_ms: int | None) -> object:
+        start_ms = self._agenda.now_ms + round(FAULT_NOTICE_S * self._speed * 1000)
+        end_ms = None if duration_ms is None else start_ms + duration_ms
+        self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes)))
+        return start_ms, end_ms
+
+    def _storm(self, x: float, y: float, radius_m: float, duration_ms: int, values: Any) -> object:
+        return self._context.world.storm(x, y, radius_m, self._agenda.now_ms + duration_ms, values)

@@ -1,0 +1,101 @@
+"""The loop inside each program's process: take the medium's events in order, and answer each.
+
+The process has no clock of its own. Every event carries the mesh time, so the clocks of the
+machines do not matter.
+"""
+
+import ctypes
+import os
+import signal
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+from meshjoin.emulator.board import Board, Usage
+from meshjoin.emulator.processes.datagrams import DATAGRAM_BYTES, Address, Seal, Streams
+from meshjoin.node.ports import Program
+from meshjoin.wire.frame import Frame
+
+HELLO_EVERY_S = 0.5
+_PR_SET_PDEATHSIG = 1
+_prctl = ctypes.CDLL(None).prctl
+
+Answer = tuple[list[tuple[Any, ...]], int, tuple[int, ...], Any]
+"""The outbox, the wake time, the usage since boot, and a result that depends on the event."""
+
+
+@dataclass(frozen=True)
+class Rendezvous:
+    """Where the medium listens, and the secret that it accepts."""
+
+    address: Address
+    secret: bytes
+
+
+def die_with(parent_pid: int) -> None:
+    """Have the kernel kill this process when its parent ends, even while this one is stopped."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def serve(medium: Rendezvous, node: int, life: int, respond: Callable[..., Answer]) -> None:
+    """Call `respond(method, now_ms, *args)` once for each event, until killed."""
+    events, answers = Seal.both_ways(medium.secret)
+    streams, exchange = Streams(), 0
+    reply = answers.pack(node, life, exchange, b"")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as line:
+        line.connect(medium.address)
+        line.settimeout(HELLO_EVERY_S)
+        while True:
+            with suppress(OSError):  # to us, a network that is down only loses datagrams
+                line.send(reply)
+            datagram = events.unpack(_receive(line))
+            if datagram and datagram[:3] == (node, life, exchange + 1):
+                if exchange == 0:
+                    line.settimeout(None)
+                exchange += 1
+                for event in streams.receive(datagram.chunk):
+                    streams.put(respond(*event))
+                reply = answers.pack(node, life, exchange, streams.next_chunk())
+
+
+def _receive(line: socket.socket) -> bytes:
+    while True:
+        try:
+            return line.recv(DATAGRAM_BYTES)
+        except TimeoutError:
+            return b""
+        except OSError:
+            continue  # the network's complaint about an earlier datagram
+
+
+def deliver(program: Program, method: str, now_ms: int, args: tuple[Any, ...]) -> None:
+    if method == "on_frame":
+        program.on_frame(now_ms, Frame(*args))
+    else:
+        getattr(program, method)(now_ms, *args)
+
+
+def answer(program: Program, usage: Usage, result: object = None) -> Answer:
+    outbox = [(int(f.src), int(f.dst), int(f.counter), f.payload, f.tag) for f in program.outbox]
+    program.outbox.clear()
+    return outbox, int(program.wake_at_ms), tuple(usage), result
+
+
+def respond_as_node(board: Board, method: str, now_ms: int, *args: Any) -> Answer:
+    """The result of a sample is whether it saved a reading."""
+    saved = False
+    if method == "boot":
+        board.boot(now_ms)
+    elif method == "sample":
+        saved = board.sample(now_ms, *args)
+    elif method == "sample_as_power_fails":
+        saved = board.sample_as_power_fails(now_ms, *args)
+    else:
+        board.chip.now_ms = now_ms
+        deliver(board.program, method, now_ms, args)
+    return answer(board.program, board.usage(), saved)
