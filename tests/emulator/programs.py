@@ -5,6 +5,7 @@ Each keeps a diary of the events it was given. The base's store is a file of JSO
 
 import json
 import struct
+import time
 from collections import deque
 from pathlib import Path
 from zlib import crc32
@@ -110,6 +111,29 @@ class Sink:
 
     def _note(self, *entry):
         print(json.dumps(entry), file=self.store)
+
+
+class SlowSink(Sink):
+    def submit(self, now_ms, sql, submitted_ms=None):
+        time.sleep(1)
+
+
+def operator(handle, name):
+    """A service. In the base's first life it tries everything and crashes it; in the second it drops."""
+    if name in handle.store_path.read_text():
+        handle.call(lambda base, now_ms: base.drop(now_ms, name))
+        return
+    handle.call(lambda base, now_ms: base.submit(now_ms, name))
+    try:
+        handle.call(lambda base, now_ms: 1 / 0)
+    except ZeroDivisionError:
+        handle.call(lambda base, now_ms: base.submit(now_ms, "ZeroDivisionError"))
+    try:
+        handle.emulator.inject("crash", [9], 1)
+    except ValueError as error:
+        handle.call(lambda base, now_ms, text=str(error): base.submit(now_ms, text))
+    handle.emulator.storm(400, 0, 50, 10_000, {"rain": {"mm": 12.5}})
+    handle.emulator.inject("crash", [0], 1)
 
 
 class Archive:

@@ -5,8 +5,8 @@ moved, so no frame starves, and a later frame overtakes an earlier one only thro
 earlier one could not use.
 
 Every node has two lists of spans: when it is *deaf*, because it or a node that it can hear is
-speaking, and when it is *mute*, because it or a node that can hear it is listening. A frame and its
-acknowledgement are booked as separate spans, so two exchanges run side by side whenever their
+speaking, and when it is *mute*, because it is busy or a node that can hear it is listening. A frame and
+its acknowledgement are booked as separate spans, so two exchanges run side by side whenever their
 halves are compatible. That lets the base's neighbours receive while the base does.
 """
 
@@ -49,8 +49,8 @@ class Timetable:
         ]
         start_us = _first_gap(barred, earliest_us)
         ack_start_us = start_us + airtime_us
-        _mark((start_us, ack_start_us), self._deafened_by[src], self._muted_for[dst])
-        _mark((ack_start_us, start_us + exchange_us), self._deafened_by[dst], self._muted_for[src])
+        self._mark((start_us, ack_start_us), src, self._muted_for[dst])
+        self._mark((ack_start_us, start_us + exchange_us), dst, self._muted_for[src])
         return start_us
 
     def forget_past(self, now_us: int) -> None:
@@ -65,9 +65,16 @@ class Timetable:
         start_us = _first_gap([(start - airtime_us, end) for start, end in busy], earliest_us)
         if src not in self._muted_for_audience:
             nodes = {node for listener in self._links[src] for node in self._audible_at[listener]}
-            self._muted_for_audience[src] = [self._mute[node] for node in nodes | {src}]
-        _mark((start_us, start_us + airtime_us), self._deafened_by[src], self._muted_for_audience[src])
+            self._muted_for_audience[src] = [self._mute[node] for node in nodes]
+        self._mark((start_us, start_us + airtime_us), src, self._muted_for_audience[src])
         return start_us
+
+    def _mark(self, span: Span, speaker: int, muted: list[list[Span]]) -> None:
+        self._mute[speaker].append(span)
+        for spans in self._deafened_by[speaker]:
+            spans.append(span)
+        for spans in muted:
+            spans.append(span)
 
 
 def _prune(spans: list[Span], now_us: int) -> list[Span]:
@@ -85,10 +92,3 @@ def _first_gap(barred: list[Span], earliest_us: int) -> int:
         if end > earliest_us:
             earliest_us = end
     return earliest_us
-
-
-def _mark(span: Span, deafened: list[list[Span]], muted: list[list[Span]]) -> None:
-    for spans in deafened:
-        spans.append(span)
-    for spans in muted:
-        spans.append(span)

@@ -1,0 +1,12 @@
+"""A run for a test to kill, with one node stopped by a signal."""
+
+import sys
+from pathlib import Path
+
+from meshjoin.emulator.processes.driver import LiveRun, Options
+from tests.emulator.meshes import fault, line
+from tests.emulator.programs import RELAYS
+
+if __name__ == "__main__":
+    scenario = line(seconds=600, faults=[fault("pause", 0, None, 2)])
+    LiveRun(scenario, Path(sys.argv[1]), Options(speed=1, software=RELAYS)).run()

@@ -1,0 +1,23 @@
+from meshjoin.emulator.sensor import Sensor
+from tests.emulator.meshes import trace
+
+
+def ticks(sensor, count):
+    return [(sensor.due_ms, sensor.take()) for _ in range(count)]
+
+
+def test_ticks_are_never_more_than_a_period_apart():
+    sensor = Sensor(trace([12, 22, 23, 44], 7), period_ms=10)
+    assert ticks(sensor, 8) == [
+        (10, None), (12, (7,)), (22, (7,)), (23, (7,)), (33, None), (43, None), (44, (7,)), (54, None)
+    ]  # fmt: skip
+
+
+def test_an_override_changes_only_what_is_still_to_be_measured():
+    original = trace([0, 10, 20, 30], 7)
+    sensor = Sensor(original, period_ms=10)
+    sensor.take()
+    sensor.override(until_ms=30, values_by_column={0: 99})
+    assert ticks(sensor, 3) == [(10, (99,)), (20, (99,)), (30, (7,))]
+    assert sensor.trace.values[:, 0].tolist() == [7, 99, 99, 7]
+    assert original.values.max() == 7
