@@ -1,0 +1,140 @@
+"""What the faults did to each node, and so what the engine may be excused.
+
+Nobody can time a fault exactly, so every question has a benefit of the doubt built in: "may have
+been" stretches each fault by the slack at both ends, and "surely was" shrinks it.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.deployment import BASE
+from meshjoin.scenario.model import Fault, Scenario
+from meshjoin.scenario.topology import delivery_ratios, reaches_base, working_links
+from meshjoin.verify.record import Integers, Mask
+
+FOREVER_MS = 1 << 50
+SLACK_MS = 2000
+ROLLBACK_MS = 600_000
+
+NOT_SAMPLING = frozenset({"crash", "wipe", "rollback", "pause"})
+LOSES_LOG = frozenset({"wipe", "rollback"})
+
+
+class Spell(NamedTuple):
+    start_ms: int
+    end_ms: int
+    kind: str
+
+
+class Outages:
+    """Time is cut into epochs at every fault's edges. Nothing changes within one."""
+
+    def __init__(self, scenario: Scenario, faults: Iterable[Fault], slack_ms: int) -> None:
+        self.slack_ms = slack_ms
+        self._deployment = deployment = scenario.deployment
+        self._spells: dict[int, list[Spell]] = defaultdict(list)
+        self._partitions: list[tuple[Spell, Mask]] = []
+        for fault in sorted(faults, key=lambda fault: fault.start_ms):
+            spell = Spell(fault.start_ms, FOREVER_MS if fault.end_ms is None else fault.end_ms, fault.kind)
+            if fault.kind == "partition":
+                self._partitions.append((spell, np.isin([s.node for s in deployment.stations], fault.nodes)))
+            else:
+                for node in fault.nodes:
+                    self._spells[node].append(spell)
+        spells = [spell for spell, _ in self._partitions] + [
+            s for mine in self._spells.values() for s in mine
+        ]
+        self._epochs_ms = np.unique([-FOREVER_MS, *(edge for spell in spells for edge in spell[:2])])
+        self._radio_off = np.zeros((len(self._epochs_ms), len(deployment.stations)), dtype=bool)
+        for node, mine in self._spells.items():
+            for spell in mine:
+                during = (spell.start_ms <= self._epochs_ms) & (self._epochs_ms < spell.end_ms)
+                self._radio_off[during, deployment.index_of[node]] = True
+        self._cut_off = self._find_cut_off(scenario)
+
+    def _find_cut_off(self, scenario: Scenario) -> Mask:
+        links = working_links(delivery_ratios(scenario))
+        cut_off = []
+        for start_ms, radio_off in zip(self._epochs_ms, self._radio_off, strict=True):
+            usable = ~radio_off
+            for spell, side in self._partitions:
+                if spell.start_ms <= start_ms < spell.end_ms:
+                    usable &= side == side[0]
+            cut_off.append(~reaches_base(links, usable))
+        return np.array(cut_off)
+
+    def _epoch(self, time_ms: Integers) -> Integers:
+        return np.searchsorted(self._epochs_ms, time_ms, side="right") - 1
+
+    def radio_off(self, index: Integers, time_ms: Integers) -> Mask:
+        """As scheduled, with no slack."""
+        return self._radio_off[self._epoch(time_ms), index]
+
+    def radio_surely_off(self, index: Integers, time_ms: Integers) -> Mask:
+        before, after = (self.radio_off(index, time_ms + sign * self.slack_ms) for sign in (-1, 1))
+        return before & self.radio_off(index, time_ms) & after
+
+    def surely_apart(self, one: Integers, other: Integers, time_ms: Integers) -> Mask:
+        return self._apart(one, other, time_ms, -self.slack_ms)
+
+    def maybe_apart(self, one: Integers, other: Integers, time_ms: Integers) -> Mask:
+        return self._apart(one, other, time_ms, self.slack_ms)
+
+    def _apart(self, one: Integers, other: Integers, time_ms: Integers, stretch_ms: int) -> Mask:
+        apart = np.zeros(len(time_ms), dtype=bool)
+        for spell, side in self._partitions:
+            during = np.flatnonzero(_within(time_ms, spell, stretch_ms))
+            apart[during] |= side[one[during]] != side[other[during]]
+        return apart
+
+    def not_sampling(self, node: int, ts: Integers, stretch_ms: int) -> Mask:
+        stopped = np.zeros(len(ts), dtype=bool)
+        for spell in self._spells.get(node, ()):
+            if spell.kind in NOT_SAMPLING:
+                stopped |= _within(ts, spell, stretch_ms)
+        return stopped
+
+    def maybe_cut_off(self, from_ms: int, to_ms: int) -> Mask:
+        """For each station, whether it may have been cut off at some moment of the span."""
+        first, last = self._epoch(np.array([from_ms - self.slack_ms, to_ms + self.slack_ms]))
+        return np.logical_or.reduce(self._cut_off[first : last + 1])
+
+    def changes_ms(self, from_ms: int, to_ms: int) -> list[int]:
+        """The last moments, within the span, before a fault may start or end."""
+        moments = self._epochs_ms - self.slack_ms - 1
+        return moments[(moments >= from_ms) & (moments < to_ms)].tolist()
+
+    def has_hole(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
+        station = self._deployment.stations[self._deployment.index_of[node]]
+        margin_ms = self._deployment.settings.tables[station.kind].period_ms + self.slack_ms
+        return any(
+            spell.kind in NOT_SAMPLING
+            and spell.end_ms >= window_start_ms - margin_ms
+            and (
+                spell.start_ms <= window_end_ms + margin_ms
+                or (spell.kind in LOSES_LOG and spell.start_ms <= by_ms + self.slack_ms)
+            )
+            for spell in self._spells.get(node, ())
+        )
+
+    def log_losses(self) -> Iterator[tuple[int, int, int]]:
+        """(node, from_ms, at_ms): at `at_ms` the node may lose the readings that it took since `from_ms`."""
+        for node, mine in self._spells.items():
+            for spell in mine:
+                if spell.kind in LOSES_LOG:
+                    from_ms = spell.start_ms - ROLLBACK_MS if spell.kind == "rollback" else 0
+                    yield node, from_ms - self.slack_ms, spell.start_ms
+
+    def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
+        """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""
+        for spell in self._spells.get(BASE, ()):
+            if spell.kind in NOT_SAMPLING and spell.start_ms - self.slack_ms <= from_ms + needed_ms:
+                from_ms = max(from_ms, spell.end_ms + self.slack_ms)
+        return from_ms + needed_ms
+
+
+def _within(time_ms: Integers, spell: Spell, stretch_ms: int) -> Mask:
+    return (time_ms >= spell.start_ms - stretch_ms) & (time_ms < spell.end_ms + stretch_ms)

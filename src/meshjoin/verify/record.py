@@ -1,0 +1,159 @@
+"""A run folder, loaded but not yet believed.
+
+Frames refer to nodes by their position in `Deployment.stations`; everything else keeps node ids.
+"""
+
+import json
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from meshjoin.deployment import Deployment
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.rows import read_rows, read_text
+from meshjoin.verify.violation import seconds
+
+Integers = NDArray[np.int64]
+Mask = NDArray[np.bool_]
+
+EVERYONE = -1  # the addressee of a broadcast
+
+
+class Report(NamedTuple):
+    report: int
+    query: str
+    window_start: int
+    window_end: int
+    reported_at: int
+    revision: int
+    status: str
+    missing: Sequence[int]
+
+    @property
+    def title(self) -> str:
+        return f"{self.query}, window to {seconds(self.window_end)}, revision {self.revision}"
+
+
+class Admission(NamedTuple):
+    query: str
+    admitted: bool
+    reason: str | None
+
+
+@dataclass(frozen=True, eq=False)
+class Frames:
+    """Transmissions in order of their start. Node `heard_by[i]` heard frame `heard_frame[i]`."""
+
+    queued_us: Integers
+    start_us: Integers
+    end_us: Integers
+    src: Integers
+    dst: Integers
+    payload_bytes: Integers
+    ack: Mask
+    heard_frame: Integers
+    heard_by: Integers
+
+
+@dataclass(frozen=True, eq=False)
+class Record:
+    folder: Path
+    strategy: str
+    speed: float | None
+    admissions: list[Admission]
+    reports: list[Report]  # in order of publication
+    saved: pa.Table
+    peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
+
+    def rows(self, query: str) -> pa.Table | None:
+        path = self.folder / "rows" / f"{query}.parquet"
+        return _read_parquet(path, ["report"]) if path.exists() else None
+
+    def queries_with_rows(self) -> list[str]:
+        return sorted(path.stem for path in self.folder.glob("rows/*.parquet"))
+
+
+def read_record(folder: Path) -> Record:
+    if not folder.is_dir():
+        raise ScenarioError.at(folder, None, "there is no such run folder")
+    try:
+        run = _read_json(folder / "run.json")
+        strategy, speed = run["strategy"], run["speed"]
+        admissions = [
+            Admission(entry["query"], entry["admitted"], entry.get("reason"))
+            for entry in _read_json(folder / "admission.json")
+        ]
+    except (KeyError, TypeError) as error:
+        raise ScenarioError.at(folder, None, f"run.json or admission.json is malformed: {error}") from None
+    reports = _read_parquet(folder / "reports.parquet", Report._fields).sort_by("report")
+    memory = read_rows(folder / "memory.csv", ["node", "peak_ram_bytes", "peak_flash_bytes"])
+    return Record(
+        folder=folder,
+        strategy=strategy,
+        speed=speed,
+        admissions=admissions,
+        reports=[Report(*row) for row in zip(*(reports[f].to_pylist() for f in Report._fields), strict=True)],
+        saved=_read_parquet(folder / "saved.parquet", ["node", "ts"]),
+        peaks_bytes={
+            row.integer("node"): (row.integer("peak_ram_bytes"), row.integer("peak_flash_bytes"))
+            for row in memory
+        },
+    )
+
+
+def read_frames(folder: Path, deployment: Deployment) -> Frames:
+    path = folder / "frames.parquet"
+    table = _read_parquet(path, ["queued_us", "start_us", "src", "dst", "data", "ack", "heard"])
+    table = table.sort_by("start_us").combine_chunks()
+    ids = np.array([station.node for station in deployment.stations])
+
+    def indices(nodes: Integers) -> Integers:
+        if len(strangers := np.setdiff1d(nodes, ids)):
+            raise ScenarioError.at(path, None, f"node {strangers[0]} is not in this scenario")
+        return np.searchsorted(ids, nodes)
+
+    start_us, dst = integers(table["start_us"]), integers(table["dst"])
+    payload_bytes, radio = integers(pc.binary_length(table["data"])), deployment.settings.radio
+    dst[dst != EVERYONE] = indices(dst[dst != EVERYONE])
+    return Frames(
+        queued_us=integers(table["queued_us"]),
+        start_us=start_us,
+        end_us=start_us + (radio.overhead_bytes + payload_bytes) * 8_000_000 // radio.bitrate,
+        src=indices(integers(table["src"])),
+        dst=dst,
+        payload_bytes=payload_bytes,
+        ack=table["ack"].to_numpy().astype(bool),
+        heard_frame=np.repeat(np.arange(len(table)), integers(pc.list_value_length(table["heard"]))),
+        heard_by=indices(integers(pc.list_flatten(table["heard"]))),
+    )
+
+
+def integers(column: pa.ChunkedArray) -> Integers:
+    return column.to_numpy().astype(np.int64)
+
+
+def _read_json(path: Path) -> Any:
+    try:
+        return json.loads(read_text(path))
+    except json.JSONDecodeError as error:
+        raise ScenarioError.at(path, error.lineno, error.msg) from None
+
+
+def _read_parquet(path: Path, required: Sequence[str]) -> pa.Table:
+    try:
+        with pq.ParquetFile(path) as file:
+            table = file.read()
+    except (OSError, pa.ArrowException):
+        problem = "is not a readable Parquet file" if path.exists() else "is missing"
+        raise ScenarioError.at(path, None, problem) from None
+    for name in required:
+        if name not in table.column_names or table.column(table.column_names.index(name)).null_count:
+            raise ScenarioError.at(path, None, f"needs a value for {name} in every row")
+    return table

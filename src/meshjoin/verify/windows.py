@@ -1,0 +1,82 @@
+"""Is every owed window reported once, in order and on time, and revised by the rules?
+
+These checks need only the reports. Who may be named is in `naming`, and the rows are in `rows`.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from itertools import pairwise
+
+from meshjoin.deployment import Settings
+from meshjoin.verify.outages import Outages
+from meshjoin.verify.question import Question
+from meshjoin.verify.record import Record, Report
+from meshjoin.verify.violation import Promise, Violation, seconds
+
+
+def by_window(reports: Sequence[Report]) -> dict[int, list[Report]]:
+    """Each window's reports in order of publication, keyed by its start."""
+    windows = defaultdict(list)
+    for report in reports:
+        windows[report.window_start].append(report)
+    return dict(windows)
+
+
+def with_expiry(reports: Sequence[Report], finish_ms: int) -> Iterator[tuple[Report, int]]:
+    """Each report, and until when it was the latest word on its window."""
+    for revisions in by_window(reports).values():
+        yield from zip(revisions, [*(later.reported_at for later in revisions[1:]), finish_ms], strict=True)
+
+
+def check_publication(record: Record, admitted: Collection[str]) -> Iterator[Violation]:
+    for earlier, later in pairwise(record.reports):
+        if earlier.report == later.report:
+            yield Violation(Promise.IN_ORDER, f"two reports have the number {later.report}")
+        if later.reported_at < earlier.reported_at:
+            yield Violation(Promise.IN_ORDER, f"{later.title}: has a higher number than a later report")
+    for query, count in Counter(report.query for report in record.reports).items():
+        if query not in admitted:
+            yield Violation(Promise.IN_ORDER, f"{query}: has {count} reports, but was not admitted")
+    for query in record.queries_with_rows():
+        if query not in admitted and record.rows(query):
+            yield Violation(Promise.EXACT, f"{query}: has rows, but was not admitted")
+
+
+def check_order(question: Question, reports: Sequence[Report]) -> Iterator[Violation]:
+    for report in reports:
+        size_ms = report.window_end - report.window_start
+        if report.window_start not in question.owed_starts_ms or size_ms != question.size_ms:
+            yield Violation(Promise.IN_ORDER, f"{report.title}: this window is not owed")
+        if report.reported_at < report.window_end:
+            yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")
+    for earlier, later in pairwise(report for report in reports if report.revision == 0):
+        if later.window_start <= earlier.window_start:
+            yield Violation(Promise.IN_ORDER, f"{later.title}: came after {earlier.title}")
+
+
+def check_revisions(reports: Sequence[Report]) -> Iterator[Violation]:
+    for revisions in by_window(reports).values():
+        for expected, report in enumerate(revisions):
+            if report.revision != expected:
+                yield Violation(Promise.IN_ORDER, f"{report.title}: should be revision {expected}")
+            if report.status != ("incomplete" if report.missing else "complete"):
+                detail = f"{report.title}: is {report.status}, and names {len(report.missing)} nodes"
+                yield Violation(Promise.NEVER_PARTIAL, detail)
+        for earlier, later in pairwise(revisions):
+            if earlier.status == "complete":
+                yield Violation(Promise.NOT_LOST, f"{later.title}: follows a complete report")
+
+
+def check_deadlines(
+    question: Question, reports: Sequence[Report], settings: Settings, outages: Outages
+) -> Iterator[Violation]:
+    windows = by_window(reports)
+    last_reported_ms = max(windows, default=-1)
+    for start_ms in question.owed_starts_ms:
+        end_ms = start_ms + question.size_ms
+        due_ms = outages.base_has_had_ms(end_ms, settings.deadline_ms)
+        if start_ms in windows:
+            if (first := windows[start_ms][0]).reported_at > due_ms:
+                yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")
+        elif due_ms <= settings.finish_ms or start_ms < last_reported_ms:
+            yield Violation(Promise.IN_ORDER, f"{question.name}, window to {seconds(end_ms)}: never reported")

@@ -1,0 +1,8 @@
+import pytest
+
+from tests.verify.handmade import Handmade
+
+
+@pytest.fixture
+def run(tmp_path):
+    return Handmade(tmp_path)

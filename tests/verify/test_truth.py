@@ -1,0 +1,60 @@
+import pyarrow as pa
+import pytest
+
+from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.verify.question import NotAQuestion, understand
+from meshjoin.verify.truth import Truth
+from tests.verify.handmade import EVERY_PAIR, FAR_PROBE, GAUGE, PROBE, scenario_asking
+
+SCENARIO = scenario_asking(EVERY_PAIR)
+HALF_MINUTES = "WINDOW TUMBLING (SIZE 30 SECONDS)"
+
+
+def answer(sql: str, saved: list[tuple[int, int]]):
+    truth = Truth(SCENARIO, pa.Table.from_pylist([{"node": node, "ts": ts} for node, ts in saved]), threads=1)
+    one, other = truth.answer(understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings))
+    ids = [station.node for station in SCENARIO.deployment.stations]
+    pairs = sorted((ids[a], ids[b]) for a, b in zip(one, other, strict=True))
+    return pairs, truth.db.execute("SELECT window_start, c0 FROM truth ORDER BY ALL").fetchall()
+
+
+def test_two_readings_join_in_every_hopping_window_that_holds_both():
+    sql = """CREATE QUERY q AS SELECT s.ts - r.ts FROM rain r JOIN soil s ON s.node = 30
+        WINDOW HOPPING (SIZE 50 SECONDS, ADVANCE BY 20 SECONDS)"""
+    _, rows = answer(sql, [(GAUGE, 203_000), (PROBE, 206_000), (PROBE, 226_000)])
+    assert rows == [(160_000, 3000), (180_000, 3000), (180_000, 23_000), (200_000, 3000), (200_000, 23_000)]
+
+
+@pytest.mark.parametrize(
+    ("condition", "probes"),
+    [
+        ("ST_DWithin(r.pos, s.pos, 200)", [PROBE]),
+        ("ST_DWithin(r.pos, s.pos, 199.99)", []),
+        ("NOT ST_DWithin(s.pos, r.pos, 399)", [FAR_PROBE]),
+        ("(r.mm > 99 AND (s.x > 500))", [FAR_PROBE]),
+        ("r.mm > 99 OR s.x > 500", [PROBE, FAR_PROBE]),
+    ],
+)
+def test_sources_come_from_the_static_conjuncts_alone(condition, probes):
+    sql = f"CREATE QUERY q AS SELECT r.mm FROM rain r JOIN soil s ON {condition} {HALF_MINUTES}"
+    assert answer(sql, [(GAUGE, 3000)])[0] == [(GAUGE, probe) for probe in probes]
+
+
+def test_comments_and_case_do_not_matter():
+    sql = """create query q as -- WINDOW TUMBLING (SIZE 1 SECONDS)
+        select '--' from Soil a join SOIL b on a.node = b.node window tumbling (size 1 minute) /* done */"""
+    assert answer(sql, [(PROBE, 126_000)])[1] == [(120_000, "--")]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT r.mm FROM rain r",
+        "SELECT r.mm FROM rain r LEFT JOIN soil s ON true",
+        "SELECT r.mm FROM rain r JOIN snow s ON true",
+        "SELECT FROM WHERE ((",
+    ],
+)
+def test_what_the_contract_does_not_define_has_no_truth(select):
+    with pytest.raises(NotAQuestion):
+        answer(f"CREATE QUERY q AS {select} {HALF_MINUTES}", [(GAUGE, 3000)])
