@@ -49,7 +49,7 @@ def read_scenario(folder: Path | str) -> Scenario:
         deployment=Deployment(manifest.settings, stations, history),
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
-        queries=_read_queries(folder / "queries.sql", folder / "schedule.csv"),
+        queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),
         faults=read_faults(faults, nodes) if faults.exists() else (),
         links=_read_links(links, nodes) if links.exists() else None,
         readings=readings,
@@ -103,8 +103,11 @@ def static_column(rows: Sequence[Row], name: str) -> Sequence[int | str]:
     return [int(cell) for cell in cells]
 
 
-def _read_queries(path: Path, schedule: Path) -> tuple[ScheduledQuery, ...]:
-    queries = [ScheduledQuery(each.name, each.sql) for each in split_statements(read_text(path))]
+def read_queries(path: Path) -> tuple[ScheduledQuery, ...]:
+    return tuple(ScheduledQuery(each.name, each.sql) for each in split_statements(read_text(path)))
+
+
+def _scheduled(queries: Sequence[ScheduledQuery], schedule: Path) -> tuple[ScheduledQuery, ...]:
     names = {query.name for query in queries}
     times: dict[str, tuple[int, int | None]] = {}
     for row in read_rows(schedule, SCHEDULE_COLUMNS) if schedule.exists() else ():

@@ -82,8 +82,11 @@ class Recipe:
             "burst": (1, 100),
             "deadline_s": (1, math.inf),
             "battery_spread": (0, 0.99),
+            "loss": (0, 0.99),
+            "ram_bytes": (1, math.inf),
+            "battery_j": (0.001, math.inf),
         }
-        for name, value in vars(self).items():
+        for name, value in (vars(self) | vars(self.radio) | vars(self.hardware)).items():
             least, most = limits.get(name, (0, 1 if name.endswith("_share") else math.inf))
             if isinstance(value, int | float) and not least <= value <= most:
                 raise ScenarioError(f"{name} must be between {least} and {most}, not {value}")

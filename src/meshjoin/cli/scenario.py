@@ -1,0 +1,157 @@
+"""`meshjoin scenario`: generate a scenario, import one from field data, or look one over."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import asdict, replace
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.deployment import Radio
+from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
+from meshjoin.scenario.model import Scenario
+
+app = typer.Typer(no_args_is_help=True, help="Generate, import and check scenarios.")
+
+MOST_LISTED = 10
+NewFolder = Annotated[Path, Argument(help="Where to write the scenario. Must be new or empty.")]
+
+
+def _panel(title: str) -> Any:
+    return lambda text: Option(help=text, rich_help_panel=title, show_default=False)
+
+
+_map, _time, _sensors, _load = map(
+    _panel, ("Map and radio", "Time", "Weather and sensors", "Queries and faults")
+)
+
+
+@app.command()
+def new(
+    context: typer.Context,
+    folder: NewFolder,
+    preset: Annotated[str, Option(help=f"What to start from: {', '.join(PRESETS)}.")] = "storm",
+    seed: Annotated[int | None, Option(help="Another seed gives another map, weather and queries.")] = None,
+    nodes: Annotated[int | None, _map("Nodes besides the base.")] = None,
+    shape: Annotated[Shape | None, _map("How the nodes are laid out.")] = None,
+    distance_m: Annotated[int | None, _map("Length of the gorge, or distance to the regions.")] = None,
+    separation_m: Annotated[int | None, _map("Distance between the two regions.")] = None,
+    gauge_share: Annotated[float | None, _map("Share of sensors that are rain gauges.")] = None,
+    stream_share: Annotated[float | None, _map("Share of sensors in a third, wider table.")] = None,
+    sparse_ids: Annotated[bool | None, _map("Leave gaps between node ids.")] = None,
+    patchy: Annotated[bool | None, _map("Write links.csv, with links of every quality.")] = None,
+    loss: Annotated[float | None, _map("Share of frames that a link loses.")] = None,
+    loss_burst_ms: Annotated[int | None, _map("Mean length of a link's bad spell.")] = None,
+    ram_bytes: Annotated[int | None, _map("Each node's memory.")] = None,
+    battery_j: Annotated[float | None, _map("Each node's battery.")] = None,
+    battery_spread: Annotated[float | None, _map("Batteries are up to this share emptier.")] = None,
+    warmup_s: Annotated[int | None, _time("No window is owed before this.")] = None,
+    duration_s: Annotated[int | None, _time("The last window ends here.")] = None,
+    deadline_s: Annotated[int | None, _time("How soon after its end a window is due.")] = None,
+    must_last_season: Annotated[bool | None, _time("Refuse queries that would drain a node.")] = None,
+    weather: Annotated[Weather | None, _sensors("What the sky does.")] = None,
+    history: Annotated[Past | None, _sensors("What the planner is told of the past season.")] = None,
+    noise: Annotated[float | None, _sensors("Sensor noise; 1 is a good sensor.")] = None,
+    jitter_ms: Annotated[int | None, _sensors("Samples come up to this early or late.")] = None,
+    skip_share: Annotated[float | None, _sensors("Share of samples never taken.")] = None,
+    busy_share: Annotated[float | None, _sensors("Share of sensors that always sample in bursts.")] = None,
+    burst: Annotated[int | None, _sensors("How many times faster a burst is.")] = None,
+    queries: Annotated[int | None, _load("How many queries.")] = None,
+    workload: Annotated[Workload | None, _load("What kind of queries.")] = None,
+    scheduled_share: Annotated[float | None, _load("Share of queries that come late or go early.")] = None,
+    repeated_rows: Annotated[bool | None, _load("Include queries whose rows repeat.")] = None,
+    faults: Annotated[int | None, _load("How many faults.")] = None,
+) -> None:
+    """Generate a scenario from a preset. Any option overrides the preset's choice."""
+    from meshjoin.scenario.generate.build import generate
+
+    if preset not in PRESETS:
+        raise typer.BadParameter(f"choose from {', '.join(PRESETS)}", param_hint="--preset")
+    given = {name: value for name, value in context.params.items() if value is not None}
+    print(_describe(generate(_overridden(PRESETS[preset], given), folder)))
+
+
+def _overridden(recipe: Recipe, given: dict[str, Any]) -> Recipe:
+    """Options are named after the fields of the recipe, of its radio or of its hardware."""
+
+    def changed(part: Any) -> Any:
+        return replace(part, **{name: value for name, value in given.items() if name in vars(part)})
+
+    return replace(changed(recipe), radio=changed(recipe.radio), hardware=changed(recipe.hardware))
+
+
+@app.command("import")
+def import_(
+    folder: NewFolder,
+    stations: Annotated[Path, Option(help="CSV of station,kind,latitude,longitude, then any other columns.")],
+    readings: Annotated[
+        list[str],
+        Option(metavar="KIND=FILE", help="CSV of station,time, then the values. One for each kind."),
+    ],
+    queries: Annotated[Path | None, Option(help="CREATE QUERY statements.")] = None,
+    range_m: Annotated[float, Option(min=1, help="How far the radios reach.")] = Radio.range_m,
+    warmup_s: Annotated[int, Option(min=0, help="Time for the mesh to form before the first reading.")] = 900,
+) -> None:
+    """Make a scenario from your own stations and readings, and say what could not be used."""
+    from meshjoin.scenario.importer import Sources, import_scenario
+    from meshjoin.scenario.write import write_scenario
+
+    if not all("=" in each for each in readings):
+        raise typer.BadParameter("must look like rain=rain.csv", param_hint="--readings")
+    files = {kind: Path(file) for kind, file in (each.split("=", 1) for each in readings)}
+    scenario, remarks = import_scenario(Sources(stations, files, queries, range_m, warmup_s), folder)
+    write_scenario(scenario)
+    print(_describe(scenario), *remarks.rounded, sep="\n")
+    if remarks.unused:
+        (folder / "unused.txt").write_text("\n".join(remarks.unused) + "\n", encoding="utf-8")
+        print(f"{len(remarks.unused)} lines could not be used; {folder / 'unused.txt'} lists them all:")
+        print(*(f"  {line}" for line in remarks.unused[:MOST_LISTED]), sep="\n")
+
+
+@app.command()
+def check(
+    folder: Annotated[Path, Argument(help="A scenario folder.")],
+    as_json: Annotated[bool, Option("--json", help="Print the findings as JSON.")] = False,
+) -> None:
+    """Validate a scenario, and find its weak points. Exits 1 if a node cannot reach the base."""
+    from meshjoin.scenario.read import read_scenario
+    from meshjoin.scenario.topology import survey
+
+    scenario = read_scenario(folder)
+    found = survey(scenario)
+    if as_json:
+        print(json.dumps(asdict(found)))
+    else:
+        print(_describe(scenario))
+        print(
+            f"Up to {found.most_hops} hops; {found.mean_neighbours:.1f} neighbours a node, "
+            f"and {found.base_neighbours} at the base."
+        )
+        print(f"Cannot reach the base: {_listed(scenario, found.unreachable)}")
+        print(f"Sensors with no readings: {_listed(scenario, found.silent_sensors)}")
+        print(f"Single points of failure: {len(found.single_points) or 'none'}")
+        for node, stranded in sorted(found.single_points.items(), key=lambda item: -len(item[1])):
+            print(
+                f"  {_listed(scenario, [node])} is the only way to the base for {_listed(scenario, stranded)}"
+            )
+    raise typer.Exit(1 if found.unreachable else 0)
+
+
+def _describe(scenario: Scenario) -> str:
+    settings = scenario.deployment.settings
+    return (
+        f"{scenario.folder}: {len(scenario.deployment.stations) - 1} nodes, "
+        f"{sum(len(trace.ts) for trace in scenario.readings.values()):,} readings over "
+        f"{settings.duration_ms / 60_000:.0f} minutes, {len(scenario.queries)} queries, "
+        f"{len(scenario.faults)} faults."
+    )
+
+
+def _listed(scenario: Scenario, nodes: Sequence[int]) -> str:
+    """An imported node is shown with the name that its owners know it by."""
+    stations = [scenario.deployment.stations[scenario.deployment.index_of[n]] for n in nodes[:MOST_LISTED]]
+    names = [f"{s.node} ({s.static['station']})" if "station" in s.static else str(s.node) for s in stations]
+    more = f" and {len(nodes) - MOST_LISTED} more" if len(nodes) > MOST_LISTED else ""
+    return (", ".join(names) or "none") + more
