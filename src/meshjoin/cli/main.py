@@ -8,12 +8,16 @@ import sys
 
 import typer
 
+from meshjoin.cli import scenario, swarm, verify
 from meshjoin.scenario.model import ScenarioError
 
 USER_ERRORS: tuple[type[Exception], ...] = (ScenarioError, OSError)
 BAD_INPUT = 2
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app.add_typer(scenario.app, name="scenario")
+app.command()(verify.verify)
+app.command()(swarm.swarm)
 
 
 @app.callback()

@@ -1,0 +1,1 @@
+"""Experiments on the whole system: generated scenarios, simulated and verified in bulk."""

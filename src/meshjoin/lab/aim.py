@@ -1,0 +1,110 @@
+"""Faults aimed at the moments when they can do most harm.
+
+A random fault nearly always lands while the mesh is idle. These land on a window's end, in the
+seconds when the mesh collects and repairs, on the heels of a new query or of another fault, or on a
+relay that has acknowledged a frame and not yet passed it on.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.deployment import BASE
+from meshjoin.scenario.generate.faults import draw_fault, draw_kind
+from meshjoin.scenario.model import Fault, Scenario
+from meshjoin.verify.question import understand
+from meshjoin.verify.record import EVERYONE, Frames
+
+ROUND_MS = 60_000  # the mesh collects and repairs after each multiple of this
+COLLECTING_MS = 15_000
+REPAIRING_MS = 50_000
+AFTERMATH_MS = 20_000  # for a plan to spread, or a node that has returned to start catching up
+FORWARDING_US = 3_000_000  # a frame sent this soon after one was received is taken to carry it on
+
+
+class Handover(NamedTuple):
+    """At `at_ms`, `node` has acknowledged a frame, and has yet to send its next."""
+
+    at_ms: int
+    node: int
+
+
+def _window_end(scenario: Scenario, dice: Random) -> int:
+    settings = scenario.deployment.settings
+    question = understand(dice.choice(scenario.queries), settings)
+    end_ms = dice.choice(question.owed_starts_ms or [settings.warmup_ms]) + question.size_ms
+    return end_ms + dice.choice((-500, -1, 0, 1, 500))
+
+
+def _round_start(scenario: Scenario, dice: Random) -> int:
+    settings = scenario.deployment.settings
+    return ROUND_MS * dice.randint(settings.warmup_ms // ROUND_MS, settings.duration_ms // ROUND_MS)
+
+
+def _collection(scenario: Scenario, dice: Random) -> int:
+    return _round_start(scenario, dice) + dice.randint(0, COLLECTING_MS)
+
+
+def _repair(scenario: Scenario, dice: Random) -> int:
+    return _round_start(scenario, dice) + dice.randint(COLLECTING_MS, REPAIRING_MS)
+
+
+def _new_query(scenario: Scenario, dice: Random) -> int:
+    late_ms = [query.submit_ms for query in scenario.queries if query.submit_ms]
+    return dice.choice(late_ms or [0]) + dice.randint(0, AFTERMATH_MS)
+
+
+def _recovery(scenario: Scenario, dice: Random) -> int:
+    ends_ms = [fault.end_ms for fault in scenario.faults if fault.end_ms is not None]
+    return dice.choice(ends_ms) + dice.randint(0, AFTERMATH_MS) if ends_ms else _collection(scenario, dice)
+
+
+_MOMENTS: Sequence[Callable[[Scenario, Random], int]] = (
+    _window_end,
+    _collection,
+    _collection,
+    _repair,
+    _new_query,
+    _recovery,
+    _recovery,
+)
+
+
+def with_aimed_faults(scenario: Scenario, count: int, dice: Random) -> Scenario:
+    for _ in range(count):
+        start_ms = dice.choice(_MOMENTS)(scenario, dice)
+        scenario = _with(scenario, draw_fault(scenario.deployment, draw_kind(dice), start_ms, dice))
+    return scenario
+
+
+def with_fault_at_handover(scenario: Scenario, handover: Handover, dice: Random) -> Scenario:
+    kind = dice.choice(("crash", "crash", "wipe", "rollback", "pause", "sleep", "partition"))
+    return _with(scenario, draw_fault(scenario.deployment, kind, handover.at_ms, dice, handover.node))
+
+
+def _with(scenario: Scenario, fault: Fault) -> Scenario:
+    return replace(scenario, faults=tuple(sorted([*scenario.faults, fault], key=lambda f: f.start_ms)))
+
+
+def handovers(scenario: Scenario, frames: Frames) -> list[Handover]:
+    """The moments after warm-up when a relay holds a frame that its sender believes delivered."""
+    unicasts = np.flatnonzero(frames.dst != EVERYONE)
+    by_sender = unicasts[np.argsort(frames.src[unicasts], kind="stable")]
+    ack, onward = by_sender[:-1], by_sender[1:]
+    at_ms = frames.end_us[ack] // 1000 + 1
+    chosen = (
+        frames.ack[ack]
+        & np.isin(ack, frames.heard_frame)
+        & ~frames.ack[onward]
+        & (frames.src[ack] == frames.src[onward])
+        & (frames.src[ack] != BASE)
+        & (frames.start_us[onward] > at_ms * 1000)
+        & (frames.start_us[onward] < frames.end_us[ack] + FORWARDING_US)
+        & (at_ms >= scenario.deployment.settings.warmup_ms)
+    )
+    stations = scenario.deployment.stations
+    moments = zip(at_ms[chosen].tolist(), frames.src[ack[chosen]].tolist(), strict=True)
+    return sorted(Handover(time_ms, stations[index].node) for time_ms, index in moments)

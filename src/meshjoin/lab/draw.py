@@ -1,0 +1,101 @@
+"""From a seed to a trial: a scenario's recipe and a strategy.
+
+Every draw is within what the engine promises to handle, so any violation is a bug. In particular the
+load stays inside what the air can carry: a small mesh can ship all that it measures, and a full-size
+one gets only the operators' queries and rain that covers part of it.
+"""
+
+from dataclasses import dataclass, replace
+from random import Random
+
+from meshjoin.deployment import Hardware, Radio
+from meshjoin.scenario.generate.recipe import Past, Recipe, Shape, Weather, Workload
+
+FULL_SIZE_NODES = 900
+FULL_SIZE_WARMUP_S = 600
+LEAST_WARMUP_S = 240
+AUTO_SHARE = 0.7
+FIXED_STRATEGIES = ("ship-all", "filter-only", "path", "centroid", "region")
+NODES_PER_KM_OF_ROAD = 24  # enough for a road's relays to leave most nodes as sensors
+
+
+@dataclass(frozen=True)
+class Trial:
+    """`aimed_faults` come on top of the recipe's random ones."""
+
+    recipe: Recipe
+    strategy: str
+    aimed_faults: int
+
+
+def draw_trial(seed: int, full_size: bool = False) -> Trial:
+    dice = Random(f"trial {seed}")
+    recipe = _with_rough_sensors(_with_radio(Recipe(name=f"swarm-{seed}", seed=seed), dice), dice)
+    if full_size:
+        return Trial(_full_size(recipe, dice), "auto", aimed_faults=dice.randint(4, 12))
+    strategy = "auto" if dice.random() < AUTO_SHARE else dice.choice(FIXED_STRATEGIES)
+    return Trial(_small(recipe, dice), strategy, aimed_faults=dice.choice((0, 2, 3, 5, 8)))
+
+
+def _sometimes(dice: Random, share: float, *values: float) -> float:
+    return dice.choice(values) if dice.random() < share else 0
+
+
+def _with_radio(recipe: Recipe, dice: Random) -> Recipe:
+    radio = Radio(
+        loss=dice.choice((0, 0.05, 0.15, 0.15, 0.15, 0.15, 0.25, 0.3)),
+        hop_latency_ms=dice.choice((10, 50, 50, 50, 80)),
+        loss_burst_ms=int(_sometimes(dice, 0.15, 100, 300, 1000)),
+    )
+    return replace(recipe, radio=radio, patchy=dice.random() < 0.2)
+
+
+def _with_rough_sensors(recipe: Recipe, dice: Random) -> Recipe:
+    return replace(
+        recipe,
+        history=dice.choice((Past.TYPICAL, Past.TYPICAL, Past.MISLEADING, Past.NONE)),
+        noise=dice.choice((0, 1, 1, 1, 5)),
+        jitter_ms=int(_sometimes(dice, 0.3, 5, 300, 2500)),
+        skip_share=_sometimes(dice, 0.3, 0.01, 0.1, 0.4),
+        battery_spread=_sometimes(dice, 0.2, 0.5),
+        scheduled_share=_sometimes(dice, 0.5, 0.2, 0.5),
+    )
+
+
+def _small(recipe: Recipe, dice: Random) -> Recipe:
+    nodes, warmup_s = round(8 * 10 ** dice.random()), LEAST_WARMUP_S + dice.choice((0, 0, 25, 60, 120))
+    road_m = min(1000 * nodes // NODES_PER_KM_OF_ROAD, 2400)
+    return replace(
+        recipe,
+        nodes=nodes,
+        shape=dice.choice((Shape.BASIN, Shape.BASIN, Shape.BASIN, Shape.GORGE, Shape.GORGE, Shape.REGIONS)),
+        distance_m=dice.randint(road_m // 2, road_m),
+        separation_m=dice.randint(road_m // 5, road_m // 2),
+        gauge_share=dice.choice((0.15, 1 / 3, 1 / 3, 0.6)),
+        stream_share=_sometimes(dice, 0.3, 0.15),
+        sparse_ids=dice.random() < 0.1,
+        hardware=Hardware(ram_bytes=dice.choice((32_768, 32_768, 32_768, 16_384))),
+        warmup_s=warmup_s,
+        duration_s=warmup_s + dice.randint(600, 1500),
+        weather=dice.choice((*Weather, Weather.STORM, Weather.STORM)),
+        busy_share=_sometimes(dice, 0.2, 0.04),
+        burst=dice.choice((3, 5, 10)),
+        queries=dice.randint(1, 7),
+        workload=dice.choice((Workload.VARIED, Workload.VARIED, Workload.VARIED, *Workload)),
+        repeated_rows=dice.random() < 0.15,
+        faults=dice.choice((0, 1, 3, 6, 11)),
+    )
+
+
+def _full_size(recipe: Recipe, dice: Random) -> Recipe:
+    return replace(
+        recipe,
+        nodes=FULL_SIZE_NODES,
+        radio=replace(recipe.radio, loss=min(recipe.radio.loss, Radio.loss)),
+        warmup_s=FULL_SIZE_WARMUP_S,
+        duration_s=FULL_SIZE_WARMUP_S + dice.randint(900, 1500),
+        weather=dice.choice((Weather.DRY, Weather.STORM, Weather.STORM, Weather.CLOUDBURST, Weather.ONSET)),
+        burst=10,
+        queries=dice.choice((5, 15, 40)),
+        faults=dice.randint(10, 40),
+    )
