@@ -1,0 +1,35 @@
+# `make run` and `make test` do all their own set-up. They need Python 3.11 or later.
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(VENV)/bin
+INSTALLED := $(VENV)/.installed
+
+.PHONY: run test lint format constraints
+
+run: $(INSTALLED)
+	@mkdir -p runs
+	@demo=$$(mktemp -d runs/demo-$$(date +%Y%m%d-%H%M%S)-XXX) && \
+	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo && \
+	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run
+
+test: lint
+	$(BIN)/pytest -n auto
+
+lint: $(INSTALLED)
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: $(INSTALLED)
+	$(BIN)/ruff check --fix
+	$(BIN)/ruff format
+
+# Pins whatever is installed now.
+constraints: $(INSTALLED)
+	$(BIN)/pip freeze --exclude-editable > constraints.txt
+
+$(INSTALLED): pyproject.toml constraints.txt
+	$(PYTHON) -m venv $(VENV)
+	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[dev]'
+	touch $@
