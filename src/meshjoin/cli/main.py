@@ -8,7 +8,7 @@ import sys
 
 import typer
 
-from meshjoin.cli import scenario, swarm, verify
+from meshjoin.cli import run, scenario, swarm, verify
 from meshjoin.scenario.model import ScenarioError
 
 USER_ERRORS: tuple[type[Exception], ...] = (ScenarioError, OSError)
@@ -16,6 +16,8 @@ BAD_INPUT = 2
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.add_typer(scenario.app, name="scenario")
+app.command()(run.run)
+app.command()(run.simulate)
 app.command()(verify.verify)
 app.command()(swarm.swarm)
 

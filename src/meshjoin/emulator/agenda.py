@@ -27,7 +27,9 @@ class Agenda:
 
     def at(self, time_us: int, action: Callable[..., None], *args: Any) -> None:
         """A time in the past means now."""
-        heappush(self._due, (max(time_us, self.now_us), next(self._turns), action, args))
+        if time_us < self.now_us:
+            time_us = self.now_us
+        heappush(self._due, (time_us, next(self._turns), action, args))
 
     def first_at(self, time_us: int, node: int, action: Callable[[], None]) -> None:
         """Ahead of everything that `at` adds for the same time. A node has one such action at most."""

@@ -8,7 +8,6 @@ chip can always be put back as it was ten minutes ago.
 import mmap
 import os
 import struct
-from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
@@ -16,8 +15,7 @@ from typing import Protocol
 
 ROLLBACK_MS = 600_000
 
-Change = tuple[int, int, bytes]
-"""When, at what offset, and the bytes that were there before."""
+_CHANGE = struct.Struct("<qII")  # when, offset and length; then the bytes that were there before
 
 
 class PowerCut(BaseException):
@@ -25,11 +23,11 @@ class PowerCut(BaseException):
 
 
 class UndoLog(Protocol):
-    """Keeps at least the changes of the last ROLLBACK_MS, and yields them oldest first."""
+    """Changes, filed by era: ROLLBACK_MS of mesh time. Only the last two eras are kept."""
 
-    def note(self, change: Change) -> None: ...
+    def append(self, era: int, change: bytes) -> None: ...
 
-    def __iter__(self) -> Iterator[Change]: ...
+    def read(self) -> bytes: ...
 
 
 class Chip:
@@ -70,7 +68,8 @@ class Chip:
     def write(self, offset: int, data: bytes) -> None:
         self._check(offset, len(data))
         self._unsynced.append((offset, bytes(data)))
-        self.peak_bytes = max(self.peak_bytes, offset + len(data))
+        if offset + len(data) > self.peak_bytes:
+            self.peak_bytes = offset + len(data)
 
     def sync(self) -> None:
         if not self._unsynced:
@@ -78,8 +77,10 @@ class Chip:
         if self._tear:
             self._keep_a_prefix(self._tear)
         for offset, data in self._unsynced:
-            self._undo.note((self.now_ms, offset, self._cells[offset : offset + len(data)]))
-            self._cells[offset : offset + len(data)] = data
+            span = slice(offset, offset + len(data))
+            change = _CHANGE.pack(self.now_ms, offset, len(data)) + self._cells[span]
+            self._undo.append(self.now_ms // ROLLBACK_MS, change)
+            self._cells[span] = data
         self._unsynced.clear()
         if self._descriptor is not None:
             os.fsync(self._descriptor)
@@ -98,7 +99,8 @@ class Chip:
         self._rewrite(now_ms, [(0, bytes(len(self._cells[:].rstrip(b"\0"))))])
 
     def roll_back(self, now_ms: int) -> None:
-        recent = [(offset, old) for at_ms, offset, old in self._undo if at_ms > now_ms - ROLLBACK_MS]
+        changes = _changes(self._undo.read())
+        recent = [(offset, old) for at_ms, offset, old in changes if at_ms > now_ms - ROLLBACK_MS]
         self._rewrite(now_ms, recent[::-1])
 
     def close(self) -> None:
@@ -122,42 +124,45 @@ class Chip:
             raise ValueError(f"{length} bytes at {offset} lie outside a flash of {len(self._cells)} bytes")
 
 
+def _changes(log: bytes) -> Iterator[tuple[int, int, bytes]]:
+    end = 0
+    while (start := end + _CHANGE.size) <= len(log):
+        at_ms, offset, length = _CHANGE.unpack_from(log, end)
+        end = start + length
+        yield at_ms, offset, log[start:end]
+
+
 class _UndoInMemory:
     def __init__(self) -> None:
-        self._changes: deque[Change] = deque()
+        self._era = 0
+        self._previous, self._current = bytearray(), bytearray()
 
-    def note(self, change: Change) -> None:
-        self._changes.append(change)
-        while self._changes[0][0] <= change[0] - ROLLBACK_MS:
-            self._changes.popleft()
+    def append(self, era: int, change: bytes) -> None:
+        if era != self._era:
+            self._era, self._previous, self._current = era, self._current, bytearray()
+        self._current += change
 
-    def __iter__(self) -> Iterator[Change]:
-        return iter(self._changes)
+    def read(self) -> bytes:
+        return bytes(self._previous + self._current)
 
 
 class _UndoInFiles:
-    """Outlives the node's process: one file for each ROLLBACK_MS of mesh time, the last two kept."""
-
-    _HEADER = struct.Struct("<qII")
+    """Outlives the node's process."""
 
     def __init__(self, flash_path: Path) -> None:
         self._folder = flash_path.with_suffix(".undo")
         self._folder.mkdir(exist_ok=True)
         self._era = -1
 
-    def note(self, change: Change) -> None:
-        at_ms, offset, old = change
-        if at_ms // ROLLBACK_MS != self._era:
-            self._era = at_ms // ROLLBACK_MS
+    def append(self, era: int, change: bytes) -> None:
+        if era != self._era:
+            self._era = era
             for path in self._folder.iterdir():
-                if int(path.name) < self._era - 1:
+                if int(path.name) < era - 1:
                     path.unlink()
-        with open(f"{self._folder}/{self._era}", "ab", buffering=0) as file:
-            file.write(self._HEADER.pack(at_ms, offset, len(old)) + old)
+        with open(f"{self._folder}/{era}", "ab", buffering=0) as file:
+            file.write(change)
 
-    def __iter__(self) -> Iterator[Change]:
-        for path in sorted(self._folder.iterdir(), key=lambda path: int(path.name)):
-            with path.open("rb") as file:
-                while len(header := file.read(self._HEADER.size)) == self._HEADER.size:
-                    at_ms, offset, length = self._HEADER.unpack(header)
-                    yield at_ms, offset, file.read(length)
+    def read(self) -> bytes:
+        eras = sorted(self._folder.iterdir(), key=lambda path: int(path.name))
+        return b"".join(path.read_bytes() for path in eras)

@@ -1,0 +1,108 @@
+"""`meshjoin simulate` and `meshjoin run`: play a scenario in virtual time, or with real processes."""
+
+from __future__ import annotations
+
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.planner.strategy import Strategy
+
+if TYPE_CHECKING:
+    from meshjoin.scenario.model import Scenario
+
+INTERRUPTED = 130
+KEPT_UP = 0.95  # of the speed that was asked for
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
+ScenarioFolder = Annotated[Path, Argument(help="The scenario folder.")]
+Out = Annotated[Path, Option(help="The run folder to write.")]
+StrategyOption = Annotated[Strategy, Option(help="Force a join shape or a baseline.")]
+Seed = Annotated[int | None, Option(help="Seeds the radio's losses.", show_default="the scenario's")]
+Force = Annotated[bool, Option("--force", help="Replace an earlier run in that folder.")]
+Speed = Annotated[
+    float | None, Option(min=0.01, help="Times real time.", show_default="what suits this machine")
+]
+
+
+def simulate(
+    scenario: ScenarioFolder,
+    out: Out,
+    strategy: StrategyOption = Strategy.AUTO,
+    seed: Seed = None,
+    force: Force = False,
+) -> None:
+    """Run a scenario in virtual time, as fast as one core can. The same seed gives the same run."""
+    from meshjoin.cli.run_display import RunDisplay
+    from meshjoin.emulator import virtual
+
+    loaded = _prepare(scenario, out, force)
+    stops: list[bool] = []
+    started_s = time.monotonic()
+    with _stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
+
+        def progress(now_ms: int) -> None:
+            display.show_time(now_ms)
+            if stops:
+                raise typer.Exit(INTERRUPTED)
+
+        summary = virtual.simulate(loaded, out, strategy, loaded.seed if seed is None else seed, progress)
+    display.show_summary(summary, summary.ended_ms / 1000 / (time.monotonic() - started_s))
+
+
+def run(
+    scenario: ScenarioFolder,
+    out: Out,
+    speed: Speed = None,
+    strategy: StrategyOption = Strategy.AUTO,
+    seed: Seed = None,
+    force: Force = False,
+) -> None:
+    """Run a scenario with one process for each node, and show results as they are published."""
+    from meshjoin.cli.run_display import RunDisplay
+    from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
+
+    loaded = _prepare(scenario, out, force)
+    nodes = len(loaded.deployment.stations)
+    options = Options(speed or default_speed(nodes), strategy, loaded.seed if seed is None else seed)
+    live = LiveRun(loaded, out, options)
+    print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
+    with _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
+        summary = live.run(display.show_time_and_results)
+    display.show_summary(summary, live.achieved_speed)
+    if 0 < live.achieved_speed < KEPT_UP * options.speed:
+        print(
+            f"This machine could not keep up with --speed {options.speed:g}, so the mesh's clock was "
+            "slowed. The timings inside the run are unaffected."
+        )
+    if summary.ended_ms < loaded.deployment.settings.finish_ms:
+        raise typer.Exit(INTERRUPTED)
+
+
+def _prepare(folder: Path, out: Path, force: bool) -> Scenario:
+    """An earlier run is removed only once the scenario is known to be good."""
+    from meshjoin.emulator.run_folder import clear
+    from meshjoin.scenario.read import read_scenario
+
+    scenario = read_scenario(folder)
+    if force:
+        clear(out)
+    return scenario
+
+
+@contextmanager
+def _stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
+    """Ask a run to stop between events, instead of breaking into one. Under nohup, SIGHUP stays ignored."""
+    heeded = [n for n in STOP_SIGNALS if n != signal.SIGHUP or signal.getsignal(n) != signal.SIG_IGN]
+    before = {number: signal.signal(number, lambda *_: stop()) for number in heeded}
+    try:
+        yield
+    finally:
+        for number, handler in before.items():
+            signal.signal(number, handler)
