@@ -1,0 +1,1 @@
+"""The program that the base station runs, and its durable store."""

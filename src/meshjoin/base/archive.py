@@ -1,0 +1,193 @@
+"""Reads what the base has published, from any thread or process, and writes out the rows.
+
+A report's rows are the join of the readings that the base held when it was published, less the
+join of those that it held at the revision before. Chunks never change, so neither do the rows.
+"""
+
+import json
+import sqlite3
+import threading
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from meshjoin.base.store import QueryRecord, Report, query_records, unpack_readings
+from meshjoin.deployment import Deployment
+from meshjoin.query.boxes import Readings
+from meshjoin.query.join import Join
+from meshjoin.query.parse import parse
+
+PAGE_REPORTS = 1_000
+GROUP_ROWS = 250_000
+
+REPORT_COLUMNS = pa.schema(
+    [
+        ("report", pa.int64()),
+        ("query", pa.string()),
+        ("window_start", pa.int64()),
+        ("window_end", pa.int64()),
+        ("reported_at", pa.int64()),
+        ("revision", pa.int32()),
+        ("status", pa.string()),
+        ("missing", pa.list_(pa.int32())),
+        ("causes", pa.list_(pa.string())),
+        ("rows", pa.int64()),
+    ]
+)
+
+
+class Archive:
+    def __init__(self, store_path: Path, deployment: Deployment) -> None:
+        self._path = store_path
+        self._deployment = deployment
+        self._local = threading.local()
+        self._join = lru_cache(maxsize=512)(self._load_join)
+        self._chunk = lru_cache(maxsize=64)(self._load_chunk)
+        self._window = lru_cache(maxsize=16)(self._load_window)
+
+    def queries(self) -> list[QueryRecord]:
+        """Every submission, oldest first."""
+        db = self._db()
+        return query_records(db) if db else []
+
+    def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
+        """In order of publication, from the one after number `after`."""
+        return self._reports(
+            f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
+        )
+
+    def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
+        """The most recent ones, oldest first."""
+        return self._reports(f"true {_of(query)} ORDER BY report DESC LIMIT ?", [*_given(query), limit])[::-1]
+
+    def report(self, number: int) -> Report | None:
+        return next(iter(self._reports("report = ?", [number])), None)
+
+    def revisions(self, report: Report) -> list[Report]:
+        """Every report on the same window."""
+        return self._reports(
+            "query_id = ? AND window_start = ? ORDER BY revision", [report.query_id, report.window_start]
+        )
+
+    def rows(self, report: Report) -> pa.Table:
+        """The rows that this report adds to its window."""
+        return self._join(report.query_id).to_arrow(self._rows(report))
+
+    def export(self, run_folder: Path) -> None:
+        """Writes admission.json, reports.parquet and rows/."""
+        latest = {
+            record.name: record for record in sorted(self.queries(), key=lambda record: record.admitted)
+        }
+        decisions = [
+            {"query": r.name, "admitted": r.admitted, "reason": r.reason, "warning": r.warning}
+            for r in sorted(latest.values())
+        ]
+        (run_folder / "admission.json").write_text(json.dumps(decisions, indent=1) + "\n")
+        rows = _RowFiles(run_folder / "rows")
+        with pq.ParquetWriter(run_folder / "reports.parquet", REPORT_COLUMNS) as writer:
+            for page in self._pages():
+                fields = [report._asdict() | {"status": report.status} for report in page]
+                writer.write_table(pa.Table.from_pylist(fields, REPORT_COLUMNS))
+                for report in (report for report in page if report.rows):
+                    rows.add(self._join(report.query_id), report.report, self._rows(report))
+        rows.close()
+
+    def _pages(self) -> Iterator[list[Report]]:
+        page = self.reports()
+        while page:
+            yield page
+            page = self.reports(after=page[-1].report)
+
+    def _rows(self, report: Report) -> np.ndarray:
+        join = self._join(report.query_id)
+        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        i, j = join.matches(readings, readings)
+        new = np.maximum(chunks[i], chunks[j]) > report.after_chunk
+        rows = join.project(readings, readings, i[new], j[new])
+        if join.query.distinct and not new.all():
+            earlier = set(map(tuple, join.project(readings, readings, i[~new], j[~new]).tolist()))
+            rows = rows[np.array([tuple(row) not in earlier for row in rows.tolist()], bool)]
+        return rows
+
+    def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int) -> tuple[Readings, np.ndarray]:
+        sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
+        parts = [np.empty((0, 3 + self._deployment.width), np.int64)]
+        for (number,) in self._select(sql, [start_ms, end_ms, upto_chunk]):
+            rows = self._chunk(number)
+            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms)]
+            parts.append(np.column_stack([rows, np.full(len(rows), number)]))
+        rows = np.concatenate(parts)
+        rows = rows[np.lexsort((rows[:, 1], rows[:, 0]))]
+        return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
+
+    def _load_chunk(self, number: int) -> np.ndarray:
+        [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number])
+        return unpack_readings(data, self._deployment.width)
+
+    def _load_join(self, query_id: int) -> Join:
+        [(sql,)] = self._select("SELECT sql FROM queries WHERE id = ?", [query_id])
+        return Join(parse(sql, self._deployment), self._deployment)
+
+    def _reports(self, where: str, parameters: Sequence[object]) -> list[Report]:
+        return [
+            Report.of_row(row) for row in self._select(f"SELECT * FROM reports WHERE {where}", parameters)
+        ]
+
+    def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
+        db = self._db()
+        return db.execute(sql, parameters).fetchall() if db else []
+
+    def _db(self) -> sqlite3.Connection | None:
+        """This thread's connection, once the base has made its store."""
+        if not hasattr(self._local, "db") and self._path.exists():
+            db = sqlite3.connect(self._path, isolation_level=None)
+            db.execute("PRAGMA query_only = true")
+            if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'reports'").fetchall():
+                self._local.db = db
+        return getattr(self._local, "db", None)
+
+
+class _RowFiles:
+    """A Parquet file for each query. One that was replaced by another select list gets a second file."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(exist_ok=True)
+        self._folder = folder
+        self._writers: dict[tuple[str, pa.Schema], pq.ParquetWriter] = {}
+        self._waiting: dict[Join, list[np.ndarray]] = {}
+        self._waiting_rows = 0
+
+    def add(self, join: Join, report: int, rows: np.ndarray) -> None:
+        self._waiting.setdefault(join, []).append(np.column_stack([np.full(len(rows), report), rows]))
+        self._waiting_rows += len(rows)
+        if self._waiting_rows > GROUP_ROWS:
+            self._flush()
+
+    def close(self) -> None:
+        self._flush()
+        for writer in self._writers.values():
+            writer.close()
+
+    def _flush(self) -> None:
+        for join, parts in self._waiting.items():
+            rows, name = np.concatenate(parts), join.query.name
+            table = join.to_arrow(rows[:, 1:]).add_column(0, "report", pa.array(rows[:, 0]))
+            if (name, table.schema) not in self._writers:
+                earlier = sum(other == name for other, _ in self._writers)
+                path = self._folder / (f"{name}.{earlier + 1}.parquet" if earlier else f"{name}.parquet")
+                self._writers[name, table.schema] = pq.ParquetWriter(path, table.schema)
+            self._writers[name, table.schema].write_table(table)
+        self._waiting, self._waiting_rows = {}, 0
+
+
+def _of(query: str | None) -> str:
+    return "" if query is None else "AND query = ?"
+
+
+def _given(query: str | None) -> list[str]:
+    return [] if query is None else [query]

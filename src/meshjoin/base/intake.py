@@ -1,0 +1,107 @@
+"""Takes each fact that reaches the base to the part that keeps it."""
+
+from meshjoin.base.courier import Courier
+from meshjoin.base.ledger import Ledger, Span
+from meshjoin.base.muster import Muster
+from meshjoin.base.steering import Steering
+from meshjoin.deployment import Deployment
+from meshjoin.planner.energy import QUIET_BITS
+from meshjoin.wire import series
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.messages import Battery, Bounded, Broken, Claim, Fact, Hello, Hole, Installed, Leg, Logged
+from meshjoin.wire.series import Reading
+
+NAMING_BITS = 2
+
+
+class Intake:
+    def __init__(self, deployment: Deployment, ledger: Ledger, steering: Steering, courier: Courier) -> None:
+        self._index_of = deployment.index_of
+        self._cadence = Cadence.of(deployment.settings)
+        self._ledger = ledger
+        self._steering = steering
+        self._rollout = steering.rollout
+        self._reach = steering.reach
+        self._courier = courier
+
+    def take(self, now_ms: int, fact: Fact, muster: Muster, is_reply: bool) -> None:
+        if isinstance(fact, Claim | Logged | Bounded | Hole):
+            station = self._rollout.station_of.get(fact.slot)
+        else:
+            station = self._index_of.get(fact.node)
+        if station is None:
+            return
+        self._reach.heard(now_ms, station)
+        match fact:
+            case Claim() if fact.topic.cell:
+                self._take_sifted(station, fact)
+            case Claim():
+                self._take_claim(now_ms, station, fact, muster)
+            case Logged() | Bounded() | Hole():
+                self._take_answer(station, fact, muster)
+            case Hello():
+                self._steering.on_hello(now_ms, station, fact)
+            case Broken() if fact.neighbour in self._index_of:
+                self.take_broken(now_ms, station, self._index_of[fact.neighbour], fact.downward)
+            case Battery():
+                self._steering.batteries.read_gauge(now_ms, station, fact.level_mj)
+            case Installed():
+                self._rollout.installed(station, fact.version)
+        if is_reply and not isinstance(fact, Claim | Broken | Battery | Installed):
+            self._courier.answered(now_ms, station)
+
+    def take_broken(self, now_ms: int, sender: int, station: int, downward: bool) -> None:
+        self._reach.broken(now_ms, sender, station, downward)
+        self._courier.broken(station)
+
+    def _take_claim(self, now_ms: int, station: int, claim: Claim, muster: Muster) -> None:
+        topic = claim.topic
+        band = self._rollout.watches[station].meant(now_ms, topic.end_ms, claim.confirms)
+        if topic.end_ms == muster.end_ms:
+            muster.spoke[station] = muster.claimed[station] = True
+            muster.bits[station] = claim.series.length + NAMING_BITS if claim.series else QUIET_BITS
+        if topic.round_ms != self._rollout.round_ms and topic.end_ms > self._rollout.watch_sent_ms[station]:
+            self._rollout.repeat_watch(station)
+        if claim.series is None:
+            if band is not None:
+                self._ledger.narrow(station, Span(topic.start_ms, topic.end_ms, band))
+            return
+        before: list[Reading] = []
+        if claim.series.anchored:
+            anchor = (topic.start_ms - topic.round_ms, topic.start_ms)
+            before = self._ledger.readings_of(station, *anchor)
+            if not before or self._ledger.unseen(station, *anchor):
+                return  # the round before never arrived. If this one is needed, it will be asked for
+        readings = series.decode(claim.series, topic.start_ms, topic.end_ms, self._cadence, before)
+        self._take_readings(station, topic.start_ms, topic.end_ms, readings, muster)
+
+    def _take_answer(self, station: int, note: Logged | Bounded | Hole, muster: Muster) -> None:
+        if note.start_ms < muster.end_ms <= note.end_ms:
+            muster.spoke[station] = True
+        if isinstance(note, Logged):
+            readings = series.decode(note.series, note.start_ms, note.end_ms, self._cadence)
+            muster.bits[station] += muster.collecting * note.series.length
+            self._take_readings(station, note.start_ms, note.end_ms, readings, muster)
+        elif isinstance(note, Bounded):
+            self._ledger.narrow(station, Span(note.start_ms, note.end_ms, note.band))
+        else:
+            self._ledger.narrow(
+                station, Span(note.start_ms, note.end_ms, self._ledger.anything[station], lost=True)
+            )
+
+    def _take_sifted(self, station: int, claim: Claim) -> None:
+        span = self._steering.siting.record(claim, station) if claim.topic.leg == Leg.SIFTED else None
+        if span:
+            self._ledger.add_readings(
+                station, series.decode(claim.series, *span, self._cadence) if claim.series else []
+            )
+
+    def _take_readings(
+        self, station: int, start_ms: int, end_ms: int, readings: list[Reading], muster: Muster
+    ) -> None:
+        self._ledger.add_readings(station, readings)
+        self._ledger.narrow(station, Span(start_ms, end_ms, NOTHING))
+        if end_ms == muster.end_ms:
+            latest = [values for ts, values in readings if ts >= end_ms - muster.round_ms]
+            self._steering.outlook.observe(station, end_ms, muster.round_ms, latest)

@@ -1,0 +1,34 @@
+"""One round as the base sees it: who has spoken, and whether it is worth waiting any longer."""
+
+import numpy as np
+
+from meshjoin.node.roll import Roll, patience_ms
+
+QUIET_MS = 700  # with no frame for this long, the air has emptied
+FIRST_WORD_MS = 1_000
+FIRST_WORD_PER_HOP_MS = 250
+LONGEST_SHARE = 0.6  # of the time to the deadline. The rest is for repair
+
+
+class Muster:
+    def __init__(self, end_ms: int, round_ms: int, due: np.ndarray, depth: int, time_left_ms: int) -> None:
+        self.end_ms, self.round_ms = end_ms, round_ms
+        self.due = due
+        self.collecting = True
+        self.spoke = np.zeros(len(due), bool)
+        self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
+        self.bits = np.zeros(len(due))
+        self._spread_ms = FIRST_WORD_MS + FIRST_WORD_PER_HOP_MS * depth
+        self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)
+
+    @property
+    def silent(self) -> np.ndarray:
+        return self.due & ~self.spoke
+
+    def is_over(
+        self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
+    ) -> bool:
+        if now_ms >= self._latest_ms or not ((self.silent & ~doubted).any() or sites_close_ms):
+            return True
+        wait_ms = max(sites_close_ms + self._spread_ms, patience_ms(roll.height) if roll.awaited else 0)
+        return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)

@@ -1,0 +1,193 @@
+"""The base station: events in, frames out, like a node, but with mains power and a disk.
+
+It first listens to the survey and commissions the mesh. Then every round has the same four steps:
+collect what the sources say unasked; re-plan; ask for whatever the live windows still lack, until
+they are published; and with the time that is left, catch up on older windows.
+"""
+
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from meshjoin.base.catalogue import Catalogue
+from meshjoin.base.courier import Courier
+from meshjoin.base.desk import Decision, Desk, NoSuchQuery
+from meshjoin.base.intake import Intake
+from meshjoin.base.muster import Muster
+from meshjoin.base.reporter import Needs, Reporter
+from meshjoin.base.steering import Steering
+from meshjoin.base.store import Store
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.node.link import Link
+from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.pools import Memory
+from meshjoin.node.roll import Roll
+from meshjoin.planner.rounds import time_left_ms
+from meshjoin.planner.strategy import Strategy
+from meshjoin.wire import packet
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.cadence import Cadence, next_multiple
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import Beacon, Bundle, Lane
+
+RAM_BYTES = 1 << 26
+BUSY_STEP_MS = 200
+IDLE_STEP_MS = 1_000
+FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
+SURVEY_QUIET_MS = 6_000
+GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
+LONGEST_GATHER_MS = 1_500
+CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
+
+
+class Base:
+    def __init__(
+        self,
+        deployment: Deployment,
+        key: bytes,
+        store_path: Path,
+        strategy: str,
+        now_ms: int,
+        seed: int,
+        durable: bool = True,
+    ) -> None:
+        self._deployment = deployment
+        self._cadence = cadence = Cadence.of(deployment.settings)
+        memory = Memory(RAM_BYTES)
+        self._link = Link(BASE, key, deployment.settings.radio.payload_bytes, memory, now_ms)
+        self.outbox = self._link.outbox
+        self._neighbours = Neighbours(BASE, memory.neighbours, cadence, Random(f"{seed}/{now_ms}"), now_ms)
+        self._roll = Roll(memory.neighbours)
+        self._store = store = Store(store_path, durable)
+        self._catalogue = Catalogue(deployment, store)
+        self.steering = steering = Steering(deployment, store, self._catalogue, Strategy(strategy))
+        self.desk = Desk(deployment, store, self._catalogue, steering)
+        self.reporter = Reporter(deployment, store, self._catalogue, steering, now_ms)
+        self._courier = Courier(steering, self.reporter.ledger)
+        self._intake = Intake(deployment, self.reporter.ledger, steering, self._courier)
+        self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), 0, 0)
+        self._last_frame_ms = self._repaired_ms = self._step_at_ms = self.wake_at_ms = now_ms
+        self._news = True  # since windows were last looked at
+        self._needs: Needs = {}
+
+    @property
+    def rejected_frames(self) -> int:
+        return self._link.rejected_frames
+
+    def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision:
+        return self.desk.submit(now_ms, sql, submitted_ms)
+
+    def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
+        """A scheduled drop of a query that was refused is no error."""
+        with suppress(NoSuchQuery):
+            self.desk.drop(now_ms, name, dropped_ms)
+
+    def close(self) -> None:
+        self._store.close()
+
+    def on_timer(self, now_ms: int, battery_mj: float) -> None:
+        if self._neighbours.wake_at_ms <= now_ms:
+            beacon = self._neighbours.next_beacon(now_ms)
+            self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
+        if self._step_at_ms <= now_ms:
+            if now_ms - self._step_at_ms > FROZEN_MS:
+                self.reporter.back_ms = now_ms
+            busy = self._step(now_ms)
+            next_round_ms = next_multiple(now_ms, self.steering.rollout.round_ms)
+            self._step_at_ms = min(now_ms + (BUSY_STEP_MS if busy else IDLE_STEP_MS), next_round_ms)
+        self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms)
+
+    def on_frame(self, now_ms: int, frame: Frame) -> None:
+        rejected = self._link.rejected_frames
+        data = self._link.on_frame(now_ms, frame)
+        if self._link.rejected_frames != rejected or frame.src not in self._deployment.index_of:
+            return
+        self._last_frame_ms = now_ms
+        self.steering.reach.heard(now_ms, self._deployment.index_of[frame.src])
+        try:
+            message = packet.decode(data, now_ms, self._cadence) if data else None
+            if isinstance(message, Beacon):
+                self._neighbours.on_beacon(now_ms, frame.src, message)
+                self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms)
+            elif isinstance(message, Bundle):
+                self._on_bundle(now_ms, frame.src, message)
+        except Malformed:
+            self._link.rejected_frames += 1
+
+    def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
+        if self._link.on_sent(now_ms, dst, acked):
+            self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], downward=True)
+            self._news = True
+
+    def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
+        if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
+            self._roll.heard(src, bundle.height, bundle.last)
+        for fact in bundle.facts:
+            self._intake.take(now_ms, fact, self._muster, is_reply=bundle.lane in (Lane.REPLY, Lane.DETOUR))
+        self._news = True
+
+    def _step(self, now_ms: int) -> bool:
+        """Returns whether there is more to do soon."""
+        steering, reporter = self.steering, self.reporter
+        if not steering.rollout.commissioned:
+            if not self._survey_is_over(now_ms):
+                return False
+            steering.rollout.add_hello(BASE, self._neighbours.hello(placed=True))
+            steering.commission(now_ms)
+            self._begin_round(now_ms, expect_word=False)
+        if now_ms >= next_multiple(self._muster.end_ms, steering.rollout.round_ms):
+            self._begin_round(now_ms, expect_word=True)
+        muster, doubted = self._muster, steering.reach.doubted
+        overdue = now_ms >= (reporter.next_deadline_ms() or now_ms + 1)
+        if muster.collecting:
+            sites_ms = steering.siting.awaited_ms(muster.end_ms, doubted)
+            if not overdue and not muster.is_over(now_ms, self._roll, self._last_frame_ms, doubted, sites_ms):
+                return True
+            muster.collecting, self._news = False, True
+            steering.revise(now_ms, muster)
+        gathering = (
+            now_ms - self._last_frame_ms < GATHER_MS and now_ms - self._repaired_ms < LONGEST_GATHER_MS
+        )
+        if overdue or not gathering:
+            self._repair(now_ms, overdue)
+        return reporter.waiting or self._courier.is_waiting(now_ms, self._last_frame_ms)
+
+    def _survey_is_over(self, now_ms: int) -> bool:
+        everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1
+        quiet = now_ms > max(self._cadence.hellos_until_ms, self._last_frame_ms) + SURVEY_QUIET_MS
+        needed = any(now_ms >= entry.next_start_ms for entry in self._catalogue.owing)
+        return everyone or quiet or needed
+
+    def _begin_round(self, now_ms: int, expect_word: bool) -> None:
+        steering, round_ms = self.steering, self.steering.rollout.round_ms
+        end_ms = now_ms // round_ms * round_ms
+        due = np.array([band is not None for band in steering.rollout.bands]) & expect_word
+        queries = [entry.join.query for entry in self._catalogue.owing]
+        left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
+        self._muster = Muster(end_ms, round_ms, due, steering.depth, left_ms)
+        self._muster.collecting = expect_word
+        self._roll.begin(end_ms)
+        steering.reach.begin_round(end_ms)
+        steering.siting.begin_round(end_ms, steering.reach.doubted)
+        self.reporter.begin_round(now_ms, end_ms, due)
+
+    def _repair(self, now_ms: int, overdue: bool) -> None:
+        reporter, courier = self.reporter, self._courier
+        self._repaired_ms = now_ms
+        if reporter.waiting and (self._news or overdue):
+            self._needs = reporter.settle(now_ms)
+            self._news = not reporter.waiting
+        waiting = courier.is_waiting(now_ms, self._last_frame_ms)
+        if not reporter.waiting:
+            if next_multiple(now_ms, self.steering.rollout.round_ms) - now_ms < CLEAR_AIR_MS:
+                return
+            if self._news and not waiting:
+                self._needs, self._news = reporter.catch_up(now_ms), False
+        needs = self._needs if reporter.waiting or not waiting else {}
+        dispatches = courier.next_batch(now_ms, needs, reporter.waiting, self._muster.silent)
+        if dispatches:
+            self.steering.rollout.save()
+        for node, dispatch in dispatches:
+            self._link.send(now_ms, node, packet.encode(dispatch, now_ms, self._cadence))

@@ -1,0 +1,222 @@
+"""Opens each window when it ends, proves what it can, publishes in order, and revises later.
+
+A window is published as soon as it is complete, or as soon as everything that it lacks has been
+found to be out of reach, and in any case by its deadline. If it is incomplete it stays open, and is
+revised when the sources that it names come back.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshjoin.base.catalogue import Catalogue, Entry
+from meshjoin.base.ledger import Ledger, Span
+from meshjoin.base.proof import Cause, Gaps, View, find_gaps
+from meshjoin.base.steering import Steering
+from meshjoin.base.store import Report, Store
+from meshjoin.deployment import Deployment
+
+HORIZON_MS = 24 * 3_600_000
+"""How long an incomplete window is kept open for its sources to return."""
+
+DEADLINE_MARGIN_MS = 1_500
+KEPT_MS = 600_000  # of the ledger, beyond what windows need: series are anchored on it
+CACHED_VIEWS = 64
+
+Needs = dict[int, list[Span]]
+"""By station: the spans for which it should be asked."""
+
+
+@dataclass(eq=False)
+class Window:
+    entry: Entry
+    start_ms: int
+    end_ms: int
+    latest: Report | None = None
+    gaps: Gaps | None = None
+    wanted: np.ndarray = field(default_factory=lambda: np.zeros(0, int))  # stations that may yet fill gaps
+    judged_at: int = -1  # the ledger's version
+
+
+class Reporter:
+    def __init__(
+        self, deployment: Deployment, store: Store, catalogue: Catalogue, steering: Steering, now_ms: int
+    ) -> None:
+        self.back_ms = now_ms  # when the base last began to run: no deadline counts from before
+        self._due = np.zeros(len(deployment.stations), bool)
+        self._siting = steering.siting
+        self._usage = steering.usage
+        self._deployment = deployment
+        self._store = store
+        self._catalogue = catalogue
+        self._reach = steering.reach
+        self._live: dict[Entry, list[Window]] = {}
+        self._open = [
+            Window(catalogue.entry(report.query_id), report.window_start, report.window_end, report)
+            for report in store.incomplete_reports(now_ms - HORIZON_MS)
+        ]
+        self._views: dict[tuple[int, int], View] = {}
+        self.ledger = Ledger(deployment, store, self._floor_ms(now_ms))
+
+    @property
+    def waiting(self) -> bool:
+        """Whether any window has ended and has no report yet."""
+        return any(self._live.values())
+
+    @property
+    def incomplete_windows(self) -> int:
+        return len(self._open)
+
+    def next_deadline_ms(self) -> int | None:
+        return min(
+            (self._deadline_ms(windows[0]) for windows in self._live.values() if windows), default=None
+        )
+
+    def begin_round(self, now_ms: int, end_ms: int, due: np.ndarray) -> None:
+        self._due = due
+        self._catalogue.retire(now_ms)
+        self._live = {entry: self._live.get(entry, []) for entry in self._catalogue.owing}
+        for entry, windows in self._live.items():
+            query = entry.join.query
+            start_ms = windows[-1].start_ms + query.advance_ms if windows else entry.next_start_ms
+            while start_ms + query.size_ms <= end_ms and self._catalogue.owes(entry, start_ms):
+                windows.append(Window(entry, start_ms, start_ms + query.size_ms))
+                start_ms += query.advance_ms
+        self._open = [window for window in self._open if window.end_ms > now_ms - HORIZON_MS]
+        self._views.clear()
+        self.ledger.forget_before(self._floor_ms(now_ms))
+
+    def settle(self, now_ms: int) -> Needs:
+        """Publishes the first reports that are ready or due. Returns what the others are waiting for."""
+        needs: dict[tuple[int, int], set[int]] = {}
+        ready = []
+        for entry, windows in self._live.items():
+            windows[:] = [window for window in windows if self._catalogue.owes(entry, window.start_ms)]
+            in_turn = True
+            for window in windows:
+                asks = self._judge(now_ms, window)
+                in_turn = in_turn and (not len(asks) or now_ms >= self._deadline_ms(window))
+                if in_turn:
+                    ready.append(window)
+                else:
+                    needs.setdefault((window.start_ms, window.end_ms), set()).update(asks.tolist())
+        self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
+        for window in ready:
+            self._live[window.entry].remove(window)
+            window.entry.next_start_ms = window.start_ms + window.entry.join.query.advance_ms
+        self._open += [window for window in ready if len(window.wanted)]
+        return self._spans_of(needs)
+
+    def catch_up(self, now_ms: int) -> Needs:
+        """Revises the incomplete windows that have got all they can for now. Returns what the rest lack."""
+        needs: dict[tuple[int, int], set[int]] = {}
+        ready, spoke = [], self.ledger.changed_at
+        away = self._reach.out_of_reach(now_ms)
+        for window in self._open:
+            if window.judged_at >= 0 and (spoke[window.wanted] <= window.judged_at).all():
+                named = window.latest and np.isin(self._nodes(window.wanted), window.latest.missing).all()
+                if named and (away[window.wanted] >= window.end_ms).all():
+                    continue
+            if len(asks := self._judge(now_ms, window)):
+                needs.setdefault((window.start_ms, window.end_ms), set()).update(asks.tolist())
+            else:
+                ready.append(window)
+        self._publish(now_ms, ready)
+        finished = {window for window in ready if not len(window.wanted)}
+        self._open = [window for window in self._open if window not in finished]
+        return self._spans_of(needs)
+
+    def _judge(self, now_ms: int, window: Window) -> np.ndarray:
+        """Finds the window's gaps, and returns the stations that are worth asking about them."""
+        if window.judged_at < 0 or window.gaps:
+            join, view = window.entry.join, self._view(window)
+            joined = self._siting.joined(join, window.end_ms)
+            window.gaps = find_gaps(join, view, joined, self._due, self._reach.doubted)
+            wanted = window.gaps.wanted if window.gaps else np.zeros(0, int)
+            window.wanted, window.judged_at = wanted[view.askable[wanted]], self.ledger.version
+        return window.wanted[self._reach.out_of_reach(now_ms)[window.wanted] < window.end_ms]
+
+    def _publish(self, now_ms: int, windows: list[Window]) -> None:
+        if not windows:
+            return
+        with self._store.transaction():
+            self.ledger.save()
+            for window in windows:
+                if report := self._report(now_ms, window):
+                    self._store.add_report(report)
+                    window.latest = report
+
+    def _report(self, now_ms: int, window: Window) -> Report | None:
+        """None if a revision would say nothing new."""
+        join, view, before = window.entry.join, self._view(window), window.latest
+        causes = self._name_missing(now_ms, window, view)
+        i, j = join.matches(view.readings, view.readings)
+        total_rows = (
+            len(join.project(view.readings, view.readings, i, j))
+            if join.query.distinct and len(i)
+            else len(i)
+        )
+        if before is None:
+            self._usage.note_window(join, view.readings.station[np.union1d(i, j)])
+        elif (before.missing, before.total_rows) == (sorted(causes), total_rows):
+            return None
+        return Report(
+            report=self._store.last_report + 1,
+            query_id=window.entry.record.id,
+            query=join.query.name,
+            window_start=window.start_ms,
+            window_end=window.end_ms,
+            reported_at=now_ms,
+            revision=before.revision + 1 if before else 0,
+            missing=sorted(causes),
+            causes=[causes[node] for node in sorted(causes)],
+            rows=total_rows - (before.total_rows if before else 0),
+            total_rows=total_rows,
+            after_chunk=before.upto_chunk if before else 0,
+            upto_chunk=self._store.last_chunk,
+        )
+
+    def _name_missing(self, now_ms: int, window: Window, view: View) -> dict[int, Cause]:
+        """One source of each unsettled pair, by node id. Where the deadline leaves a choice, it is the
+        source that was in trouble, not the partner that there was then no time to ask."""
+        if window.gaps is None:
+            return {}
+        away = self._reach.out_of_reach(now_ms) >= window.end_ms
+        hopeless = np.zeros(len(away), bool)
+        hopeless[window.gaps.wanted] = True
+        hopeless &= away | ~view.askable
+        troubled = self._reach.troubled_ms >= window.start_ms
+        named = window.gaps.name([hopeless, troubled, np.ones(len(away), bool)])
+        return {
+            self._deployment.stations[station].node: (
+                Cause.HOLE if hopeless[station] and not view.askable[station]
+                else Cause.UNREACHABLE if troubled[station] else Cause.LATE
+            )
+            for station in named
+        }  # fmt: skip
+
+    def _spans_of(self, needs: dict[tuple[int, int], set[int]]) -> Needs:
+        spans: Needs = {}
+        for span, stations in needs.items():
+            for station in stations:
+                unseen = self.ledger.unseen(station, *span)
+                spans.setdefault(station, []).extend(part for part in unseen if not part.lost)
+        return spans
+
+    def _view(self, window: Window) -> View:
+        span = (window.start_ms, window.end_ms)
+        if span not in self._views:
+            if len(self._views) >= CACHED_VIEWS:
+                del self._views[next(iter(self._views))]
+            self._views[span] = View(self.ledger, *span, self._deployment.width)
+        return self._views[span].refresh()
+
+    def _nodes(self, stations: np.ndarray) -> list[int]:
+        return [self._deployment.stations[station].node for station in stations]
+
+    def _deadline_ms(self, window: Window) -> int:
+        return max(window.end_ms, self.back_ms) + self._deployment.settings.deadline_ms - DEADLINE_MARGIN_MS
+
+    def _floor_ms(self, now_ms: int) -> int:
+        owing = (e.next_start_ms for e in self._catalogue.owing if self._catalogue.owes(e, e.next_start_ms))
+        return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS

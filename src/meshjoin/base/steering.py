@@ -1,0 +1,210 @@
+"""Runs the planner after each round, and hands what it changes to the rollout.
+
+In order: the length of a round, where each query is joined, the bands, and last the tree, which is
+fitted to the traffic that those choices will make.
+"""
+
+import numpy as np
+
+from meshjoin.base.batteries import Batteries
+from meshjoin.base.catalogue import Catalogue
+from meshjoin.base.muster import Muster
+from meshjoin.base.reach import Reach
+from meshjoin.base.rollout import Rollout
+from meshjoin.base.siting import Siting
+from meshjoin.base.store import Store
+from meshjoin.base.usage import Usage
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.planner import boxes as box
+from meshjoin.planner.bounds import Bands, Bounds, filter_only, ship_all
+from meshjoin.planner.demand import expected_demands, with_bounds
+from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
+from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, route
+from meshjoin.planner.outlook import Outlook
+from meshjoin.planner.placement import place
+from meshjoin.planner.rounds import air_bits_per_s, longest_round_ms
+from meshjoin.planner.routes import Tree, number_slots
+from meshjoin.planner.season import choose_leads
+from meshjoin.planner.strategy import Strategy
+from meshjoin.query.join import Join
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.messages import Hello
+
+REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
+CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
+ROOM_TO_LENGTHEN = 1.5
+SITE_TO_BASE_MS = 3_000
+
+
+class Steering:
+    def __init__(
+        self, deployment: Deployment, store: Store, catalogue: Catalogue, strategy: Strategy
+    ) -> None:
+        self.strategy = strategy
+        self.rollout = Rollout(deployment, store)
+        self.mesh = Mesh.surveyed(deployment, self.rollout.hellos)
+        self.reach = Reach(self.mesh)
+        self.batteries = Batteries(deployment, store)
+        self.siting = Siting(deployment, self.rollout)
+        self.usage = Usage(deployment)
+        self.outlook = Outlook(catalogue.season.typical, catalogue.season.has_typical)
+        self.price = np.ones(self.mesh.size)
+        self._deployment = deployment
+        self._catalogue = catalogue
+        self._joins: list[Join] | None = None
+        self._banded: list[Join] | None = None
+        self._bounds: Bounds | None = None
+        self._links_changed = False
+        self._poor_links = 0
+        self._rounds = 0
+        self._crowded_rounds = 0
+        self._was_silent = np.zeros(self.mesh.size, bool)
+
+    @property
+    def depth(self) -> int:
+        return max(len(route(self.rollout.parent, station)) for station in range(self.mesh.size)) - 1
+
+    def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
+        rollout = self.rollout
+        self._links_changed |= rollout.add_hello(station, hello)
+        if rollout.commissioned and not hello.placed:
+            self.reach.troubled_ms[station] = now_ms
+            rollout.repeat_place(station)
+            rollout.repeat_duty(station)
+            if rollout.bands[station] is not None:
+                rollout.repeat_watch(station)
+
+    def commission(self, now_ms: int) -> None:
+        """The first plan. Every source sends one round in full, so that bands start from real values."""
+        self._refresh_mesh()
+        self._follow_catalogue()
+        joins = self._joins or []
+        round_ms = longest_round_ms(self._deployment.settings, [join.query for join in joins])
+        usual = with_bounds(list(self.usage.expected.values()), full_bits(self._deployment, round_ms))
+        if self.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY):
+            sending = np.array([band is not None for band in ship_all(self._deployment, joins)])
+            usual = Traffic(sending * full_bits(self._deployment, round_ms), sending)
+        shortest = self.mesh.tree(BASE, self.mesh.tries)[1].tolist()
+        tree = Tree(
+            self.mesh, shortest, usual.bits * (usual.speaks > 0.5), self.batteries.spent_mj(now_ms), ()
+        )
+        tree.grow()
+        self.rollout.commission(number_slots(self.mesh, tree.parent))
+        self.rollout.set_parents(tree.parent)
+        self.rollout.set_bands(now_ms, ship_all(self._deployment, joins), round_ms)
+        self._joins = None
+
+    def revise(self, now_ms: int, muster: Muster) -> None:
+        rollout = self.rollout
+        self._rounds += 1
+        traffic = Traffic(muster.bits, muster.spoke)
+        self.batteries.charge(now_ms, tree_mj(self.mesh, np.array(rollout.parent), traffic))
+        self._refresh_mesh()
+        self._chase(muster)
+        changed = self._follow_catalogue()
+        if self._rounds > 2:
+            self.usage.note_round(muster.bits > QUIET_BITS, muster.spoke, self.siting.sited)
+        round_ms = self._choose_round_ms(muster)
+        broken_site = self.siting.depends_on(self.reach.down)
+        if changed or broken_site or round_ms != rollout.round_ms or self._rounds % REPLACE_ROUNDS == 0:
+            self._place(round_ms, must=changed or broken_site or round_ms != rollout.round_ms)
+        rollout.set_bands(now_ms, self._choose_bands(muster), round_ms)
+        self._choose_parents(now_ms, muster)
+        self.batteries.save()
+
+    def _refresh_mesh(self) -> None:
+        if self._links_changed or len(self.reach.poor_links) != self._poor_links:
+            quality = Mesh.surveyed(self._deployment, self.rollout.hellos).quality
+            for one, other in self.reach.poor_links:
+                quality[one, other] = min(quality[one, other], DOUBTFUL)
+            self.mesh = Mesh(self._deployment, quality)
+            self.reach.use(self.mesh)
+            self._links_changed, self._poor_links = False, len(self.reach.poor_links)
+
+    def _chase(self, muster: Muster) -> None:
+        """Orders are not acknowledged. A node that has missed one shows it by what it does next."""
+        rollout = self.rollout
+        told = rollout.watch_sent_ms < muster.end_ms
+        for station in np.flatnonzero(muster.silent & ~self.reach.doubted).tolist():
+            rollout.repeat_watch(station)
+            for hop in route(rollout.parent, station)[:-1]:
+                if hop == station or (self.reach.heard_ms[hop] < muster.end_ms and self._was_silent[station]):
+                    rollout.repeat_place(hop)
+        self._was_silent = muster.silent
+        for station in np.flatnonzero(muster.claimed & told).tolist():
+            if rollout.bands[station] is None or not rollout.watches[station].confirmed:
+                rollout.repeat_watch(station)
+        for station in list(rollout.uninstalled):
+            rollout.repeat_duty(station)
+
+    def _follow_catalogue(self) -> bool:
+        joins = [entry.join for entry in self._catalogue.owing]
+        if joins == self._joins:
+            return False
+        self._joins = joins
+        self.usage.follow(
+            expected_demands([entry.profile for entry in self._catalogue.owing], self.mesh.size)
+        )
+        return True
+
+    def _choose_round_ms(self, muster: Muster) -> int:
+        settings, queries = self._deployment.settings, [join.query for join in self._joins or ()]
+        share = muster.bits.sum() / air_bits_per_s(settings.radio) * 1000 / muster.round_ms
+        sites_ms = max(
+            (cell.timing.close_ms + SITE_TO_BASE_MS for cell in self.siting.cells.values()), default=0
+        )
+        present_ms = self.rollout.round_ms
+        fitting_ms = longest_round_ms(settings, queries, share, sites_ms)
+        self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0
+        if self._crowded_rounds < CROWDED_ROUNDS and present_ms <= longest_round_ms(
+            settings, queries, 0, sites_ms
+        ):
+            return max(present_ms, longest_round_ms(settings, queries, ROOM_TO_LENGTHEN * share, sites_ms))
+        return fitting_ms
+
+    def _place(self, round_ms: int, must: bool) -> None:
+        forced = self.strategy.shape
+        if self.strategy != Strategy.AUTO and not (forced and must):
+            return
+        demands = list(self.usage.measured.values())
+        now_sited = {join for cell in self.siting.cells.values() for join in cell.joins}
+        cells = place(self.mesh, demands, round_ms, self.price, forced, now_sited, self.reach.down)
+        holders = [holder for cell in self.siting.cells.values() for holder in cell.holders]
+        worn = bool(holders) and int(self.price.argmax()) in holders
+        if must or worn or {join for cell in cells for join in cell.joins} != now_sited:
+            self.siting.run(cells)
+
+    def _choose_bands(self, muster: Muster) -> Bands:
+        deployment, season = self._deployment, self._catalogue.season
+        entries = [entry for entry in self._catalogue.owing if entry.join not in self.siting.sited]
+        joins = [entry.join for entry in entries]
+        changed, self._banded = joins != self._banded, joins
+        if self.strategy == Strategy.SHIP_ALL:
+            return ship_all(deployment, joins)
+        typical = np.where(
+            season.has_typical[:, None], season.typical, np.rint(self.outlook.level).astype(int)
+        )
+        if self.strategy == Strategy.FILTER_ONLY:
+            return filter_only(deployment, joins, typical) if changed else self.rollout.bands
+        if changed or self._bounds is None:
+            leads = choose_leads([entry.profile for entry in entries], self.mesh.size)
+            self._bounds = Bounds(deployment, joins, leads, typical)
+        return self._bounds.revise(self.rollout.bands, self.outlook, muster.end_ms)
+
+    def _choose_parents(self, now_ms: int, muster: Muster) -> None:
+        rollout = self.rollout
+        speaks = np.array([band is not None for band in rollout.bands]) & ~self.reach.doubted
+        held = box.of_bands(rollout.bands, self._deployment.width)
+        sends = (self.outlook.seen_ms >= muster.end_ms) & ~box.within(self.outlook.latest, held)
+        sends |= np.array([band == NOTHING for band in rollout.bands])
+        series_bits = np.where(
+            muster.bits > QUIET_BITS, muster.bits, full_bits(self._deployment, rollout.round_ms)
+        )
+        bits = speaks * np.where(sends, series_bits, QUIET_BITS)
+        shunned = np.flatnonzero(self.reach.doubted).tolist()
+        tree = Tree(self.mesh, rollout.parent, bits, self.batteries.spent_mj(now_ms), shunned)
+        tree.adjust(rollout.owed)
+        self.price = tree.price
+        rollout.set_parents(
+            [old if new == NO_PARENT else new for old, new in zip(rollout.parent, tree.parent, strict=True)]
+        )

@@ -1,0 +1,139 @@
+"""The ring log on flash: the only truth in the mesh.
+
+Each tick of the sampling timer appends one checksummed record and syncs it, with or without a
+reading, and so does each boot. Ticks are at most a period apart. So two neighbouring records that
+are further apart than that, or have a boot or a damaged record between them, mark a hole. A crash,
+a pause, a wipe, a rollback and an overwritten past all look the same, and none can pass for a span
+in which the sensor measured nothing.
+"""
+
+import struct
+import zlib
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from meshjoin.deployment import Table, Values
+from meshjoin.node.ports import Flash
+from meshjoin.wire.series import Reading
+
+_BOOT, _BLANK, _READING = 1, 2, 3
+_CHECK_BYTES = 4
+_PAGE_RECORDS = 16
+
+
+class Stretch(NamedTuple):
+    """A span that the log covers without a gap, with all its readings."""
+
+    start_ms: int
+    end_ms: int
+    readings: list[Reading]
+
+
+class _Record(NamedTuple):
+    ts: int
+    kind: int
+    values: Values
+
+
+class _Ring:
+    """Records of one size: 46 bits of time and 2 of kind, the values, and a CRC-32."""
+
+    def __init__(self, flash: Flash, table: Table, flash_bytes: int) -> None:
+        self._flash = flash
+        self._body = struct.Struct(f">HI{len(table.columns)}h")
+        self._size = record_bytes(table)
+        self._erased = bytes(self._size)
+        self.capacity = flash_bytes // self._size
+
+    def write(self, position: int, record: _Record) -> None:
+        body = self._body.pack(*divmod(record.ts << 2 | record.kind, 1 << 32), *record.values)
+        self._flash.write(position * self._size, body + zlib.crc32(body).to_bytes(_CHECK_BYTES))
+        self._flash.sync()
+
+    def read(self, position: int, count: int) -> list[_Record | None]:
+        """None stands for a record that is erased, torn or corrupt."""
+        data, size = self._flash.read(position * self._size, count * self._size), self._size
+        if data.count(0) == len(data):
+            return [None] * count
+        return [self._parse(data[offset : offset + size]) for offset in range(0, count * size, size)]
+
+    def intact(self) -> Iterator[tuple[_Record, int]]:
+        for first in range(0, self.capacity, 1_024):
+            page = self.read(first, min(1_024, self.capacity - first))
+            if any(page):
+                yield from ((record, first + offset) for offset, record in enumerate(page) if record)
+
+    def _parse(self, data: bytes) -> _Record | None:
+        body = data[:-_CHECK_BYTES]
+        if data == self._erased or zlib.crc32(body).to_bytes(_CHECK_BYTES) != data[-_CHECK_BYTES:]:
+            return None
+        fields = self._body.unpack(body)
+        return _Record((fields[0] << 32 | fields[1]) >> 2, fields[1] & 3, fields[2:])
+
+
+class Log:
+    def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int) -> None:
+        self._ring = _Ring(flash, table, flash_bytes)
+        self._period_ms = table.period_ms
+        self._no_values = (0,) * len(table.columns)
+        _, newest = max(self._ring.intact(), default=(None, -1))
+        self._head = (newest + 1) % self._ring.capacity
+        self._append(_Record(now_ms, _BOOT, self._no_values))
+
+    def append(self, now_ms: int, values: Values | None) -> None:
+        self._append(_Record(now_ms, _READING if values else _BLANK, values or self._no_values))
+
+    def read(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
+        """The parts of [start_ms, end_ms) that the log covers, oldest first."""
+        stretches: list[Stretch] = []
+        readings: list[Reading] = []
+        # Walking back: the stretch in hand is [from_ms, until_ms), and `joined` if it may grow.
+        from_ms = until_ms = now_ms
+        joined = True
+
+        def finish() -> None:
+            if max(from_ms, start_ms) < min(until_ms, end_ms):
+                stretches.append(Stretch(max(from_ms, start_ms), min(until_ms, end_ms), readings[::-1]))
+            readings.clear()
+
+        for record in self._newest_first():
+            if record is None or record.ts > from_ms:
+                joined = False
+                continue
+            if not joined or from_ms - record.ts > self._period_ms:
+                finish()
+                until_ms = record.ts + 1
+            from_ms, joined = record.ts, record.kind != _BOOT
+            if record.ts < start_ms:
+                break
+            if record.kind == _READING and record.ts < end_ms:
+                readings.append((record.ts, record.values))
+        finish()
+        return stretches[::-1]
+
+    def _append(self, record: _Record) -> None:
+        self._ring.write(self._head, record)
+        self._head = (self._head + 1) % self._ring.capacity
+
+    def _newest_first(self) -> Iterator[_Record | None]:
+        for stop, floor in ((self._head, 0), (self._ring.capacity, self._head)):
+            while stop > floor:
+                first = max(floor, stop - _PAGE_RECORDS)
+                page = self._ring.read(first, stop - first)
+                yield from reversed(page) if any(page) else (None,)
+                stop = first
+
+
+def record_bytes(table: Table) -> int:
+    return 6 + 2 * len(table.columns) + _CHECK_BYTES
+
+
+def horizon_ms(table: Table, flash_bytes: int) -> int:
+    """How long a reading stays in the log, at the table's usual rate."""
+    return flash_bytes // record_bytes(table) * table.period_ms
+
+
+def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:
+    return sorted(
+        record.ts for record, _ in _Ring(flash, table, flash_bytes).intact() if record.kind == _READING
+    )

@@ -1,0 +1,208 @@
+"""The node: events in, frames out. It only hands each event to the part that it concerns."""
+
+from random import Random
+
+from meshjoin.deployment import Settings, Station, Values
+from meshjoin.node.cells import Cells
+from meshjoin.node.link import Link
+from meshjoin.node.log import Log
+from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.pools import Memory
+from meshjoin.node.ports import NEVER, Flash
+from meshjoin.node.relay import Relay
+from meshjoin.node.source import Source
+from meshjoin.wire import packet
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import (
+    NO_ROUTE,
+    Alive,
+    Battery,
+    Beacon,
+    Broken,
+    Bundle,
+    Dispatch,
+    Fact,
+    Installed,
+    Lane,
+    Order,
+)
+
+BATTERY_NEWS_MJ = 400
+"""A node reports its battery each time its radio has used this much, so only busy nodes do."""
+
+FIRST_HELLO_RETRY_MS = 20_000
+LAST_HELLO_RETRY_MS = 600_000
+ROUTE_WAIT_MS = 3_000
+ANSWER_BYTES = 400
+
+
+class Node:
+    def __init__(
+        self, station: Station, settings: Settings, key: bytes, flash: Flash, now_ms: int, seed: int
+    ) -> None:
+        self._node = node = station.node
+        self._cadence = cadence = Cadence.of(settings)
+        self._idle_mw = settings.hardware.idle_mw
+        random = Random(f"{seed}/{node}/{now_ms}")
+        self.memory = memory = Memory(settings.hardware.ram_bytes)
+        self._link = Link(node, key, settings.radio.payload_bytes, memory, now_ms)
+        self.outbox = self._link.outbox
+        self._neighbours = Neighbours(node, memory.neighbours, cadence, random, now_ms)
+        self._relay = Relay(node, self._link, self._neighbours, memory, cadence)
+        table = settings.tables.get(station.kind)
+        log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
+        self._source = log and Source(log, cadence, min(ANSWER_BYTES, memory.queue.capacity_bytes // 3))
+        self._cells = Cells(node, log, self._relay, memory, cadence)
+        self._slot: int | None = None
+        # Orders may overtake each other. One issued before these times is out of date.
+        self._placed_ms = self._watched_ms = now_ms
+        self._battery_mj = 0.0
+        self._reserve_told_mj: float | None = None
+        surveying = now_ms < cadence.hellos_from_ms
+        self._hello_at_ms = (
+            cadence.hellos_from_ms + random.randrange(cadence.hello_ms) if surveying else now_ms
+        )
+        self._hello_retry_ms = FIRST_HELLO_RETRY_MS
+        self._asked_for_route = False
+        self.wake_at_ms = now_ms
+
+    @property
+    def peak_ram_bytes(self) -> int:
+        return self.memory.peak_bytes
+
+    @property
+    def rejected_frames(self) -> int:
+        return self._link.rejected_frames
+
+    def on_sample(self, now_ms: int, values: Values | None) -> None:
+        if self._source:
+            self._source.log.append(now_ms, values)
+
+    def on_timer(self, now_ms: int, battery_mj: float) -> None:
+        self._battery_mj = battery_mj
+        self._do_what_is_due(now_ms)
+
+    def on_frame(self, now_ms: int, frame: Frame) -> None:
+        data = self._link.on_frame(now_ms, frame)
+        if data is None:
+            return
+        if self.wake_at_ms <= now_ms:
+            self._do_what_is_due(now_ms)
+        try:
+            message = packet.decode(data, now_ms, self._cadence)
+            if isinstance(message, Beacon):
+                self._neighbours.on_beacon(now_ms, frame.src, message)
+            elif isinstance(message, Bundle):
+                self._on_bundle(now_ms, frame.src, message)
+            else:
+                self._on_dispatch(now_ms, frame.src, message)
+        except Malformed:
+            self._link.rejected_frames += 1
+        self._rearm()
+
+    def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
+        given_up = self._link.on_sent(now_ms, dst, acked)
+        if not given_up:
+            return
+        self._neighbours.block(now_ms, dst)
+        messages = [packet.decode(data, now_ms, self._cadence) for data in given_up]
+        if any(isinstance(message, Dispatch) for message in messages):
+            self._relay.add_reply(now_ms, dst, [Broken(self._node, dst, downward=True)], 0, last=True)
+        self._relay.on_undeliverable(now_ms, dst, [m for m in messages if isinstance(m, Bundle)])
+        self._rearm()
+
+    def _do_what_is_due(self, now_ms: int) -> None:
+        if self._neighbours.wake_at_ms <= now_ms:
+            beacon = self._neighbours.next_beacon(now_ms)
+            self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
+        if self._hello_at_ms <= now_ms:
+            self._say_hello(now_ms)
+        if self._source and self._source.wake_at_ms <= now_ms:
+            topic, facts = self._source.end_round(now_ms, self._slot or 0)
+            if facts:
+                self._relay.join_wave(now_ms, Bundle(Lane.ROUND, facts + self._battery_news(now_ms), topic))
+        if self._cells.wake_at_ms <= now_ms:
+            self._cells.on_timer(now_ms, self._slot or 0)
+        if self._relay.wake_at_ms <= now_ms:
+            self._relay.on_timer(now_ms)
+        self._rearm()
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min(
+            self._neighbours.wake_at_ms,
+            self._hello_at_ms,
+            self._source.wake_at_ms if self._source else NEVER,
+            self._cells.wake_at_ms,
+            self._relay.wake_at_ms,
+        )
+
+    def _say_hello(self, now_ms: int) -> None:
+        """Until it has a place, and ever more rarely. A node that the base needs is also sought out."""
+        self._asked_for_route = self._neighbours.cost == NO_ROUTE and not self._asked_for_route
+        if self._asked_for_route:
+            self._neighbours.announce(now_ms)
+            self._hello_at_ms = now_ms + ROUTE_WAIT_MS
+            return
+        self._hello_at_ms = NEVER
+        if self._neighbours.cost != NO_ROUTE and self._slot is None:
+            self._relay.post(now_ms, Lane.DETOUR, [self._neighbours.hello(placed=False)])
+        if self._neighbours.cost == NO_ROUTE or self._slot is None:
+            places_due_ms = self._cadence.hellos_until_ms + self._cadence.hello_ms
+            self._hello_at_ms = max(now_ms, places_due_ms) + self._hello_retry_ms
+            self._hello_retry_ms = min(2 * self._hello_retry_ms, LAST_HELLO_RETRY_MS)
+
+    def _battery_news(self, now_ms: int) -> list[Fact]:
+        reserve_mj = self._battery_mj + self._idle_mw * now_ms / 1000  # falls only by radio use
+        if self._reserve_told_mj is None:
+            self._reserve_told_mj = reserve_mj
+        if self._reserve_told_mj - reserve_mj < BATTERY_NEWS_MJ:
+            return []
+        self._reserve_told_mj = reserve_mj
+        return [Battery(self._node, int(self._battery_mj))]
+
+    def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
+        if bundle.lane == Lane.SITE:
+            self._cells.on_bundle(now_ms, src, bundle)
+        elif bundle.lane == Lane.REPLY:
+            self._relay.add_reply(now_ms, src, bundle.facts, bundle.height + 1, bundle.last)
+        elif bundle.lane != Lane.ROUND:
+            if bundle.climbs and self._neighbours.is_nearer(src):
+                self._neighbours.block(now_ms, src)  # it has turned back, so it is a dead end
+            self._relay.post(now_ms, bundle.lane, bundle.facts, bundle.height + 1, bundle.climbs)
+        elif bundle.topic and not bundle.topic.cell:
+            self._relay.join_wave(now_ms, bundle, src)
+
+    def _on_dispatch(self, now_ms: int, src: int, dispatch: Dispatch) -> None:
+        issued_ms, branch = dispatch
+        if now_ms - issued_ms > PACKET_LIFE_MS:
+            return
+        self._relay.way_back = src
+        for neighbour, onward in branch.onward.items():
+            self._link.send(
+                now_ms, neighbour, packet.encode(Dispatch(issued_ms, onward), now_ms, self._cadence)
+            )
+        facts = self._obey(now_ms, issued_ms, branch.order) if branch.order else []
+        if facts or branch.wants_reply:
+            repliers = [neighbour for neighbour, onward in branch.onward.items() if onward.wants_reply]
+            self._relay.expect_replies(now_ms, repliers, branch.height, facts)
+
+    def _obey(self, now_ms: int, issued_ms: int, order: Order) -> list[Fact]:
+        facts: list[Fact] = []
+        if order.place and issued_ms >= self._placed_ms:
+            self._placed_ms, self._slot, self._relay.parent = issued_ms, order.place.slot, order.place.parent
+            if order.place.introduce:
+                facts.append(self._neighbours.hello(placed=True))
+        if order.ping:
+            facts.append(Alive(self._node))
+        if self._slot is None:
+            return [*facts, self._neighbours.hello(placed=False)]
+        if order.duty and self._cells.on_part(now_ms, order.duty):
+            facts.append(Installed(self._node, order.duty.version))
+        if self._source and order.watch and issued_ms >= self._watched_ms:
+            self._watched_ms = issued_ms
+            self._source.take_up(now_ms, order.watch)
+        if self._source and order.ask:
+            facts += self._source.answer(now_ms, self._slot, order.ask)
+        return facts

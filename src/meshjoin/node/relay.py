@@ -1,0 +1,216 @@
+"""Gathers facts into full frames and moves them toward the base or a join site.
+
+Frames are dear and bytes are cheap, so facts wait in a lane until everyone expected has spoken,
+then leave together. When the next hop fails they take a detour. Whatever is still lost, the base
+notices and asks for again, so nothing here has to be certain.
+"""
+
+from dataclasses import dataclass, field
+
+from meshjoin.node.link import Link
+from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.pools import Memory
+from meshjoin.node.ports import NEVER
+from meshjoin.node.roll import Roll, patience_ms
+from meshjoin.wire import packet
+from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
+from meshjoin.wire.messages import Broken, Bundle, Claim, Fact, Lane, Topic
+from meshjoin.wire.upward import fact_bits
+
+PACKET_FRAMES = 5  # longer packets pack better, but each hop holds a packet until it has all of it
+HOLD_MS = 150  # for company, when nobody in particular is expected
+HELLO_HOLD_MS = 1_000
+NO_ROUTE_HOLD_MS = 4_000  # long enough for a node that has just booted to hear a beacon
+MAX_HEIGHT = 100  # ends a loop
+MAX_CLIMBS = 2
+ROLL_CHILDREN = 16
+_WAITING_BYTES = 16
+
+Key = tuple[Lane, Topic | None]
+
+
+@dataclass(slots=True)
+class _Waiting:
+    since_ms: int
+    due_ms: int
+    facts: list[Fact] = field(default_factory=list)
+    size_bytes: int = 0
+    height: int = 0
+    climbs: int = 0
+
+
+class Relay:
+    def __init__(
+        self, node: int, link: Link, neighbours: Neighbours, memory: Memory, cadence: Cadence
+    ) -> None:
+        self.parent: int | None = None
+        self.way_back: int | None = None
+        self.wake_at_ms = NEVER
+        self._node = node
+        self._link = link
+        self._neighbours = neighbours
+        self._memory = memory
+        self._cadence = cadence
+        self._waiting: dict[Key, _Waiting] = {}
+        self._rolls = {(0, 0): Roll(memory.neighbours)}  # by cell and side
+        self._toward_site: dict[int, int] = {}
+        self._repliers: set[int] = set()
+
+    def route_cells(self, toward_site: dict[int, int]) -> None:
+        self._toward_site = toward_site
+        self._rolls = {(0, 0): self._rolls[0, 0]}
+        self._rolls |= {(cell, side): Roll(ROLL_CHILDREN) for cell in toward_site for side in (0, 1)}
+
+    def post(self, now_ms: int, lane: Lane, facts: list[Fact], height: int = 0, climbs: int = 0) -> None:
+        """Sends facts in a lane that waits for nobody."""
+        surveying = lane == Lane.DETOUR and self.parent is None and now_ms < self._cadence.hellos_until_ms
+        waiting = self._add(now_ms, (lane, None), facts, height, HELLO_HOLD_MS if surveying else HOLD_MS)
+        if waiting:
+            waiting.climbs = max(waiting.climbs, climbs)
+        self._rearm()
+
+    def join_wave(self, now_ms: int, bundle: Bundle, src: int | None = None, delay_ms: int = 0) -> None:
+        """Adds a child's bundle, or this node's own, to the wave that starts `delay_ms` after its round."""
+        topic = bundle.topic
+        assert topic
+        roll = self._rolls[topic.cell, topic.side]
+        late = topic.end_ms <= roll.end_ms and (bundle.lane, topic) not in self._waiting
+        roll.begin(topic.end_ms)
+        if src is not None and topic.end_ms == roll.end_ms:
+            roll.heard(src, bundle.height, bundle.last)
+        height = 0 if src is None else bundle.height + 1
+        waiting = self._add(now_ms, (bundle.lane, topic), bundle.facts, height, HOLD_MS)
+        if waiting and not late:
+            limit_ms = topic.end_ms + delay_ms + patience_ms(roll.height)
+            waiting.due_ms = max(limit_ms, waiting.since_ms + HOLD_MS) if roll.awaited else now_ms
+        self._rearm()
+
+    def expect_replies(self, now_ms: int, children: list[int], height: int, facts: list[Fact]) -> None:
+        """Holds the reply lane, with this node's own answer, until these children have answered."""
+        self._repliers.update(children[: self._memory.neighbours - len(self._repliers)])
+        waiting = self._add(now_ms, (Lane.REPLY, None), facts, 0, 0)
+        if waiting and children:
+            waiting.due_ms = max(waiting.due_ms, now_ms + patience_ms(height))
+        self._rearm()
+
+    def add_reply(self, now_ms: int, src: int, facts: list[Fact], height: int, last: bool) -> None:
+        waiting = self._add(now_ms, (Lane.REPLY, None), facts, height, HOLD_MS)
+        if last and src in self._repliers:
+            self._repliers.remove(src)
+            if waiting and not self._repliers:
+                waiting.due_ms = now_ms
+        self._rearm()
+
+    def on_undeliverable(self, now_ms: int, dst: int, bundles: list[Bundle]) -> None:
+        news: list[Fact] = [Broken(self._node, dst, downward=False)]
+        for bundle in bundles:
+            if bundle.lane == Lane.SITE:
+                self.post(now_ms, Lane.TREE, news)
+            else:
+                planned = bundle.lane != Lane.DETOUR
+                self.post(now_ms, Lane.DETOUR, bundle.facts + news * planned, bundle.height, bundle.climbs)
+            news = []
+
+    def on_timer(self, now_ms: int) -> None:
+        while due := [key for key, waiting in self._waiting.items() if waiting.due_ms <= now_ms]:
+            self._flush(now_ms, due[0])
+        self._rearm()
+
+    def send(self, now_ms: int, dst: int, bundle: Bundle) -> None:
+        """Sends a bundle at once, in as many packets as it needs."""
+        facts = bundle.facts
+        while True:
+            data, facts = self._cut(now_ms, bundle._replace(facts=facts))
+            self._link.send(now_ms, dst, data)
+            if not facts:
+                return
+
+    def _add(self, now_ms: int, key: Key, facts: list[Fact], height: int, hold_ms: int) -> _Waiting | None:
+        pool, waiting = self._memory.queue, self._waiting.get(key)
+        if height > MAX_HEIGHT:
+            return waiting
+        if waiting is None:
+            if not pool.take(_WAITING_BYTES):
+                return None
+            waiting = self._waiting[key] = _Waiting(now_ms, now_ms + hold_ms)
+        waiting.height = max(waiting.height, height)
+        size_bytes = _size_bytes(facts)
+        if pool.take(size_bytes):
+            waiting.facts += facts
+            waiting.size_bytes += size_bytes
+        if waiting.size_bytes > min(2 * PACKET_FRAMES * self._link.room_bytes, pool.capacity_bytes // 4):
+            self._send_ahead(now_ms, key, waiting)
+        return waiting
+
+    def _send_ahead(self, now_ms: int, key: Key, waiting: _Waiting) -> None:
+        """Sends what already fills whole packets, so that a busy branch keeps the air in use."""
+        dst = self._next_hop(now_ms, key, waiting)
+        if dst is None or now_ms - waiting.since_ms > PACKET_LIFE_MS:
+            return
+        self._memory.queue.give_back(waiting.size_bytes)
+        while True:
+            bundle = Bundle(key[0], waiting.facts, key[1], False, waiting.height, waiting.climbs)
+            data, rest = self._cut(now_ms, bundle)
+            if not rest:
+                break
+            self._link.send(now_ms, dst, data)
+            waiting.facts = rest
+        waiting.size_bytes = _size_bytes(waiting.facts)
+        if not self._memory.queue.take(waiting.size_bytes):
+            waiting.facts, waiting.size_bytes = [], 0
+
+    def _flush(self, now_ms: int, key: Key) -> None:
+        lane, topic = key
+        waiting = self._waiting[key]
+        dst = self._next_hop(now_ms, key, waiting)
+        if dst is None and lane == Lane.DETOUR and now_ms - waiting.since_ms < NO_ROUTE_HOLD_MS:
+            waiting.due_ms = now_ms + HELLO_HOLD_MS
+            return
+        del self._waiting[key]
+        self._memory.queue.give_back(waiting.size_bytes + _WAITING_BYTES)
+        if lane == Lane.REPLY:
+            self._repliers.clear()
+        if now_ms - waiting.since_ms > PACKET_LIFE_MS:
+            return
+        if dst is not None:
+            climbs = waiting.climbs + (lane == Lane.DETOUR and not self._neighbours.is_nearer(dst))
+            self.send(now_ms, dst, Bundle(lane, waiting.facts, topic, True, waiting.height, climbs))
+        elif lane not in (Lane.DETOUR, Lane.SITE) and waiting.facts:
+            self.post(now_ms, Lane.DETOUR, waiting.facts, waiting.height)
+
+    def _next_hop(self, now_ms: int, key: Key, waiting: _Waiting) -> int | None:
+        lane, topic = key
+        if lane == Lane.DETOUR:
+            return self._neighbours.toward_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
+        if lane == Lane.REPLY:
+            return self.way_back
+        dst = self._toward_site.get(topic.cell) if topic and topic.cell else self.parent
+        return None if dst is None or self._neighbours.is_blocked(now_ms, dst) else dst
+
+    def _cut(self, now_ms: int, bundle: Bundle) -> tuple[bytes, list[Fact]]:
+        """One packet with as many of the facts as fit, and the facts that are left."""
+        room_bytes = min(PACKET_FRAMES * self._link.room_bytes, self._memory.reassembly.capacity_bytes)
+        # A claim that has wandered this long could be taken for one about a later round.
+        facts = [
+            f for f in bundle.facts if not isinstance(f, Claim) or now_ms - f.topic.end_ms < PACKET_LIFE_MS
+        ]
+        data = packet.encode(bundle._replace(facts=facts), now_ms, self._cadence)
+        if len(data) <= room_bytes or len(facts) == 1:
+            return data, []
+        facts.sort(key=lambda fact: (0, fact[:2]) if isinstance(fact, Claim) else (1, ()))
+        fits, too_many, best = 0, len(facts), b""
+        while too_many - fits > 1:
+            count = (fits + too_many) // 2
+            data = packet.encode(bundle._replace(facts=facts[:count], last=False), now_ms, self._cadence)
+            if len(data) <= room_bytes or count == 1:
+                fits, best = count, data
+            else:
+                too_many = count
+        return best, facts[fits:]
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min((waiting.due_ms for waiting in self._waiting.values()), default=NEVER)
+
+
+def _size_bytes(facts: list[Fact]) -> int:
+    return (sum(map(fact_bits, facts)) + 7) // 8

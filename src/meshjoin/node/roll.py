@@ -1,0 +1,38 @@
+"""Whom to wait for before passing a wave on.
+
+Nobody tells a relay who its children are. It expects those that spoke in the previous wave, and
+waits for them a time that grows with the height of the tree below it, so that a relay always
+outwaits the ones beneath. A wrong guess costs one more packet or a short delay.
+"""
+
+FIRST_WAIT_MS = 1_000
+WAIT_PER_HOP_MS = 550
+LONGEST_WAIT_MS = 13_000
+
+
+def patience_ms(height: int) -> int:
+    return min(FIRST_WAIT_MS + height * WAIT_PER_HOP_MS, LONGEST_WAIT_MS)
+
+
+class Roll:
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self.end_ms = 0  # of the round whose wave is passing
+        self.awaited: dict[int, int] = {}  # child -> height of the tree that ends at this node
+        self._spoke: dict[int, int] = {}
+
+    @property
+    def height(self) -> int:
+        return max((*self.awaited.values(), *self._spoke.values()), default=0)
+
+    def begin(self, end_ms: int) -> None:
+        if end_ms > self.end_ms:
+            self.end_ms, self.awaited, self._spoke = end_ms, self._spoke, {}
+
+    def heard(self, child: int, height: int, last: bool) -> None:
+        if child in self._spoke or len(self._spoke) < self._capacity:
+            self._spoke[child] = max(height + 1, self._spoke.get(child, 0))
+        if last:
+            self.awaited.pop(child, None)
+        elif child in self._spoke:
+            self.awaited[child] = self._spoke[child]

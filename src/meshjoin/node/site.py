@@ -1,0 +1,169 @@
+"""The path join: one node's share of one round of one cell.
+
+Until the probe time, the stored operand arrives and is spread over the site: along a path, each
+node keeps what fits and passes the rest on; in a region, the hub deals it out to its neighbours.
+Then the routed operand goes past every share: down the path, or in one broadcast. Readings that
+meet a partner are marked, and only those go on to the base.
+
+The base takes a pair of sources as joined only if it gets a SIFTED claim for both. That is sound
+because a node stores nothing after the probe time and probes nothing before it or after closing,
+and a routed batch is claimed only once it has met every share. A stored batch that fits nowhere
+goes to the base unjoined, and then so does every routed batch.
+"""
+
+from dataclasses import dataclass, field
+
+from meshjoin.node.pools import Pool
+from meshjoin.node.ports import NEVER
+from meshjoin.query.code import Predicate
+from meshjoin.wire import series
+from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.duty import Hold, Timing
+from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.messages import ROUTED, STORED, Claim, Leg, Topic
+
+MARKS_WAIT_MS = 700
+TO_BASE = -2
+
+Outgoing = list[tuple[int, Claim]]
+"""Claims, each with where it goes: a neighbour, BROADCAST or TO_BASE."""
+
+
+def batch_bytes(readings: int, columns: int) -> int:
+    """A slot and a count, then a time with its mark and the values for each reading."""
+    return 4 + readings * (3 + 2 * columns)
+
+
+@dataclass(slots=True)
+class _Batch:
+    claim: Claim
+    readings: list[series.Reading]
+    marks: int = 0
+    unheard: set[int] = field(default_factory=set)  # members of the region that have yet to probe it
+
+    @property
+    def size_bytes(self) -> int:
+        return batch_bytes(len(self.readings), len(self.readings[0][1]))
+
+
+class Share:
+    def __init__(self, topic: Topic, timing: Timing, hold: Hold, pool: Pool, cadence: Cadence) -> None:
+        span = timing.span(topic.end_ms)
+        assert span
+        self._span = span
+        self._probe_ms = topic.end_ms + timing.probe_ms
+        self.close_ms = topic.end_ms + timing.close_ms
+        self._hold = hold
+        self._pool = pool
+        self._cadence = cadence
+        self._stored: dict[int, _Batch] = {}
+        self._stored_bytes = 0
+        self._spilled = False
+        self._dealt_bytes: dict[int, int] = {}  # at a hub, by member
+        self._probing: dict[int, _Batch] = {}  # at a hub
+        self._remind_ms = NEVER
+
+    @property
+    def wake_at_ms(self) -> int:
+        return min(self.close_ms, self._remind_ms)
+
+    def on_claim(self, now_ms: int, src: int, claim: Claim) -> Outgoing:
+        if claim.topic.leg == Leg.MARKED:
+            return self._on_marks(src, claim)
+        if claim.series is None:
+            return [(TO_BASE, _on_leg(claim, Leg.SIFTED))]
+        in_time = now_ms < self._probe_ms if claim.topic.side == STORED else self._probe_ms <= now_ms
+        if not in_time or claim.slot not in self._hold.statics:
+            return []
+        batch = _Batch(claim, series.decode(claim.series, *self._span, self._cadence), claim.marks)
+        return self._store(batch) if claim.topic.side == STORED else self._route(now_ms, batch)
+
+    def remind(self, now_ms: int) -> Outgoing:
+        """Sends each member of the region the batches whose broadcast it seems to have missed."""
+        self._remind_ms = now_ms + 2 * MARKS_WAIT_MS if self._probing else NEVER
+        return [
+            (member, _on_leg(batch.claim, Leg.ALONG))
+            for batch in self._probing.values()
+            for member in sorted(batch.unheard)
+        ]
+
+    def close(self) -> Outgoing:
+        self._pool.give_back(self._stored_bytes + sum(batch.size_bytes for batch in self._probing.values()))
+        return [self._sift(batch) for batch in self._stored.values()]
+
+    def _store(self, batch: _Batch) -> Outgoing:
+        hold, size_bytes = self._hold, batch.size_bytes
+        if batch.claim.slot in self._stored:
+            return []
+        if self._stored_bytes + size_bytes <= hold.share_bytes and self._pool.take(size_bytes):
+            self._stored[batch.claim.slot] = batch
+            self._stored_bytes += size_bytes
+            return []
+        if hold.successor is not None:
+            return [(hold.successor, _on_leg(batch.claim, Leg.ALONG))]
+        for member in hold.members:
+            if self._dealt_bytes.get(member, 0) + size_bytes <= hold.share_bytes:
+                self._dealt_bytes[member] = self._dealt_bytes.get(member, 0) + size_bytes
+                return [(member, _on_leg(batch.claim, Leg.ALONG))]
+        self._spilled = True
+        return [(TO_BASE, _on_leg(batch.claim, Leg.SIFTED))]
+
+    def _route(self, now_ms: int, batch: _Batch) -> Outgoing:
+        hold = self._hold
+        for stored in self._stored.values():
+            self._mark(stored, batch)
+        if self._spilled:
+            batch.marks = (1 << len(batch.readings)) - 1
+        if hold.hub is not None:
+            return [(hold.hub, _on_leg(batch.claim, Leg.MARKED)._replace(series=None, marks=batch.marks))]
+        if hold.successor is not None:
+            return [(hold.successor, _on_leg(batch.claim, Leg.ALONG)._replace(marks=batch.marks))]
+        if not self._dealt_bytes:
+            return [self._sift(batch)]
+        if batch.claim.slot in self._probing or not self._pool.take(batch.size_bytes):
+            return []
+        batch.unheard = set(self._dealt_bytes)
+        self._probing[batch.claim.slot] = batch
+        self._remind_ms = min(self._remind_ms, now_ms + MARKS_WAIT_MS)
+        return [(BROADCAST, _on_leg(batch.claim, Leg.ALONG))]
+
+    def _on_marks(self, member: int, claim: Claim) -> Outgoing:
+        batch = self._probing.get(claim.slot)
+        if batch is None or claim.topic.side != ROUTED:
+            return []
+        batch.marks |= claim.marks
+        batch.unheard.discard(member)
+        if batch.unheard:
+            return []
+        self._pool.give_back(self._probing.pop(claim.slot).size_bytes)
+        return [self._sift(batch)]
+
+    def _mark(self, stored: _Batch, routed: _Batch) -> None:
+        stored_rows, routed_rows = self._rows(stored), self._rows(routed)
+        for code, stored_is_left, size_ms, advance_ms in self._hold.matches:
+            holds = Predicate(code).holds
+            for i, kept in enumerate(stored_rows):
+                for j, passing in enumerate(routed_rows):
+                    earlier, later = (kept[0], passing[0]) if kept[0] < passing[0] else (passing[0], kept[0])
+                    if (
+                        later < earlier // advance_ms * advance_ms + size_ms
+                        and not stored.marks >> i & routed.marks >> j & 1
+                        and (holds(kept, passing) if stored_is_left else holds(passing, kept))
+                    ):
+                        stored.marks |= 1 << i
+                        routed.marks |= 1 << j
+
+    def _rows(self, batch: _Batch) -> list[tuple[int, ...]]:
+        statics = self._hold.statics[batch.claim.slot]
+        return [(ts, *statics, *values) for ts, values in batch.readings]
+
+    def _sift(self, batch: _Batch) -> tuple[int, Claim]:
+        matched = [reading for i, reading in enumerate(batch.readings) if batch.marks >> i & 1]
+        coded = series.encode(matched, *self._span, self._cadence) if matched else None
+        if coded and batch.claim.series and coded.length >= batch.claim.series.length:
+            coded = batch.claim.series  # gaps in the timestamps would cost more than the extra readings
+        return TO_BASE, _on_leg(batch.claim, Leg.SIFTED)._replace(series=coded)
+
+
+def _on_leg(claim: Claim, leg: Leg) -> Claim:
+    return Claim(claim.topic._replace(leg=leg), claim.slot, claim.series)

@@ -1,0 +1,120 @@
+"""Bands of all stations at once, and the search for the widest ones that are safe."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
+
+from meshjoin.deployment import VALUE_MAX, VALUE_MIN
+from meshjoin.query.boxes import Boxes
+from meshjoin.query.join import Join
+from meshjoin.wire.band import Band
+
+DOUBLINGS = 7  # an edge that has doubled its step this often tries to go all the way
+MOST_STEPS = 28
+
+Clashing = Callable[[Boxes], np.ndarray]
+"""By station: whether its box is unsafe."""
+
+
+def unbounded(shape: tuple[int, ...]) -> Boxes:
+    return Boxes(np.full(shape, VALUE_MIN), np.full(shape, VALUE_MAX))
+
+
+def empty(shape: tuple[int, ...]) -> Boxes:
+    return Boxes(np.full(shape, VALUE_MAX), np.full(shape, VALUE_MIN))
+
+
+def of_bands(bands: Sequence[Band | None], width: int) -> Boxes:
+    """No band is no bound, and so are the columns that a table lacks."""
+    anything, nothing = ((VALUE_MIN, VALUE_MAX),) * width, ((VALUE_MAX, VALUE_MIN),) * width
+    rows = [anything if band is None else band + anything[len(band) :] if band else nothing for band in bands]
+    edges = np.array(rows, np.int64).reshape(len(rows), width, 2)
+    return Boxes(edges[:, :, 0].copy(), edges[:, :, 1].copy())
+
+
+def band_of(boxes: Boxes, station: int, columns: int) -> Band:
+    lo, hi = boxes.lo[station, :columns].tolist(), boxes.hi[station, :columns].tolist()
+    return tuple(zip(lo, hi, strict=True)) if lo[0] <= hi[0] else ()
+
+
+def pick(chosen: np.ndarray, one: Boxes, other: Boxes) -> Boxes:
+    return Boxes(np.where(chosen[:, None], one.lo, other.lo), np.where(chosen[:, None], one.hi, other.hi))
+
+
+def hull(one: Boxes, other: Boxes) -> Boxes:
+    return Boxes(np.minimum(one.lo, other.lo), np.maximum(one.hi, other.hi))
+
+
+def meet(one: Boxes, other: Boxes) -> Boxes:
+    return Boxes(np.maximum(one.lo, other.lo), np.minimum(one.hi, other.hi))
+
+
+def within(inner: Boxes, outer: Boxes) -> np.ndarray:
+    return np.logical_and.reduce((outer.lo <= inner.lo) & (inner.hi <= outer.hi), axis=1)
+
+
+def overlap(one: Boxes, other: Boxes) -> np.ndarray:
+    shared = meet(one, other)
+    return np.logical_and.reduce(shared.lo <= shared.hi, axis=1)
+
+
+class Pairs:
+    """Some of the station pairs of some queries."""
+
+    def __init__(self, parts: Iterable[tuple[Join, np.ndarray]], stations: int) -> None:
+        self._parts = [
+            (join, pairs, join.left[pairs], join.right[pairs]) for join, pairs in parts if len(pairs)
+        ]
+        self._stations = stations
+
+    @classmethod
+    def of(cls, joins: Iterable[Join], stations: int) -> "Pairs":
+        return cls(((join, np.arange(len(join.left))) for join in joins), stations)
+
+    def touching(self, chosen: np.ndarray) -> "Pairs":
+        parts = ((join, pairs[chosen[left] | chosen[right]]) for join, pairs, left, right in self._parts)
+        return Pairs(parts, self._stations)
+
+    def that_may_match(self, boxes: Boxes) -> "Pairs":
+        parts = ((join, pairs[join.may_match(boxes, boxes, pairs)]) for join, pairs, _, _ in self._parts)
+        return Pairs(parts, self._stations)
+
+    def clashing(self, own: Boxes, partners: Boxes | None = None) -> np.ndarray:
+        """By station: whether something in its `own` box may match something in a partner's box."""
+        found = np.zeros(self._stations, bool)
+        for join, pairs, left, right in self._parts:
+            may = join.may_match(own, partners or own, pairs)
+            found[left[may]] = True
+            found[right[join.may_match(partners, own, pairs) if partners else may]] = True
+        return found
+
+
+def widen(boxes: Boxes, movers: np.ndarray, limit: Boxes, clashing: Clashing) -> Boxes:
+    """Pushes each edge of the movers' boxes outward, up to `limit`, for as long as they do not clash.
+
+    All move together, in steps that start at a box's own width, so two partners share the room
+    between them in proportion to how much each is expected to move. A box that clashes steps back,
+    which is safe for its partners too, since they were tried against the larger box.
+    """
+    edges = np.stack([boxes.lo, boxes.hi])
+    limits, outward = np.stack([limit.lo, limit.hi]), (-1, 1)
+    step = np.stack([np.maximum((boxes.hi - boxes.lo) // 2, 1)] * 2) * movers[:, None]
+    growing = np.ones(edges.shape, bool)
+    for turn in range(MOST_STEPS):
+        for side, column in np.ndindex(2, edges.shape[2]):
+            at = (side, slice(None), column)
+            room = (limits[at] - edges[at]) * outward[side]
+            leap = np.where(
+                growing[at] & (turn == DOUBLINGS) & (step[at] > 0), room, np.minimum(step[at], room)
+            )
+            if not (leap := np.maximum(leap, 0)).any():
+                step[at] = 0
+                continue
+            edges[at] += leap * outward[side]
+            failed = clashing(Boxes(edges[0], edges[1])) & (leap > 0)
+            edges[at] -= failed * leap * outward[side]
+            growing[at] &= ~failed
+            step[at] = np.where(growing[at], 2 * leap, leap // 2)
+        if not step.any():
+            break
+    return Boxes(edges[0], edges[1])

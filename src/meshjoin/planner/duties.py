@@ -1,0 +1,69 @@
+"""Turns cells into what each node must be told: routes, filters, and the sites' predicate code."""
+
+from collections.abc import Mapping, Sequence
+
+from meshjoin.deployment import Deployment
+from meshjoin.node.cells import ROLE_BYTES
+from meshjoin.node.pools import Budget
+from meshjoin.planner.sites import Cell
+from meshjoin.planner.strategy import Shape
+from meshjoin.query.compile import compile_predicate, conjunction, disjunction, on_left, static_columns_of
+from meshjoin.wire.duty import Feed, Hold, Match, Role, encode_duty
+
+
+def duties_of(
+    deployment: Deployment, cells: Mapping[int, Cell], slots: Sequence[int]
+) -> dict[int, list[Role]]:
+    """By station index."""
+    duties: dict[int, list[Role]] = {}
+    for number, cell in cells.items():
+        feeds, holds = _feeds(cell), _holds(deployment, cell, slots)
+        for station in sorted({*cell.toward_site, *feeds, *holds}):
+            onward = cell.toward_site.get(station)
+            toward_site = None if onward is None else deployment.stations[onward].node
+            role = Role(number, cell.timing, toward_site, feeds.get(station, ()), holds.get(station))
+            duties.setdefault(station, []).append(role)
+    return duties
+
+
+def fits(deployment: Deployment, duties: Mapping[int, list[Role]]) -> bool:
+    room_bytes = Budget.of(deployment.settings.hardware.ram_bytes).duty_bytes
+    return all(len(encode_duty(roles)) + len(roles) * ROLE_BYTES <= room_bytes for roles in duties.values())
+
+
+def _feeds(cell: Cell) -> dict[int, tuple[Feed, ...]]:
+    feeds: dict[int, tuple[Feed, ...]] = {}
+    for operand, sources in enumerate(cell.sources):
+        sided = zip(cell.joins, cell.stored_sides, strict=True)
+        wanted = disjunction(*(on_left(join.query.own[side ^ operand]) for join, side in sided))
+        columns = static_columns_of(wanted)
+        code = compile_predicate(wanted, columns)
+        for station in sources:
+            feed = Feed(operand, code, cell.joins[0].static_row(station, columns))
+            feeds[station] = (*feeds.get(station, ()), feed)
+    return feeds
+
+
+def _holds(deployment: Deployment, cell: Cell, slots: Sequence[int]) -> dict[int, Hold]:
+    stored, routed = (set(sources) for sources in cell.sources)
+    relevant = [
+        (join.query, conjunction(*join.query.own, join.query.joint, join.query.static), side)
+        for join, side in zip(cell.joins, cell.stored_sides, strict=True)
+        if not routed.isdisjoint((join.right, join.left)[side].tolist())
+    ]
+    columns = static_columns_of(*(predicate for _, predicate, _ in relevant))
+    matches = tuple(
+        Match(compile_predicate(predicate, columns), side == 0, query.size_ms, query.advance_ms)
+        for query, predicate, side in relevant
+    )
+    statics = {
+        slots[station]: cell.joins[0].static_row(station, columns) for station in sorted(stored | routed)
+    }
+    hold = Hold(matches, statics, Budget.of(deployment.settings.hardware.ram_bytes).tuples_bytes)
+    nodes = [deployment.stations[station].node for station in cell.holders]
+    if cell.shape == Shape.REGION:
+        # The hub keeps half its room for the routed batches that its neighbours are probing.
+        hub = hold._replace(members=tuple(nodes[1:]), share_bytes=hold.share_bytes // 2)
+        return {cell.holders[0]: hub} | {station: hold._replace(hub=nodes[0]) for station in cell.holders[1:]}
+    successors = [*nodes[1:], None]
+    return {station: hold._replace(successor=s) for station, s in zip(cell.holders, successors, strict=True)}

@@ -1,0 +1,70 @@
+"""What one query would cost in each place where it could be joined, as plain data."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from meshjoin.deployment import Deployment
+from meshjoin.planner.admission import season_days
+from meshjoin.planner.demand import Demand, with_bounds, without_bounds
+from meshjoin.planner.energy import full_bits, score, spread_mj
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.sites import Cell, Siter
+from meshjoin.planner.strategy import Shape, Strategy
+
+BOUNDS = "bounds"
+"""Joined at the base, behind bands that keep most readings at their sources."""
+
+
+def price_places(mesh: Mesh, demand: Demand, round_ms: int) -> list[dict[str, Any]]:
+    """The query on its own, cheapest place first."""
+    bits = full_bits(mesh.deployment, round_ms)
+    spent_mj = {
+        BOUNDS: spread_mj(mesh, with_bounds([demand], bits)),
+        Strategy.FILTER_ONLY.value: spread_mj(mesh, without_bounds(demand, bits, filtered=True)),
+        Strategy.SHIP_ALL.value: spread_mj(mesh, without_bounds(demand, bits, filtered=False)),
+    }
+    if len(demand.join.left):
+        siter = Siter(mesh, [demand], round_ms, np.ones(mesh.size))
+        spent_mj |= {shape.value: siter.plan(shape, set()).spent_mj(mesh) for shape in Shape}
+    return [
+        {
+            "place": place,
+            "radio_j_per_hour": round(float(spent.sum()) * 3_600 / round_ms, 2),
+            "hottest_radio_mw": round(float(spent.max()) * 1_000 / round_ms, 4),
+            "days": round(float(season_days(mesh, spent, round_ms).min()), 1),
+        }
+        for place, spent in sorted(spent_mj.items(), key=lambda item: score(item[1]))
+    ]
+
+
+def describe_operands(deployment: Deployment, demand: Demand) -> list[dict[str, Any]]:
+    join, described = demand.join, []
+    for table, members, passes in zip(join.query.tables, (join.left, join.right), demand.passes, strict=True):
+        sources = np.unique(members)
+        shares = {"passing": passes, "matching": demand.matches, "sent": demand.sends}
+        described.append(
+            {"table": table, "sources": [deployment.stations[source].node for source in sources]}
+            | {
+                name: round(float(share[sources].sum()) / max(1, len(sources)), 4)
+                for name, share in shares.items()
+            }
+        )
+    return described
+
+
+def describe_cells(deployment: Deployment, cells: Sequence[Cell]) -> list[dict[str, Any]]:
+    def nodes(stations: Sequence[int]) -> list[int]:
+        return [deployment.stations[station].node for station in stations]
+
+    return [
+        {
+            "shape": cell.shape.value,
+            "queries": [join.query.name for join in cell.joins],
+            "site": nodes(cell.holders),
+            "stored": nodes(cell.sources[0]),
+            "routed": nodes(cell.sources[1]),
+        }
+        for cell in cells
+    ]

@@ -1,0 +1,61 @@
+"""The rhythm that base and nodes share, worked out by each from the settings alone.
+
+Time is cut into ticks. A round is one to four ticks long and ends at a multiple of its length.
+At the end of each round, sources speak.
+"""
+
+from dataclasses import dataclass
+
+from meshjoin.deployment import Settings
+
+MAX_ROUND_TICKS = 4
+LONGEST_TICK_MS = 30_000
+SHORTEST_TICK_MS = 5_000
+
+PACKET_LIFE_MS = 40_000
+"""Nothing waits longer than this in one node. Times on the wire are sent modulo a longer span."""
+
+GRADIENT_MS = 12_000
+"""Time for routes to spread from the base to the edge, after the survey of links."""
+
+
+@dataclass(frozen=True)
+class Cadence:
+    tick_ms: int
+    period_ms: int  # of the first table: series of its shape have the shortest code
+    columns: int
+    survey_ms: int  # from time 0, every node counts its neighbours' beacons
+    hello_ms: int  # then, over this long, each tells the base whom it heard
+
+    @classmethod
+    def of(cls, settings: Settings) -> "Cadence":
+        table = next(iter(settings.tables.values()))
+        half_deadline_ms = settings.deadline_ms // 2000 * 1000
+        return cls(
+            tick_ms=_clamp(half_deadline_ms, SHORTEST_TICK_MS, LONGEST_TICK_MS),
+            period_ms=table.period_ms,
+            columns=len(table.columns),
+            survey_ms=_clamp(settings.warmup_ms // 15, 10_000, 40_000),
+            hello_ms=_clamp(settings.warmup_ms // 5, 15_000, 240_000),
+        )
+
+    @property
+    def hellos_from_ms(self) -> int:
+        return self.survey_ms + GRADIENT_MS
+
+    @property
+    def hellos_until_ms(self) -> int:
+        return self.hellos_from_ms + self.hello_ms
+
+
+def next_multiple(after_ms: int, of_ms: int) -> int:
+    return (after_ms // of_ms + 1) * of_ms
+
+
+def unwrap(residue: int, bits: int, latest: int) -> int:
+    """The largest number up to `latest` whose low `bits` are `residue`."""
+    return latest - (latest - residue) % (1 << bits)
+
+
+def _clamp(number: int, low: int, high: int) -> int:
+    return max(low, min(number, high))

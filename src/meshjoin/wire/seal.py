@@ -1,0 +1,60 @@
+"""Encrypts and authenticates frames with AES-CCM, and turns replays away.
+
+The frame counter is read off the synchronised clock, so nothing has to be remembered for a nonce
+to be new: a reboot, a wipe or a rollback cannot take the clock back. Only its low 32 bits are
+sent. The receiver supplies the rest from its own clock, so an old frame fails its tag or its age.
+"""
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.wire.cadence import unwrap
+from meshjoin.wire.downward import CLOCK_SKEW_MS
+from meshjoin.wire.frame import BROADCAST, TAG_BYTES, Frame
+
+COUNTS_PER_MS = 64
+FRESH_MS = 20_000
+SENDER_BYTES = 7  # to remember one sender: its id, whether it broadcast, and its counter
+
+
+class Seal:
+    def __init__(self, node: int, key: bytes, now_ms: int, senders: int) -> None:
+        self._node = node
+        self._cipher = AESCCM(key, TAG_BYTES)
+        self._counter = 0
+        self._senders = senders
+        self._latest: dict[tuple[int, bool], int] = {}  # oldest first
+        self._floor = now_ms * COUNTS_PER_MS - 1  # stands for every sender that is not remembered
+
+    def close(self, now_ms: int, dst: int, payload: bytes) -> Frame:
+        self._counter = max(self._counter + 1, now_ms * COUNTS_PER_MS)
+        sealed = self._cipher.encrypt(_nonce(self._node, dst, self._counter), payload, None)
+        return Frame(self._node, dst, self._counter & 0xFFFF_FFFF, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:])
+
+    def open(self, now_ms: int, frame: Frame) -> bytes | None:
+        """The payload, if the frame is genuine, recent, for this node and not seen before."""
+        counter = unwrap(frame.counter, 32, (now_ms + CLOCK_SKEW_MS) * COUNTS_PER_MS)
+        sender = (frame.src, frame.dst == BROADCAST)
+        if (
+            frame.dst not in (self._node, BROADCAST)
+            or not 0 <= frame.src <= MAX_NODE_ID
+            or counter < (now_ms - FRESH_MS) * COUNTS_PER_MS
+            or counter <= self._latest.get(sender, self._floor)
+        ):
+            return None
+        try:
+            payload = self._cipher.decrypt(
+                _nonce(frame.src, frame.dst, counter), frame.payload + frame.tag, None
+            )
+        except InvalidTag:
+            return None
+        self._latest.pop(sender, None)
+        self._latest[sender] = counter
+        if len(self._latest) > self._senders:
+            self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
+        return payload
+
+
+def _nonce(src: int, dst: int, counter: int) -> bytes:
+    return (src << 80 | (dst & 0xFFFF) << 64 | counter).to_bytes(12)

@@ -1,0 +1,205 @@
+"""A run of one source's readings in as few bits as possible, without loss.
+
+Timestamps on the sampling grid cost nothing. Values are sent as the error of a prediction, in
+whichever code is shortest for the run. A series may be *anchored*: it continues the readings that
+the source sent for the round before, and only someone who holds those can decode it. Anyone can
+find where a series ends, so relays repack series without understanding them.
+"""
+
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from meshjoin.deployment import Values
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unzigzag, zigzag
+from meshjoin.wire.cadence import Cadence
+
+MAX_READINGS = 4_096
+MAX_COLUMNS = 32
+
+Reading = tuple[int, Values]
+
+# How a list of residuals is coded. Modes from _RICE up stand for Rice codes of order 0, 1, ...
+_ALL_ZERO, _SPARSE, _RICE, _WIDE_RICE = 0, 1, 2, 7
+_WIDE_ORDER = _WIDE_RICE - _RICE
+
+
+class Series(NamedTuple):
+    bits: int
+    length: int
+
+    @property
+    def anchored(self) -> bool:
+        return self.bits >> (self.length - 2) != 0
+
+
+class _Parts(NamedTuple):
+    first_offset_ms: int | None  # None if anchored
+    gaps_ms: list[int]
+    firsts: list[int]
+    residuals: list[list[int]]
+
+
+def encode(
+    readings: Sequence[Reading], start_ms: int, end_ms: int, cadence: Cadence, before: Sequence[Reading] = ()
+) -> Series:
+    """Codes the readings of [start_ms, end_ms), anchored on `before` if there are any."""
+    out = BitWriter()
+    anchored = bool(before and readings)
+    known, fresh = (before, readings) if anchored else (readings[:1], readings[1:])
+    times = [ts for ts, _ in (*known[-1:], *fresh)]
+    gaps = [later - earlier for earlier, later in pairwise(times)]
+    columns = len(readings[0][1]) if readings else 0
+    if not out.flag(anchored and (gaps, columns) == _usual(end_ms - start_ms, cadence)):
+        out.flag(anchored)
+        out.golomb(len(readings), 2)
+        if readings:
+            out.golomb(columns - 1)
+            if not anchored:
+                out.golomb(readings[0][0] - start_ms, 13)
+            _write_gaps(out, gaps, cadence)
+    for column in range(columns):
+        past = [values[column] for _, values in known]
+        if not anchored:
+            out.signed(past[0], 8)
+        _write_residuals(out, _residuals(past, [values[column] for _, values in fresh]))
+    return Series(out.bits, out.length)
+
+
+def read(source: BitReader, span_ms: int, cadence: Cadence) -> Series:
+    """Lifts one series out of a message."""
+    bits, left = source.bits, source.left
+    _read_parts(source, span_ms, cadence)
+    return Series(bits >> source.left, left - source.left)
+
+
+def decode(
+    series: Series, start_ms: int, end_ms: int, cadence: Cadence, before: Sequence[Reading] = ()
+) -> list[Reading]:
+    parts = _read_parts(BitReader(*series), end_ms - start_ms, cadence)
+    if not parts.residuals:
+        return []
+    if parts.first_offset_ms is None:
+        if not before or len(before[0][1]) != len(parts.residuals):
+            raise Malformed("an anchored series does not fit its anchor")
+        known, readings = before, []
+    else:
+        known = readings = [(start_ms + parts.first_offset_ms, tuple(parts.firsts))]
+    columns = [
+        _restore([values[column] for _, values in known], residuals)
+        for column, residuals in enumerate(parts.residuals)
+    ]
+    ts = known[-1][0]
+    for gap_ms, values in zip(parts.gaps_ms, zip(*columns, strict=True), strict=True):
+        ts += gap_ms
+        readings.append((ts, values))
+    return readings
+
+
+def _residuals(past: list[int], values: list[int]) -> list[int]:
+    return [value - previous for previous, value in zip([past[-1], *values], values, strict=False)]
+
+
+def _restore(past: list[int], residuals: list[int]) -> list[int]:
+    values, value = [], past[-1]
+    for residual in residuals:
+        value += residual
+        values.append(value)
+    return values
+
+
+def _usual(span_ms: int, cadence: Cadence) -> tuple[list[int], int]:
+    return [cadence.period_ms] * min(span_ms // cadence.period_ms, MAX_READINGS), cadence.columns
+
+
+def _read_parts(source: BitReader, span_ms: int, cadence: Cadence) -> _Parts:
+    first_offset_ms = None
+    if source.flag():
+        gaps, columns = _usual(span_ms, cadence)
+    else:
+        anchored, count = source.flag(), source.count(2, MAX_READINGS)
+        if not count:
+            return _Parts(None, [], [], [])
+        columns = source.count(0, MAX_COLUMNS) + 1
+        if not anchored:
+            first_offset_ms = source.golomb(13)
+        gaps = _read_gaps(source, count if anchored else count - 1, cadence)
+    firsts, residuals = [], []
+    for _ in range(columns):
+        if first_offset_ms is not None:
+            firsts.append(source.signed(8))
+        residuals.append(_read_residuals(source, len(gaps)))
+    return _Parts(first_offset_ms, gaps, firsts, residuals)
+
+
+def _write_gaps(out: BitWriter, gaps_ms: list[int], cadence: Cadence) -> None:
+    if not gaps_ms or out.flag(gaps_ms.count(cadence.period_ms) == len(gaps_ms)):
+        return
+    step_ms = sorted(gaps_ms)[len(gaps_ms) // 2]
+    if not out.flag(abs(step_ms - cadence.period_ms) < cadence.period_ms // 8):
+        out.golomb(step_ms, 9)
+    else:
+        step_ms = cadence.period_ms
+    _write_residuals(out, [gap - step_ms for gap in gaps_ms])
+
+
+def _read_gaps(source: BitReader, count: int, cadence: Cadence) -> list[int]:
+    if not count or source.flag():
+        return [cadence.period_ms] * count
+    step_ms = cadence.period_ms if source.flag() else source.golomb(9)
+    return [step_ms + residual for residual in _read_residuals(source, count)]
+
+
+def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
+    if not residuals:
+        return
+    codes = [zigzag(residual) for residual in residuals]
+    if not any(codes):
+        out.put(_ALL_ZERO, 3)
+        return
+    guess = (sum(codes) // len(codes)).bit_length()
+    rice_bits, order = min(
+        (sum(code >> order for code in codes) + len(codes) * (order + 1), order)
+        for order in range(max(0, guess - 2), guess + 1)
+    )
+    runs = _zero_runs(codes)
+    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 3 < rice_bits:
+        out.put(_SPARSE, 3)
+        out.golomb(len(runs) - 1)
+        for run, code in runs:
+            out.golomb(run, 2)
+            out.golomb(code - 1)
+        return
+    out.put(min(_RICE + order, _WIDE_RICE), 3)
+    if order >= _WIDE_ORDER:
+        out.golomb(order - _WIDE_ORDER, 1)
+    for code in codes:
+        out.put(1 << order | code & (1 << order) - 1, (code >> order) + 1 + order)
+
+
+def _zero_runs(codes: list[int]) -> list[tuple[int, int]]:
+    """Each code that is not zero, after the number of zeros before it."""
+    runs, previous = [], -1
+    for index, code in enumerate(codes):
+        if code:
+            runs.append((index - previous - 1, code))
+            previous = index
+    return runs
+
+
+def _read_residuals(source: BitReader, count: int) -> list[int]:
+    residuals = [0] * count
+    mode = source.take(3) if count else _ALL_ZERO
+    if mode == _SPARSE:
+        index = -1
+        for _ in range(source.count(0, count) + 1):
+            index += source.golomb(2) + 1
+            if index >= count:
+                raise Malformed("residual beyond the series")
+            residuals[index] = unzigzag(source.golomb() + 1)
+    elif mode != _ALL_ZERO:
+        order = _WIDE_ORDER + source.count(1, 40) if mode == _WIDE_RICE else mode - _RICE
+        for index in range(count):
+            high = source.zeros()
+            residuals[index] = unzigzag(source.take(high + 1 + order) + (high - 1 << order))
+    return residuals
