@@ -1,18 +1,26 @@
 """What the operator sees of a run: its clock, its results as they come, and a summary."""
 
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Self
 
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
+from meshjoin.base.archive import Archive
+from meshjoin.base.store import Report
 from meshjoin.deployment import Deployment
-from meshjoin.emulator.run_folder import Summary
+from meshjoin.emulator.run_folder import STORE_NAME, Summary
+
+MOST_NAMED = 3  # queries or nodes, in one line
+CLOCK_LINE_EVERY_MS = 300_000  # where there is no terminal for a progress bar
 
 
 class RunDisplay:
     def __init__(self, deployment: Deployment, out: Path) -> None:
-        self._deployment, self._settings, self._out = deployment, deployment.settings, out
+        self._settings, self._out = deployment.settings, out
+        self._archive = Archive(out / STORE_NAME, deployment)
+        self._last_report = self._queries_seen = self._clock_line_due_ms = 0
         self._console = Console(highlight=False, soft_wrap=True)
         columns = TextColumn("{task.description}"), BarColumn(), TimeRemainingColumn()
         self._progress = Progress(
@@ -36,12 +44,24 @@ class RunDisplay:
 
     def show_time_and_results(self, now_ms: int) -> None:
         self.show_time(now_ms)
+        if now_ms >= self._clock_line_due_ms and not self._console.is_terminal:
+            self._clock_line_due_ms += CLOCK_LINE_EVERY_MS
+            self._say(self._progress.tasks[0].description)
+        self._show_admissions()
+        windows: dict[tuple[int, bool], list[Report]] = defaultdict(list)
+        for report in self._archive.reports(after=self._last_report):
+            windows[report.window_end, report.revision > 0].append(report)
+            self._last_report = report.report
+        for reports in windows.values():
+            style = "yellow" if any(report.missing for report in reports) else None
+            self._say(_describe(reports), style or ("bold" if any(r.rows for r in reports) else "dim"))
 
     def show_summary(self, summary: Summary, speed: float) -> None:
         settings = self._settings
         verb = "Ran" if summary.ended_ms >= settings.finish_ms else "Stopped after"
         lines = [
             f"{verb} {_clock(summary.ended_ms)} of {settings.name} at {speed:.1f} times real time.",
+            f"Windows  {self._tally()}",
             f"Radio    {summary.frames:,} frames, {summary.rejected_frames:,} rejected; "
             f"{summary.radio_j:,.1f} J after warm-up",
             f"Memory   at most {summary.peak_ram_bytes:,} of {settings.hardware.ram_bytes:,} bytes at a node",
@@ -51,6 +71,49 @@ class RunDisplay:
         if summary.outages:
             lines.append(f"Outages  {summary.outages} that the scenario did not plan: see outages.csv")
         print(*lines, f"The run is in {self._out}", sep="\n")
+
+    def _show_admissions(self) -> None:
+        records = self._archive.queries()[self._queries_seen :]
+        self._queries_seen += len(records)
+        for record in records:
+            if not record.admitted:
+                self._say(f"Refused {record.name}: {record.reason}", "red")
+        if admitted := [record for record in records if record.admitted]:
+            self._say(f"Admitted {_some([record.name for record in admitted])}")
+        if warned := [record for record in admitted if record.warning]:
+            self._say(
+                f"Warning for {_some([record.name for record in warned])}: {warned[-1].warning}", "yellow"
+            )
+
+    def _tally(self) -> str:
+        windows = at_once = in_the_end = rows = last = 0
+        while page := self._archive.reports(after=last):
+            last = page[-1].report
+            windows += sum(report.revision == 0 for report in page)
+            at_once += sum(report.revision == 0 and not report.missing for report in page)
+            in_the_end += sum(not report.missing for report in page)
+            rows += sum(report.rows for report in page)
+        return f"{windows:,} reported, {at_once:,} complete at once, {in_the_end:,} in the end; {rows:,} rows"
+
+    def _say(self, line: str, style: str | None = None) -> None:
+        self._console.print(line, style=style, markup=False)
+
+
+def _describe(reports: list[Report]) -> str:
+    """One line for reports that came together, on windows with the same end."""
+    last, rows = reports[-1], Counter[str]()
+    for report in reports:
+        rows[report.query] += report.rows
+    missing = sorted({node for report in reports for node in report.missing})
+    status = f"incomplete, missing {_some(list(map(str, missing)))}" if missing else "complete"
+    matches = _some([f"{query} {count:,}" for query, count in (+rows).most_common()])
+    window = f"{'revised' if last.revision else 'window '} to {_clock(last.window_end)}"
+    return f"{_clock(last.reported_at)}  {window}  queries {len(rows):<3} {status}  rows: {matches or 'none'}"
+
+
+def _some(names: list[str]) -> str:
+    more = len(names) - MOST_NAMED
+    return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")
 
 
 def _clock(time_ms: int) -> str:

@@ -24,6 +24,7 @@ from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_faults
 
+STORE_NAME = "base.sqlite"
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
 FRAMES = pa.schema(
@@ -95,7 +96,7 @@ class RunFolder:
             raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
         path.mkdir(parents=True, exist_ok=True)
         self.path = path
-        self.store_path = path / "base.sqlite"
+        self.store_path = path / STORE_NAME
         self._deployment, self._software, self._facts = deployment, software, facts
         self._write_facts({"finished": False})
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
