@@ -80,7 +80,7 @@ def watch_list(dice: Dice) -> Draft:
 
 def slope_risk(dice: Dice) -> Draft:
     on = f"{dice.near(300, 350)} AND p.elevation >= g.elevation + {dice.randint(4, 12)}"
-    where = f"p.catchment = {next(dice.catchments)} AND {dice.raining(9, 14)} AND {dice.soaked()}"
+    where = f"p.catchment = {next(dice.catchments)} AND {dice.raining(7, 12)} AND {dice.soaked()}"
     return Draft(on, where, size_s=60, advance_s=60)
 
 
@@ -96,7 +96,7 @@ def prolonged(dice: Dice) -> Draft:
 
 
 def sealed_surface(dice: Dice) -> Draft:
-    return Draft(dice.near(150, 200), f"{dice.raining(10, 14)} AND p.saturation < {dice.randint(74, 82)}")
+    return Draft(dice.near(150, 200), f"{dice.raining(10, 14)} AND p.saturation < {dice.randint(78, 86)}")
 
 
 def built_up(dice: Dice) -> Draft:
@@ -107,19 +107,19 @@ def built_up(dice: Dice) -> Draft:
 
 def probe_drift(dice: Dice) -> Draft:
     on = f"ST_DWithin(a.pos, b.pos, {dice.choice((100, 130, 160))}) AND a.node < b.node"
-    where = f"abs(a.saturation - b.saturation) >= {dice.randint(18, 26)}"
+    where = f"abs(a.saturation - b.saturation) >= {dice.randint(16, 24)}"
     return Draft(on, where, f"{SIBLINGS}, a.saturation - b.saturation AS gap", "soil a JOIN soil b")
 
 
 def blocked_gauge(dice: Dice) -> Draft:
     on = f"ST_DWithin(a.pos, b.pos, {dice.choice((140, 180, 220))})"
     select = f"{SIBLINGS}, a.mm AS low_mm, b.mm AS high_mm"
-    return Draft(on, f"a.mm + {dice.randint(4, 8)} < b.mm", select, "rain a JOIN rain b")
+    return Draft(on, f"a.mm + {dice.randint(3, 7)} < b.mm", select, "rain a JOIN rain b")
 
 
 def rising(dice: Dice) -> Draft:
     """A node joined with itself."""
-    where = f"b.ts > a.ts AND b.saturation - a.saturation >= {dice.choice((0.2, 0.4))}"
+    where = f"b.ts > a.ts AND b.saturation - a.saturation >= {dice.choice((0.1, 0.2))}"
     return Draft("a.node = b.node", where, SIBLINGS, "soil a JOIN soil b")
 
 

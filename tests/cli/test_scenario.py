@@ -1,0 +1,70 @@
+"""The scenario and verify commands, run as a user runs them."""
+
+import json
+import subprocess
+import sys
+from dataclasses import replace
+
+from meshjoin.scenario.read import read_scenario
+from meshjoin.scenario.write import write_scenario
+from tests.scenario.test_importer import RAIN, STATIONS
+from tests.verify.handmade import PROBE, Handmade
+
+
+def meshjoin(*arguments):
+    command = [sys.executable, "-m", "meshjoin.cli.main", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def test_options_override_a_preset(tmp_path):
+    options = [
+        "--preset=small",
+        "--nodes=12",
+        "--weather=dry",
+        "--loss=0.3",
+        "--ram-bytes=9000",
+        "--sparse-ids",
+    ]
+    assert meshjoin("scenario", "new", tmp_path, *options).returncode == 0
+    scenario = read_scenario(tmp_path)
+    settings, stations = scenario.deployment.settings, scenario.deployment.stations
+    assert (len(stations), len(scenario.queries), settings.radio.loss) == (13, 5, 0.3)
+    assert (settings.hardware.ram_bytes, stations[-1].node > 12) == (9000, True)
+
+
+def test_bad_input_gets_one_line_and_exit_code_2(tmp_path):
+    (tmp_path / "scenario.toml").write_text("warmup_s = 1\nduration_s = soon\n")
+    done = meshjoin("scenario", "check", tmp_path)
+    assert (done.returncode, done.stderr) == (2, f"meshjoin: {tmp_path}/scenario.toml:2: Invalid value\n")
+
+
+def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
+    (tmp_path / "stations.csv").write_text(STATIONS)
+    (tmp_path / "rain.csv").write_text(RAIN)
+    sources = [f"--stations={tmp_path}/stations.csv", f"--readings=rain={tmp_path}/rain.csv"]
+    assert "8 lines could not be used" in meshjoin("scenario", "import", tmp_path / "out", *sources).stdout
+    done = meshjoin("scenario", "check", tmp_path / "out")
+    assert done.returncode == 1
+    assert "Cannot reach the base: 3 (Island)" in done.stdout
+    assert "1 (Mill) is the only way to the base for 2 (Ridge)" in done.stdout
+
+
+def test_verify_excuses_a_fault_from_outside_only_when_told_of_it(tmp_path):
+    run = Handmade(tmp_path / "run")
+    write_scenario(replace(run.scenario, folder=tmp_path / "scenario"))
+    run.hold_back(150_000, [PROBE], until_ms=230_000)
+    run.write()
+    untold = meshjoin("verify", tmp_path / "scenario", run.folder)
+    assert (untold.returncode, untold.stdout.count("BROKEN")) == (1, 1)
+    (tmp_path / "extra.csv").write_text(f"start_s,end_s,kind,nodes\n190,200,sleep,{PROBE}\n")
+    told = meshjoin(
+        "verify", tmp_path / "scenario", run.folder, "--also-faults", tmp_path / "extra.csv", "--json"
+    )
+    assert (told.returncode, json.loads(told.stdout)["delivery"]["revisions"]) == (0, 1)
+
+
+def test_help_loads_no_heavy_library():
+    probe = (
+        "import sys, meshjoin.cli.main; print({'numpy', 'pyarrow', 'duckdb', 'sqlglot'} & set(sys.modules))"
+    )
+    assert subprocess.check_output([sys.executable, "-c", probe], text=True).strip() == "set()"

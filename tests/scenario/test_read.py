@@ -1,0 +1,135 @@
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.scenario.model import Fault, ScenarioError
+from meshjoin.scenario.read import read_scenario
+
+FILES = {
+    "scenario.toml": """warmup_s = 60
+duration_s = 600.5
+colour = "blue"
+
+[radio]
+loss = 0.2
+loss_burst_ms = 300
+
+[tables.rain]
+period_s = 10
+columns = { mm = "DECIMAL(5,1)" }
+""",
+    "nodes.csv": "node,kind,x,y,height,owner,battery_j\n40,rain,9,-5,3,ann,99.6\n0,base,0,0,1,7,\n"
+    "9,rain,5,5,-2,bob,50\n3,relay,1,1,0,,50\n",
+    "queries.sql": "CREATE QUERY broken AS ((;\nCREATE QUERY late AS SELECT 1;",
+    "schedule.csv": "query,submit_s,drop_s,note\nlate,1.5,,why not\n",
+    "faults.csv": "start_s,end_s,kind,nodes\n50,,crash,9 40\n\n10,20.25,sleep,3\n",
+    "links.csv": "src,dst,pdr\n0,3,0.9\n",
+}
+READINGS = {"node": [40, 40], "ts": [20_000, 10_000], "mm": [Decimal("-3276.8"), Decimal("0.5")]}
+
+
+@pytest.fixture
+def folder(tmp_path):
+    for name, text in FILES.items():
+        (tmp_path / name).write_text(text)
+    (tmp_path / "readings").mkdir()
+    pq.write_table(pa.table(READINGS), tmp_path / "readings" / "rain.parquet")
+    return tmp_path
+
+
+def complaint(folder) -> str:
+    with pytest.raises(ScenarioError) as error:
+        read_scenario(folder)
+    assert "\n" not in str(error.value)
+    return str(error.value).removeprefix(f"{folder}/")
+
+
+def test_stations_are_sorted_and_their_columns_typed(folder):
+    deployment = read_scenario(folder).deployment
+    assert [station.node for station in deployment.stations] == [0, 3, 9, 40]
+    assert deployment.stations[3].static == {"height": 3, "owner": "ann", "battery_j": 100}
+    assert deployment.stations[0].static["owner"] == "7"
+
+
+def test_settings_have_defaults_and_unknown_keys_are_ignored(folder):
+    settings = read_scenario(folder).deployment.settings
+    assert (settings.duration_ms, settings.deadline_ms) == (600_500, 60_000)
+    assert (settings.radio.loss, settings.radio.loss_burst_ms, settings.radio.range_m) == (0.2, 300, 250)
+
+
+def test_readings_are_scaled_and_sorted_and_a_sensor_may_have_none(folder):
+    readings = read_scenario(folder).readings
+    assert (readings[40].ts.tolist(), readings[40].values.tolist()) == ([10_000, 20_000], [[5], [-32_768]])
+    assert readings[9].values.shape == (0, 1)
+
+
+def test_bad_sql_is_left_for_the_base_to_refuse(folder):
+    queries = read_scenario(folder).queries
+    assert [(q.name, q.submit_ms, q.drop_ms) for q in queries] == [("broken", 0, None), ("late", 1500, None)]
+
+
+def test_faults_come_in_order_of_time(folder):
+    expected = (Fault(10_000, 20_250, "sleep", (3,)), Fault(50_000, None, "crash", (9, 40)))
+    assert read_scenario(folder).faults == expected
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "expected"),
+    [
+        ("scenario.toml", "loss = 0.2", "loss = ", "6: Invalid value"),
+        ("scenario.toml", "loss = 0.2", "loss = 1.2", "6: radio.loss: input should be less than 1"),
+        ("scenario.toml", "period_s = 10", "", "9: tables.rain.period_s: field required"),
+        ("scenario.toml", "600.5", "59", "2: duration_s: must not be less than warmup_s"),
+        ("scenario.toml", "DECIMAL(5,1)", "FLOAT", "11: tables.rain.columns.mm: the type must look like"),
+        ("scenario.toml", "mm =", "ts =", "11: tables.rain.columns.ts: cannot be the name"),
+        ("nodes.csv", "kind,x", "kind,east", "1: the header lacks x"),
+        ("nodes.csv", "height", "mm", "1: mm is already the name"),
+        ("nodes.csv", "9,rain", "40,rain", "4: node 40 is listed twice"),
+        ("nodes.csv", "9,rain", "9,snow", "4: kind must be base, relay or a table"),
+        ("nodes.csv", "9,rain", "9,base", "4: node 0, and no other, must be the base"),
+        ("nodes.csv", "9,rain", "70000,rain", "4: node must be between 0 and 65534"),
+        ("nodes.csv", "rain,5,5", "rain,5.5,5", "4: x must be a whole number"),
+        ("nodes.csv", "-2,bob", ",bob", "4: height is empty"),
+        ("nodes.csv", "bob,50", "bob,0", "4: battery_j must be more than 0"),
+        ("nodes.csv", "bob,50", "bob,50,1", "4: 8 cells for 7 columns"),
+        ("nodes.csv", "0,base,0,0,1,7,\n", "", "1: there is no node 0"),
+        ("schedule.csv", "late", "early", "2: there is no query 'early'"),
+        ("schedule.csv", "1.5,", "1.5,1", "2: late is dropped before"),
+        ("faults.csv", "sleep", "nap", "4: kind must be one of"),
+        ("faults.csv", "9 40", "9 41", "2: nodes names 41"),
+        ("faults.csv", "20.25", "5", "4: the fault ends before it starts"),
+        ("faults.csv", "50,", "nan,", "2: start_s must be a number"),
+        ("links.csv", "0.9", "1.1", "2: pdr must be between 0 and 1"),
+        ("links.csv", "0,3", "0,4", "2: src and dst must be"),
+    ],
+)
+def test_a_mistake_is_named_with_its_file_and_line(folder, file, old, new, expected):
+    (folder / file).write_text(FILES[file].replace(old, new))
+    assert complaint(folder).startswith(f"{file}:{expected}")
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        ({"node": [40, 3]}, "row 2: the node is not a rain sensor"),
+        ({"ts": [5, 5]}, "row 2: the node already has a reading"),
+        ({"ts": [-1, 5]}, "row 1: ts is before the start"),
+        ({"mm": [Decimal("3276.8"), Decimal(0)]}, "row 1: mm must be between"),
+        ({"mm": [Decimal(1), None]}, "row 2: mm is empty"),
+        ({"mm": [Decimal("0.25"), Decimal(0)]}, "mm must hold numbers with 1 decimal places"),
+        ({"mm": ["wet", "dry"]}, "mm must hold numbers"),
+    ],
+)
+def test_a_bad_reading_is_named_with_its_row(folder, change, expected):
+    pq.write_table(pa.table(READINGS | change), folder / "readings" / "rain.parquet")
+    assert complaint(folder).startswith(f"readings/rain.parquet: {expected}")
+
+
+@pytest.mark.parametrize("file", ["scenario.toml", "nodes.csv", "queries.sql", "readings/rain.parquet"])
+def test_a_file_that_is_garbage_or_absent_is_named(folder, file):
+    (folder / file).write_bytes(b"\xff\x00 garbage")
+    assert complaint(folder).startswith(file)
+    (folder / file).unlink()
+    assert complaint(folder).startswith(file)
