@@ -69,12 +69,13 @@ def test_the_base_cannot_vouch_before_word_arrives(run):
     assert run.breaks(Promise.OVER_THE_AIR, "no word from either node")
 
 
-def test_word_from_one_node_of_a_pair_can_be_enough(run):
+def test_word_from_one_node_can_settle_a_pair_but_a_row_needs_word_from_both(run):
     run.frames = [frame for frame in run.frames if PROBE not in (frame.src, frame.dst)]
-    assert run.holds()
+    assert run.breaks(Promise.OVER_THE_AIR, "9 rows from readings that the base cannot have heard of")
+    assert not any("no word from either" in violation.detail for violation in run.verdict().violations)
 
 
-def test_word_that_left_before_the_window_ended_is_not(run):
+def test_word_that_left_before_the_window_ended_settles_nothing(run):
     run.frames = [frame for frame in run.frames if frame.start_us // 1_000_000 != 185]
     run.frames += hop(179_990_000, GAUGE, 0)
-    assert run.breaks(Promise.OVER_THE_AIR, "window to 180 s")
+    assert run.breaks(Promise.OVER_THE_AIR, "window to 180 s, revision 0: vouches")

@@ -23,7 +23,7 @@ def test_a_row_may_not_come_twice(run):
 
 
 def test_a_revision_may_not_repeat_a_row(run):
-    run.suffer("sleep", PROBE, 179_000, 195_000)
+    run.suffer("sleep", PROBE, 188_000, 195_000)
     revision = run.hold_back(150_000, [PROBE], until_ms=230_000)
     run.window(150_000).rows = revision.rows[:1]
     assert run.breaks(Promise.EXACT, "revision 1")

@@ -31,6 +31,12 @@ def test_no_window_is_reported_before_it_ends(run):
     assert "before the window ended" in run.verdict().broken()[Promise.IN_ORDER][0]
 
 
+def test_nothing_is_reported_after_the_run(run):
+    run.suffer("sleep", PROBE, 1_000_000, 1_010_000)
+    run.hold_back(960_000, [PROBE], until_ms=1_110_001)
+    assert run.breaks(Promise.IN_ORDER, "after the run had ended")
+
+
 def test_revision_0_comes_once(run):
     run.suffer("sleep", PROBE, 179_000, 195_000)
     run.hold_back(150_000, [PROBE], until_ms=219_000).overrides = {"revision": 0}

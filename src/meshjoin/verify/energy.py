@@ -51,7 +51,7 @@ def charges_for(frames: Frames, deployment: Deployment, ratios: csr_array, outag
     radio = deployment.settings.radio
     awake_s = np.array([radio.awake_s(size) for size in range(frames.payload_bytes.max(initial=0) + 1)])
     frame, listener = audience(frames, ratios)
-    pays = ~outages.radio_off(listener, frames.start_us[frame] // 1000)
+    pays = (frames.dst[frame] != EVERYONE) | ~outages.radio_off(listener, frames.start_us[frame] // 1000)
     frame, listener = frame[pays], listener[pays]
     per_mw = awake_s[frames.payload_bytes] / 1000
     return Charges(

@@ -111,9 +111,10 @@ def _check_results(
     scenario: Scenario, record: Record, frames: Frames, outages: Outages, threads: int
 ) -> Iterator[Violation]:
     deployment, admitted = scenario.deployment, _admitted(scenario, record)
-    yield from windows.check_publication(record, admitted)
+    yield from windows.check_publication(record, admitted, deployment.settings.finish_ms)
     truth = Truth(scenario, record.saved, threads)
     word = word_at_base(frames, len(deployment.stations), {report.reported_at for report in record.reports})
+    rows = RowCheck(truth, deployment, outages, word)
     for name, query in admitted.items():
         try:
             question = understand(query, deployment.settings)
@@ -127,5 +128,5 @@ def _check_results(
         yield from windows.check_revisions(reports)
         yield from windows.check_deadlines(question, reports, deployment.settings, outages)
         yield from check_naming(reports, sources, deployment, outages)
-        yield from RowCheck(truth, question, deployment, outages).check(reports, record.rows(name))
+        yield from rows.check(question, reports, record.rows(name))
         yield from check_word(reports, pairs, word, deployment)

@@ -28,7 +28,10 @@ def with_expiry(reports: Sequence[Report], finish_ms: int) -> Iterator[tuple[Rep
         yield from zip(revisions, [*(later.reported_at for later in revisions[1:]), finish_ms], strict=True)
 
 
-def check_publication(record: Record, admitted: Collection[str]) -> Iterator[Violation]:
+def check_publication(record: Record, admitted: Collection[str], finish_ms: int) -> Iterator[Violation]:
+    for report in record.reports:
+        if report.reported_at > finish_ms:
+            yield Violation(Promise.IN_ORDER, f"{report.title}: came after the run had ended")
     for earlier, later in pairwise(record.reports):
         if earlier.report == later.report:
             yield Violation(Promise.IN_ORDER, f"two reports have the number {later.report}")

@@ -14,9 +14,11 @@ from meshjoin.deployment import Deployment
 from meshjoin.verify.record import Frames, Integers, Report
 from meshjoin.verify.violation import Promise, Violation
 
+Word = dict[int, Integers]
+"""For each moment, and each station, when the newest word that the base can have had left it."""
 
-def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> dict[int, Integers]:
-    """For each moment, and each station, when the newest word that the base can have had left it."""
+
+def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> Word:
     telling = np.flatnonzero(~frames.ack[frames.heard_frame])
     telling = telling[np.argsort(frames.end_us[frames.heard_frame[telling]], kind="stable")]
     frame = frames.heard_frame[telling]
@@ -38,7 +40,7 @@ def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> di
 def check_word(
     reports: Sequence[Report],
     pairs: tuple[Integers, Integers],
-    word: dict[int, Integers],
+    word: Word,
     deployment: Deployment,
 ) -> Iterator[Violation]:
     one, other = pairs
