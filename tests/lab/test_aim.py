@@ -1,0 +1,24 @@
+from random import Random
+
+from meshjoin.lab.aim import Handover, handovers, with_aimed_faults, with_fault_at_handover
+from meshjoin.scenario.model import FAULT_KINDS
+from meshjoin.verify.record import read_frames
+from tests.verify.handmade import EVERY_PAIR, GAUGE, WINDOW_MS, WINDOWS, Handmade, scenario_asking
+
+
+def test_a_handover_lies_between_a_relays_acknowledgement_and_its_forwarding(tmp_path):
+    run = Handmade(tmp_path)
+    run.write()
+    found = handovers(run.scenario, read_frames(tmp_path, run.scenario.deployment))
+    assert found == [Handover(start_ms + WINDOW_MS + 5033, GAUGE) for start_ms in WINDOWS]
+
+
+def test_a_fault_at_a_handover_strikes_that_relay_at_that_moment():
+    (fault,) = with_fault_at_handover(scenario_asking(EVERY_PAIR), Handover(155_033, GAUGE), Random(1)).faults
+    assert (fault.start_ms, GAUGE in fault.nodes) == (155_033, True)
+
+
+def test_aimed_faults_are_of_every_kind_and_some_fall_on_a_windows_very_end():
+    faults = with_aimed_faults(scenario_asking(EVERY_PAIR), 200, Random(1)).faults
+    assert {fault.kind for fault in faults} == set(FAULT_KINDS)
+    assert sum((fault.start_ms + 1) % WINDOW_MS <= 2 for fault in faults) >= 10
