@@ -127,9 +127,10 @@ def test_a_slow_base_slows_the_clock_and_not_the_mesh(run):
     assert table(run / "outages.csv") == []
 
 
-def test_a_bug_in_a_program_fails_the_run_instead_of_passing_for_an_outage(run):
-    with pytest.raises(ChildProcessError, match="program of node"):
-        LiveRun(line(), run, replace(FAST, software=replace(RELAYS, node="builtins:int"))).run()
+@pytest.mark.parametrize(("node", "blamed"), [("builtins:int", "program of node"), ("no.such:Node", "forks")])
+def test_a_bug_in_a_program_fails_the_run_instead_of_passing_for_an_outage(run, node, blamed):
+    with pytest.raises(ChildProcessError, match=blamed):
+        LiveRun(line(), run, replace(FAST, software=replace(RELAYS, node=node))).run()
     assert json.loads((run / "run.json").read_text())["finished"] is False
 
 

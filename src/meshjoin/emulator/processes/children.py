@@ -28,7 +28,7 @@ def spawn(module: str) -> tuple["subprocess.Popen[bytes]", Connection]:
 
 def tell(pipe: Connection, message: object) -> None:
     """A child that has died is found out by watching it, not here."""
-    with suppress(ConnectionError):
+    with suppress(OSError):
         pipe.send(message)
 
 

@@ -1,0 +1,27 @@
+# One clock for a thousand processes
+
+**Problem.** At ten times real time the hop latency is 5 real ms. If each process read its own clock,
+a slow fsync or a base that plans for a second would look like a dead node, and the promises would
+depend on the load of the machine.
+
+**Chosen.** The medium keeps the only clock, and stamps each event. Mesh time may pass an unanswered
+event by the hop latency, which is free because no frame could have started sooner, plus 30 ms, which
+looks like a slow CPU. Strict lockstep was not built: it would run one process at a time.
+
+**Measured**, with 901 processes and 40 queries, on a machine that was busy with other work:
+
+| cores | asked | achieved | over |
+|---|---|---|---|
+| 2 | 40 | 20.5 | the first 31 minutes, dry |
+| 32 | 30 | 30.0 | the first 24 minutes, dry |
+
+On 61 nodes under faults at 100 times real time, real processes and virtual time reported the same
+402 windows, 123 of them complete at once, and the same 22,145 rows.
+
+**Memory.** A node's process costs 4.4 MiB (proportional set size, 3,986 MiB for 900), of which 0.5
+is the page cache of its flash file. Booting a throwaway node before the first fork gave 3,894 MiB,
+and `malloc_trim` after boot on top of that 3,920. Neither was kept.
+
+**A failed program is not an outage.** A process that dies by a signal is restarted and the outage
+recorded, which excuses the windows that it spoils. One that raises an exception stops the run, or
+the record of outages would excuse bugs too.

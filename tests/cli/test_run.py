@@ -1,0 +1,54 @@
+"""The simulate and run commands, with the real engine, run as a user runs them."""
+
+import json
+import signal
+import subprocess
+import sys
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.cli.test_scenario import meshjoin
+from tests.emulator.processes.test_driver import pid_of, status_of
+
+NODES = 12
+
+
+@pytest.fixture(scope="module")
+def scenario(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("scenario")
+    options = ["--preset=small", f"--nodes={NODES}", "--weather=steady", "--duration-s=600"]
+    assert meshjoin("scenario", "new", folder, *options).returncode == 0
+    return folder
+
+
+@pytest.mark.parametrize("command", [["simulate"], ["run", "--speed=200"]])
+def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
+    ran = meshjoin(*command, scenario, "--out", tmp_path)
+    assert ran.returncode == 0, ran.stderr
+    assert "days in this weather" in ran.stdout
+    assert meshjoin("verify", scenario, tmp_path).returncode == 0
+
+
+def test_a_run_is_overwritten_only_by_force_and_a_scenario_never(scenario, tmp_path):
+    assert meshjoin("simulate", scenario, "--out", tmp_path, "--seed=5").returncode == 0
+    refused = meshjoin("simulate", scenario, "--out", tmp_path)
+    assert (refused.returncode, refused.stderr.count("\n")) == (2, 1)
+    assert json.loads((tmp_path / "run.json").read_text())["seed"] == 5
+    assert meshjoin("simulate", scenario, "--out", scenario, "--force").returncode == 2
+    assert meshjoin("simulate", scenario, "--out", tmp_path, "--force").returncode == 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupted_run_leaves_no_process_and_keeps_what_it_showed(scenario, tmp_path, number):
+    command = [sys.executable, "-m", "meshjoin.cli.main", "run", scenario, "--out", tmp_path, "--speed=120"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stdout if "rows:" in line)
+        pids = [pid_of(tmp_path, node) for node in range(NODES + 1)]
+        process.send_signal(number)
+        assert "Stopped after" in process.stdout.read()
+    assert process.returncode == 130
+    assert not any(map(status_of, pids))
+    assert all(
+        pq.read_table(tmp_path / f"{name}.parquet").num_rows for name in ("reports", "frames", "saved")
+    )
