@@ -9,7 +9,19 @@ from meshjoin.planner.energy import QUIET_BITS
 from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import Battery, Bounded, Broken, Claim, Fact, Hello, Hole, Installed, Leg, Logged
+from meshjoin.wire.messages import (
+    Battery,
+    Bounded,
+    Broken,
+    Claim,
+    Fact,
+    Hello,
+    Hole,
+    Installed,
+    Lane,
+    Leg,
+    Logged,
+)
 from meshjoin.wire.series import Reading
 
 NAMING_BITS = 2
@@ -25,7 +37,7 @@ class Intake:
         self._reach = steering.reach
         self._courier = courier
 
-    def take(self, now_ms: int, fact: Fact, muster: Muster, is_reply: bool) -> None:
+    def take(self, now_ms: int, fact: Fact, muster: Muster, lane: Lane) -> None:
         if isinstance(fact, Claim | Logged | Bounded | Hole):
             station = self._rollout.station_of.get(fact.slot)
         else:
@@ -48,8 +60,8 @@ class Intake:
                 self._steering.batteries.read_gauge(now_ms, station, fact.level_mj)
             case Installed():
                 self._rollout.installed(station, fact.version)
-        if is_reply and not isinstance(fact, Claim | Broken | Battery | Installed):
-            self._courier.answered(now_ms, station)
+        if lane in (Lane.REPLY, Lane.DETOUR) and not isinstance(fact, Broken | Battery | Installed):
+            self._courier.answered(now_ms, station, by_its_route=lane == Lane.REPLY)
 
     def take_broken(self, now_ms: int, sender: int, station: int, downward: bool) -> None:
         self._reach.broken(now_ms, sender, station, downward)

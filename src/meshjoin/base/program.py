@@ -30,7 +30,7 @@ from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import Cadence, next_multiple
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Beacon, Bundle, Lane
+from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane
 
 RAM_BYTES = 1 << 26
 BUSY_STEP_MS = 200
@@ -111,6 +111,8 @@ class Base:
             if isinstance(message, Beacon):
                 self._neighbours.on_beacon(now_ms, frame.src, message)
                 self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms)
+            elif isinstance(message, Enrol):
+                self._roll.enrol(frame.src, message.height)
             elif isinstance(message, Bundle):
                 self._on_bundle(now_ms, frame.src, message)
         except Malformed:
@@ -125,7 +127,7 @@ class Base:
         if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
             self._roll.heard(src, bundle.height, bundle.last)
         for fact in bundle.facts:
-            self._intake.take(now_ms, fact, self._muster, is_reply=bundle.lane in (Lane.REPLY, Lane.DETOUR))
+            self._intake.take(now_ms, fact, self._muster, bundle.lane)
         self._news = True
 
     def _step(self, now_ms: int) -> bool:
@@ -186,7 +188,7 @@ class Base:
             if self._news and not waiting:
                 self._needs, self._news = reporter.catch_up(now_ms), False
         needs = self._needs if reporter.waiting or not waiting else {}
-        dispatches = courier.next_batch(now_ms, needs, reporter.waiting, self._muster.silent)
+        dispatches = courier.next_batch(now_ms, needs, reporter.waiting, self._muster)
         if dispatches:
             self.steering.rollout.save()
         for node, dispatch in dispatches:

@@ -19,7 +19,7 @@ from meshjoin.planner import boxes as box
 from meshjoin.planner.bounds import Bands, Bounds, filter_only, ship_all
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
-from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, route
+from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import place
 from meshjoin.planner.rounds import air_bits_per_s, longest_round_ms
@@ -62,7 +62,7 @@ class Steering:
 
     @property
     def depth(self) -> int:
-        return max(len(route(self.rollout.parent, station)) for station in range(self.mesh.size)) - 1
+        return int(depths(np.array(self.rollout.parent)).max())
 
     def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
         rollout = self.rollout

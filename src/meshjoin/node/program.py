@@ -23,6 +23,7 @@ from meshjoin.wire.messages import (
     Broken,
     Bundle,
     Dispatch,
+    Enrol,
     Fact,
     Installed,
     Lane,
@@ -36,6 +37,7 @@ FIRST_HELLO_RETRY_MS = 20_000
 LAST_HELLO_RETRY_MS = 600_000
 ROUTE_WAIT_MS = 3_000
 ANSWER_BYTES = 400
+SETTLE_MS = 4_000  # before enrolling with a parent, so that the nodes around have their orders too
 
 
 class Node:
@@ -58,6 +60,8 @@ class Node:
         self._slot: int | None = None
         # Orders may overtake each other. One issued before these times is out of date.
         self._placed_ms = self._watched_ms = now_ms
+        self._enrolled_with: int | None = None
+        self._enrol_at_ms = NEVER
         self._battery_mj = 0.0
         self._reserve_told_mj: float | None = None
         surveying = now_ms < cadence.hellos_from_ms
@@ -94,6 +98,9 @@ class Node:
             message = packet.decode(data, now_ms, self._cadence)
             if isinstance(message, Beacon):
                 self._neighbours.on_beacon(now_ms, frame.src, message)
+            elif isinstance(message, Enrol):
+                self._relay.roll.enrol(frame.src, message.height)
+                self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
             elif isinstance(message, Bundle):
                 self._on_bundle(now_ms, frame.src, message)
             else:
@@ -119,6 +126,8 @@ class Node:
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
         if self._hello_at_ms <= now_ms:
             self._say_hello(now_ms)
+        if self._enrol_at_ms <= now_ms:
+            self._enrol(now_ms)
         if self._source and self._source.wake_at_ms <= now_ms:
             topic, facts = self._source.end_round(now_ms, self._slot or 0)
             if facts:
@@ -133,6 +142,7 @@ class Node:
         self.wake_at_ms = min(
             self._neighbours.wake_at_ms,
             self._hello_at_ms,
+            self._enrol_at_ms,
             self._source.wake_at_ms if self._source else NEVER,
             self._cells.wake_at_ms,
             self._relay.wake_at_ms,
@@ -152,6 +162,17 @@ class Node:
             places_due_ms = self._cadence.hellos_until_ms + self._cadence.hello_ms
             self._hello_at_ms = max(now_ms, places_due_ms) + self._hello_retry_ms
             self._hello_retry_ms = min(2 * self._hello_retry_ms, LAST_HELLO_RETRY_MS)
+
+    def _enrol(self, now_ms: int) -> None:
+        """Tells the old and the new parent, if that has changed, whether to wait for this node."""
+        roll, self._enrol_at_ms = self._relay.roll, NEVER
+        speaks = not roll.is_empty or (self._source and self._source.wake_at_ms != NEVER)
+        parent = self._relay.parent if speaks else None
+        if parent != self._enrolled_with:
+            for dst, height in ((self._enrolled_with, None), (parent, roll.height)):
+                if dst is not None and not self._neighbours.is_blocked(now_ms, dst):
+                    self._link.send(now_ms, dst, packet.encode(Enrol(height), now_ms, self._cadence))
+            self._enrolled_with = parent
 
     def _battery_news(self, now_ms: int) -> list[Fact]:
         reserve_mj = self._battery_mj + self._idle_mw * now_ms / 1000  # falls only by radio use
@@ -173,6 +194,7 @@ class Node:
             self._relay.post(now_ms, bundle.lane, bundle.facts, bundle.height + 1, bundle.climbs)
         elif bundle.topic and not bundle.topic.cell:
             self._relay.join_wave(now_ms, bundle, src)
+            self._enrol_at_ms = min(self._enrol_at_ms, NEVER if self._enrolled_with is not None else now_ms)
 
     def _on_dispatch(self, now_ms: int, src: int, dispatch: Dispatch) -> None:
         issued_ms, branch = dispatch
@@ -194,6 +216,8 @@ class Node:
             self._placed_ms, self._slot, self._relay.parent = issued_ms, order.place.slot, order.place.parent
             if order.place.introduce:
                 facts.append(self._neighbours.hello(placed=True))
+        if order.place or order.watch:
+            self._enrol_at_ms = now_ms + SETTLE_MS
         if order.ping:
             facts.append(Alive(self._node))
         if self._slot is None:

@@ -52,13 +52,14 @@ class Relay:
         self._memory = memory
         self._cadence = cadence
         self._waiting: dict[Key, _Waiting] = {}
-        self._rolls = {(0, 0): Roll(memory.neighbours)}  # by cell and side
+        self.roll = Roll(memory.neighbours)
+        self._rolls = {(0, 0): self.roll}  # by cell and side
         self._toward_site: dict[int, int] = {}
         self._repliers: set[int] = set()
 
     def route_cells(self, toward_site: dict[int, int]) -> None:
         self._toward_site = toward_site
-        self._rolls = {(0, 0): self._rolls[0, 0]}
+        self._rolls = {(0, 0): self.roll}
         self._rolls |= {(cell, side): Roll(ROLL_CHILDREN) for cell in toward_site for side in (0, 1)}
 
     def post(self, now_ms: int, lane: Lane, facts: list[Fact], height: int = 0, climbs: int = 0) -> None:
@@ -95,6 +96,8 @@ class Relay:
 
     def add_reply(self, now_ms: int, src: int, facts: list[Fact], height: int, last: bool) -> None:
         waiting = self._add(now_ms, (Lane.REPLY, None), facts, height, HOLD_MS)
+        if waiting and self._repliers - {src} and any(isinstance(fact, Broken) for fact in facts):
+            self._send_ahead(now_ms, (Lane.REPLY, None), waiting, all_of_it=True)  # the base must try again
         if last and src in self._repliers:
             self._repliers.remove(src)
             if waiting and not self._repliers:
@@ -139,19 +142,19 @@ class Relay:
             waiting.facts += facts
             waiting.size_bytes += size_bytes
         if waiting.size_bytes > min(2 * PACKET_FRAMES * self._link.room_bytes, pool.capacity_bytes // 4):
-            self._send_ahead(now_ms, key, waiting)
+            self._send_ahead(now_ms, key, waiting, all_of_it=False)
         return waiting
 
-    def _send_ahead(self, now_ms: int, key: Key, waiting: _Waiting) -> None:
-        """Sends what already fills whole packets, so that a busy branch keeps the air in use."""
+    def _send_ahead(self, now_ms: int, key: Key, waiting: _Waiting, all_of_it: bool) -> None:
+        """Sends before the lane is due: at least what fills whole packets, to keep the air in use."""
         dst = self._next_hop(now_ms, key, waiting)
         if dst is None or now_ms - waiting.since_ms > PACKET_LIFE_MS:
             return
         self._memory.queue.give_back(waiting.size_bytes)
-        while True:
+        while waiting.facts:
             bundle = Bundle(key[0], waiting.facts, key[1], False, waiting.height, waiting.climbs)
             data, rest = self._cut(now_ms, bundle)
-            if not rest:
+            if not rest and not all_of_it:
                 break
             self._link.send(now_ms, dst, data)
             waiting.facts = rest

@@ -1,13 +1,14 @@
 """Whom to wait for before passing a wave on.
 
-Nobody tells a relay who its children are. It expects those that spoke in the previous wave, and
-waits for them a time that grows with the height of the tree below it, so that a relay always
-outwaits the ones beneath. A wrong guess costs one more packet or a short delay.
+A relay expects the children that spoke in the previous wave or have enrolled since, and passes the
+wave on as soon as it has heard them all. For one that fails to speak, it waits a time that grows with
+the height of the tree below, so that it always outwaits the relays beneath it. A wrong roll costs one
+more packet or a short delay.
 """
 
 FIRST_WAIT_MS = 1_000
-WAIT_PER_HOP_MS = 550
-LONGEST_WAIT_MS = 13_000
+WAIT_PER_HOP_MS = 450
+LONGEST_WAIT_MS = 14_000
 
 
 def patience_ms(height: int) -> int:
@@ -25,13 +26,22 @@ class Roll:
     def height(self) -> int:
         return max((*self.awaited.values(), *self._spoke.values()), default=0)
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._spoke
+
+    def enrol(self, child: int, height: int | None) -> None:
+        if height is None:
+            self._spoke.pop(child, None)
+        elif child in self._spoke or len(self._spoke) < self._capacity:
+            self._spoke[child] = max(height + 1, self._spoke.get(child, 0))
+
     def begin(self, end_ms: int) -> None:
         if end_ms > self.end_ms:
             self.end_ms, self.awaited, self._spoke = end_ms, self._spoke, {}
 
     def heard(self, child: int, height: int, last: bool) -> None:
-        if child in self._spoke or len(self._spoke) < self._capacity:
-            self._spoke[child] = max(height + 1, self._spoke.get(child, 0))
+        self.enrol(child, height)
         if last:
             self.awaited.pop(child, None)
         elif child in self._spoke:

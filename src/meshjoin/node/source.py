@@ -12,7 +12,7 @@ from meshjoin.wire.cadence import Cadence, next_multiple
 from meshjoin.wire.messages import Ask, Bounded, Claim, Fact, Hole, Logged, Topic, Watch
 from meshjoin.wire.upward import fact_bits
 
-TOO_LATE_MS = 20_000  # a node that slept through the end of a round leaves that round to be asked for
+TOO_LATE_MS = 25_000  # a node that slept through the end of a round leaves that round to be asked for
 PIECE_VALUES = 128  # so that any series fits a few frames
 
 
@@ -32,29 +32,42 @@ class Source:
         self.wake_at_ms = NEVER if watch.band is None else next_multiple(now_ms, watch.round_ms)
 
     def end_round(self, now_ms: int, slot: int) -> tuple[Topic, list[Fact]]:
-        watch = self._watch
-        topic = Topic(now_ms // watch.round_ms * watch.round_ms, watch.round_ms)
-        self.wake_at_ms = topic.end_ms + watch.round_ms
-        if now_ms - topic.end_ms > TOO_LATE_MS:
-            return topic, []
+        topic = self._latest_round(now_ms)
+        self.wake_at_ms = topic.end_ms + topic.round_ms
+        return topic, self._claim(now_ms, slot, topic) if now_ms - topic.end_ms < TOO_LATE_MS else []
+
+    def answer(self, now_ms: int, slot: int, ask: Ask) -> list[Fact]:
+        if not ask.exact and self._watch.band is not None and now_ms - ask.end_ms < TOO_LATE_MS:
+            topic = self._latest_round(now_ms)
+            if (topic.start_ms, topic.end_ms) == (ask.start_ms, ask.end_ms):
+                self._unconfirmed = True
+                return self._claim(now_ms, slot, topic)
+        return self._recount(now_ms, slot, ask)
+
+    def _latest_round(self, now_ms: int) -> Topic:
+        round_ms = self._watch.round_ms
+        return Topic(now_ms // round_ms * round_ms, round_ms)
+
+    def _claim(self, now_ms: int, slot: int, topic: Topic) -> list[Fact]:
+        """One claim for the round, unless the log has a hole in it or too many readings."""
         start_ms, end_ms = topic.start_ms, topic.end_ms
-        anchor_ms = start_ms - watch.round_ms
+        anchor_ms = start_ms - topic.round_ms
         from_ms = anchor_ms if self._sent[0] <= anchor_ms and start_ms <= self._sent[1] else start_ms
         stretches = self.log.read(from_ms, end_ms, now_ms)
         if [stretch[:2] for stretch in stretches] != [(from_ms, end_ms)]:
-            return topic, self.answer(now_ms, slot, Ask(start_ms, end_ms, exact=True))
+            return self._recount(now_ms, slot, Ask(start_ms, end_ms, exact=True))
         before = [reading for reading in stretches[0].readings if reading[0] < start_ms]
         readings = stretches[0].readings[len(before) :]
         coded = None
         if not self._within_band(readings):
             if len(readings) * len(readings[0][1]) > PIECE_VALUES:
-                return topic, self.answer(now_ms, slot, Ask(start_ms, end_ms, exact=True))
+                return self._recount(now_ms, slot, Ask(start_ms, end_ms, exact=True))
             coded = series.encode(readings, start_ms, end_ms, self._cadence, before)
             self._sent = (start_ms, end_ms)
-        confirms, self._unconfirmed = watch.serial if self._unconfirmed else None, False
-        return topic, [Claim(topic, slot, coded, confirms)]
+        confirms, self._unconfirmed = self._watch.serial if self._unconfirmed else None, False
+        return [Claim(topic, slot, coded, confirms)]
 
-    def answer(self, now_ms: int, slot: int, ask: Ask) -> list[Fact]:
+    def _recount(self, now_ms: int, slot: int, ask: Ask) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
         facts: list[Fact] = []
         room_bits, until_ms = self._answer_bits, min(ask.end_ms, now_ms)

@@ -88,6 +88,15 @@ def route(parent: np.ndarray | list[int], station: int) -> list[int]:
     return hops
 
 
+def depths(parent: np.ndarray) -> np.ndarray:
+    """By station: hops to the root of its tree."""
+    depth, above = np.zeros(len(parent), int), parent
+    while (more := above != NO_PARENT).any():
+        depth += more
+        above = np.where(more, parent[above], NO_PARENT)
+    return depth
+
+
 def _shrink(heard: np.ndarray, length_m: np.ndarray) -> np.ndarray:
     if not len(heard):
         return heard

@@ -14,7 +14,7 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, LinkCost, frame_bits, link_cost
-from meshjoin.planner.mesh import NO_PARENT, Mesh, route
+from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 
 HORIZON_ROUNDS = 12
 SOFTNESS = 0.15  # of the busiest node's round: nodes within about this much of the hottest also count
@@ -23,6 +23,7 @@ FREE_ORDER_WORTH_MJ = 0.3  # the same, for a node that is being sent an order an
 REROUTES = 6
 REROUTE_CANDIDATES = 14
 RESHUFFLED_NODES = 24
+SPARE_HOPS = 3  # beyond the longest shortest route: every hop delays the round and its repair
 
 
 class Tree:
@@ -50,10 +51,12 @@ class Tree:
         self._carried = [0] * mesh.size
         self._energy = [0.0] * mesh.size
         self._before: dict[int, float] = {}  # the energy of each node that the current trial has touched
+        self._deepest = depths(mesh.tree(BASE, mesh.tries)[1]).max() + SPARE_HOPS
         self._mend()
         for node in np.flatnonzero(own_bits).tolist():
             self._carry(node, math.ceil(own_bits[node]))
         self._rescale()
+        self._measure_heights()
 
     @property
     def price(self) -> np.ndarray:
@@ -151,10 +154,14 @@ class Tree:
         best_gain, best = 0.0, None
         for moves in choices:
             undo = [(node, self.parent[node]) for node, _ in reversed(moves)]
+            reach_before = [self._reach(node) for node, _ in moves]
             self._before.clear()
             for move in moves:
                 self._move(*move)
-            gain = -self._change()
+            too_deep = any(
+                self._reach(n) > max(self._deepest, r) for (n, _), r in zip(moves, reach_before, strict=True)
+            )
+            gain = -math.inf if too_deep else -self._change()
             gain -= sum(FREE_ORDER_WORTH_MJ if node in ordered else ORDER_WORTH_MJ for node, _ in moves)
             for move in undo:
                 self._move(*move)
@@ -167,7 +174,20 @@ class Tree:
             self._heat_sum -= self._heat[node]
             self._heat[node] = self._heat_of(node)
             self._heat_sum += self._heat[node]
+        if best:
+            self._measure_heights()
         return best is not None
+
+    def _reach(self, node: int) -> int:
+        """How deep the tree goes through this node."""
+        return len(route(self.parent, node)) - 1 + self._height[node]
+
+    def _measure_heights(self) -> None:
+        parent = np.array(self.parent)
+        height, level = np.zeros(len(parent), int), np.flatnonzero(self._carried)
+        while len(level := np.unique(parent[level[parent[level] != NO_PARENT]])):
+            height[level] = height.max() + 1
+        self._height = height.tolist()
 
     def _move(self, node: int, parent: int) -> None:
         bits = self._carried[node]

@@ -24,6 +24,12 @@ class Beacon(NamedTuple):
     cost: int
 
 
+class Enrol(NamedTuple):
+    """To a parent: wait for me in the next round, with this many hops below me. With None: do not."""
+
+    height: int | None
+
+
 class Leg(IntEnum):
     """Where a cell's readings are on their way through its site."""
 
@@ -159,7 +165,7 @@ class Watch(NamedTuple):
 
 
 class Ask(NamedTuple):
-    """Answer from your log. Unless `exact`, bounds will do for readings within your band."""
+    """Answer from your log. Unless `exact`, a claim or bounds will do for readings within your band."""
 
     start_ms: int
     end_ms: int
@@ -207,4 +213,4 @@ class Dispatch(NamedTuple):
 
 ISSUE_STEP_MS = 100
 
-Message = Beacon | Bundle | Dispatch
+Message = Beacon | Enrol | Bundle | Dispatch

@@ -1,12 +1,12 @@
 """One message to one packet of bytes, and back. Three bits say what kind it is."""
 
-from meshjoin.wire.bits import BitReader, BitWriter, Malformed
+from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.downward import read_dispatch, write_dispatch
-from meshjoin.wire.messages import Beacon, Bundle, Lane, Message
+from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane, Message
 from meshjoin.wire.upward import read_bundle, write_bundle
 
-_DISPATCH, _BEACON = len(Lane), len(Lane) + 1
+_DISPATCH, _BEACON, _ENROL = range(len(Lane), 8)
 
 
 def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
@@ -18,6 +18,9 @@ def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
         out.put(_BEACON, 3)
         if not out.flag(message.survey):
             out.put(message.cost, 12)
+    elif isinstance(message, Enrol):
+        out.put(_ENROL, 3)
+        out.golomb(0 if message.height is None else message.height + 1, 2)
     else:
         out.put(_DISPATCH, 3)
         write_dispatch(out, message, cadence)
@@ -34,4 +37,5 @@ def decode(packet: bytes, now_ms: int, cadence: Cadence) -> Message:
         return read_dispatch(source, now_ms, cadence)
     if kind == _BEACON:
         return Beacon(True, 0) if source.flag() else Beacon(False, source.take(12))
-    raise Malformed("no such message")
+    code = source.golomb(2)
+    return Enrol(code - 1 if code else None)
