@@ -78,6 +78,13 @@ class Archive:
         """The rows that this report adds to its window."""
         return self._join(report.query_id).to_arrow(self._rows(report))
 
+    def matched_nodes(self, report: Report) -> list[int]:
+        """The sources of the rows that its window had as of this report."""
+        readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
+        i, j = self._join(report.query_id).matches(readings, readings)
+        stations = np.unique(readings.station[np.union1d(i, j)])
+        return [self._deployment.stations[station].node for station in stations]
+
     def export(self, run_folder: Path) -> None:
         """Writes admission.json, reports.parquet and rows/."""
         latest = {

@@ -1,23 +1,34 @@
-"""Assembles the `meshjoin` command, and turns a user's mistake into one line and exit code 2.
+"""Assembles the `meshjoin` command, and turns a user's mistake into one line and an exit code.
 
 Command modules import heavy libraries inside their functions, so that `--help` is quick.
-Exit codes: 0 all is well, 1 a check failed, 2 bad input, 130 interrupted.
+Exit codes: 0 all is well, 1 a check failed or the base refused, 2 bad input, 3 no base answers,
+130 interrupted.
 """
 
 import sys
 
 import typer
 
-from meshjoin.cli import run, scenario, swarm, verify
+from meshjoin.cli import explain, fault, query, run, scenario, status, swarm, verify
 from meshjoin.scenario.model import ScenarioError
+from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
-USER_ERRORS: tuple[type[Exception], ...] = (ScenarioError, OSError)
-BAD_INPUT = 2
+EXIT_CODES: dict[type[Exception], int] = {
+    Refused: 1,
+    Unreachable: 3,
+    ApiError: 2,
+    ScenarioError: 2,
+    OSError: 2,
+}
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.add_typer(scenario.app, name="scenario")
 app.command()(run.run)
 app.command()(run.simulate)
+app.add_typer(query.app, name="query")
+app.command()(explain.explain)
+app.command()(status.status)
+app.command()(fault.fault)
 app.command()(verify.verify)
 app.command()(swarm.swarm)
 
@@ -30,9 +41,9 @@ def meshjoin() -> None:
 def main() -> None:
     try:
         app()
-    except USER_ERRORS as error:
+    except tuple(EXIT_CODES) as error:
         print(f"meshjoin: {error}", file=sys.stderr)
-        sys.exit(BAD_INPUT)
+        sys.exit(next(code for kind, code in EXIT_CODES.items() if isinstance(error, kind)))
 
 
 if __name__ == "__main__":

@@ -13,6 +13,8 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.planner.strategy import Strategy
+from meshjoin.serve.access import LOOPBACK, Access, reserve_port
+from meshjoin.serve.broker import Broker
 
 if TYPE_CHECKING:
     from meshjoin.scenario.model import Scenario
@@ -28,6 +30,14 @@ Seed = Annotated[int | None, Option(help="Seeds the radio's losses.", show_defau
 Force = Annotated[bool, Option("--force", help="Replace an earlier run in that folder.")]
 Speed = Annotated[
     float | None, Option(min=0.01, help="Times real time.", show_default="what suits this machine")
+]
+Mqtt = Annotated[
+    str | None,
+    Option(
+        envvar="MESHJOIN_MQTT",
+        metavar="URL",
+        help="Publish reports to mqtt://user:password@host:port/prefix.",
+    ),
 ]
 
 
@@ -63,17 +73,28 @@ def run(
     strategy: StrategyOption = Strategy.AUTO,
     seed: Seed = None,
     force: Force = False,
+    host: Annotated[str, Option(help="Serve the console and the API on this IPv4 address.")] = LOOPBACK,
+    port: Annotated[int, Option(min=0, max=65_535, help="On this port.", show_default="any free one")] = 0,
+    mqtt: Mqtt = None,
 ) -> None:
-    """Run a scenario with one process for each node, and show results as they are published."""
+    """Run a scenario with one process for each node. Serves the console, and shows results as they come."""
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
+    from meshjoin.emulator.processes.service import Service
 
+    broker, reserved = _broker(mqtt), reserve_port(host, port)
     loaded = _prepare(scenario, out, force)
+    access = Access.new(*reserved.getsockname())
+    service = Service(
+        "meshjoin.serve.service:serve", {"access": access, "origin": loaded.origin, "broker": broker}
+    )
     nodes = len(loaded.deployment.stations)
-    options = Options(speed or default_speed(nodes), strategy, loaded.seed if seed is None else seed)
+    options = Options(speed or default_speed(nodes), strategy, loaded.seed if seed is None else seed, service)
     live = LiveRun(loaded, out, options)
+    access.save(out)
     print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
-    with _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
+    print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
+    with reserved, _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
         summary = live.run(display.show_time_and_results)
     display.show_summary(summary, live.achieved_speed)
     if 0 < live.achieved_speed < KEPT_UP * options.speed:
@@ -83,6 +104,13 @@ def run(
         )
     if summary.ended_ms < loaded.deployment.settings.finish_ms:
         raise typer.Exit(INTERRUPTED)
+
+
+def _broker(url: str | None) -> Broker | None:
+    try:
+        return Broker.parse(url) if url else None
+    except ValueError as error:
+        raise typer.BadParameter(str(error), param_hint="--mqtt") from None
 
 
 def _prepare(folder: Path, out: Path, force: bool) -> Scenario:

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+from dataclasses import astuple
 from pathlib import Path
 from typing import Any
 
@@ -62,6 +63,7 @@ class RemoteBase(RemoteDevice):
         super().__init__(mote, host, context, patience_s)
         self._speed = speed
         self._unconfirmed: list[tuple[str, tuple[Any, ...]]] = []
+        self._endless_faults: list[int] = []
 
     def boot(self, now_ms: int) -> None:
         """Orders that died with the last process are given again. Repeating one does no harm."""
@@ -86,17 +88,38 @@ class RemoteBase(RemoteDevice):
         elif event.method == "poll":
             for ticket, what, args in answer[-1]:
                 try:
-                    outcome = (self._inject if what == "inject" else self._storm)(*args), None
+                    outcome = getattr(self, f"_{what}")(*args), None
                 except ValueError as error:
                     self.call("resolve", self._agenda.now_ms, ticket, None, str(error))
                 else:
                     self.call("resolve", self._agenda.now_ms, ticket, *outcome)
 
     def _inject(self, kind: str, nodes: list[int], duration_ms: int | None) -> object:
-        start_ms = self._agenda.now_ms + round(FAULT_NOTICE_S * self._speed * 1000)
+        start_ms = self._in_a_moment_ms()
         end_ms = None if duration_ms is None else start_ms + duration_ms
-        self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes)))
+        number = self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes)))
+        if end_ms is None:
+            self._endless_faults.append(number)
         return start_ms, end_ms
+
+    def _heal(self) -> object:
+        """With the same notice as a fault, so that none ends before it starts."""
+        numbers, self._endless_faults = self._endless_faults, []
+        for number in numbers:
+            self._agenda.at(self._in_a_moment_ms() * 1000, self._context.world.end, number)
+        return len(numbers)
+
+    def _observe(self) -> object:
+        world, now_ms = self._context.world, self._agenda.now_ms
+        faults = (*world.scenario.faults, *world.outages)
+        in_force = [
+            astuple(f) for f in faults if f.start_ms <= now_ms and (f.end_ms is None or now_ms < f.end_ms)
+        ]
+        motes = (mote for mote in world.motes.values() if mote.node != BASE)
+        return in_force, {mote.node: mote.device.usage().peak_ram_bytes for mote in motes}
+
+    def _in_a_moment_ms(self) -> int:
+        return self._agenda.now_ms + round(FAULT_NOTICE_S * self._speed * 1000)
 
     def _storm(self, x: float, y: float, radius_m: float, duration_ms: int, values: Any) -> object:
         return self._context.world.storm(x, y, radius_m, self._agenda.now_ms + duration_ms, values)

@@ -50,6 +50,15 @@ class EmulatorHandle:
         )
         return Fault(start_ms, end_ms, str(kind), tuple(nodes))
 
+    def heal(self) -> int:
+        """End, in a moment, every fault that was injected with no duration. Returns how many."""
+        return self._ask("heal")
+
+    def observe(self) -> tuple[list[Fault], dict[int, int]]:
+        """The faults that are in force, and the most RAM that each node has used, in bytes."""
+        faults, peaks_bytes = self._ask("observe")
+        return [Fault(*fields) for fields in faults], peaks_bytes
+
     def storm(
         self,
         x: float,

@@ -1,0 +1,137 @@
+"""`meshjoin explain`: where a query is joined, what that costs, and what the other places would have cost."""
+
+from __future__ import annotations
+
+import tempfile
+from contextlib import closing
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.cli.query import read_statements
+from meshjoin.cli.remote import Json, Run, connect, listed, print_json, print_table
+from meshjoin.planner.strategy import Strategy
+from meshjoin.query.statements import NAME
+
+if TYPE_CHECKING:
+    from meshjoin.serve.schemas import Costs, Explanation, Plan
+
+MOST_CELLS = 10
+PLACES = {
+    "bounds": "at the base, behind bands that keep most readings at their sources",
+    "path": "along paths of nodes inside the mesh",
+    "centroid": "at single nodes inside the mesh",
+    "region": "in regions of nodes inside the mesh",
+    "filter-only": "at the base, from every reading that passes its own table's filter",
+    "ship-all": "at the base, from every reading",
+}
+
+
+def explain(
+    query: Annotated[str, Argument(help="A query's name; or a new one, as text, a file, or - for stdin.")],
+    analyze: Annotated[bool, Option("--analyze", help="Add what has been measured on the mesh.")] = False,
+    scenario: Annotated[
+        Path | None, Option(help="Plan for this scenario folder, with no mesh running.")
+    ] = None,
+    strategy: Annotated[Strategy, Option(help="With --scenario: force a shape.")] = Strategy.AUTO,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Show a query's plan, its estimates and the rejected shapes. Exits 1 if it would be refused."""
+    sql = None if NAME.fullmatch(query) else _only_statement(query)
+    if analyze and (scenario or sql):
+        raise typer.BadParameter("only a query on a running mesh has been measured", param_hint="--analyze")
+    if scenario:
+        explanation = _offline(scenario, strategy, query, sql)
+    else:
+        with connect(run) as mesh:
+            explanation = mesh.preview(sql) if sql else mesh.explain(query)
+    if as_json:
+        print_json(explanation)
+    else:
+        _show(explanation, analyze)
+    raise typer.Exit(0 if explanation.admitted else 1)
+
+
+def _only_statement(source: str) -> str:
+    first, *others = read_statements(source)
+    if others:
+        raise typer.BadParameter(f"it holds {len(others) + 1} statements, not one", param_hint="QUERY")
+    return first.sql
+
+
+def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Explanation:
+    """Asks a base that has heard nothing yet, and has been given the scenario's other queries."""
+    from rich.console import Console
+    from rich.progress import track
+
+    from meshjoin.base.program import Base
+    from meshjoin.scenario.read import read_scenario
+    from meshjoin.serve.schemas import Explanation
+
+    scenario = read_scenario(folder)
+    sql = sql or next((query.sql for query in scenario.queries if query.name.lower() == name.lower()), None)
+    if sql is None:
+        raise typer.BadParameter(f"{folder} has no query named {name}", param_hint="QUERY")
+    with tempfile.TemporaryDirectory() as scratch:
+        store_path = Path(scratch, "base.sqlite")
+        with closing(
+            Base(scenario.deployment, bytes(16), store_path, strategy, 0, scenario.seed, False)
+        ) as base:
+            console = Console(stderr=True)
+            quiet = not console.is_terminal
+            for other in track(scenario.queries, "Admitting", console=console, transient=True, disable=quiet):
+                base.desk.submit(0, other.sql)
+            return Explanation.of(base.desk.preview(0, sql))
+
+
+def _show(explanation: Explanation, analyze: bool) -> None:
+    print(f"{explanation.query}: {'fits its budgets' if explanation.admitted else 'refused'}")
+    for label, text in (("Reason", explanation.reason), ("Warning", explanation.warning)):
+        if text:
+            print(f"{label:<8} {text}")
+    if not (plan := explanation.plan):
+        return
+    print(f"Place    {plan.place}: joined {PLACES.get(plan.place, 'inside the mesh')}")
+    print(f"Pairs    {plan.pairs:,} pairs of sources, in rounds of {plan.round_ms / 1000:g} s")
+    print(f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without")
+    _show_cells(plan)
+    _show_costs("Expected over the season, for this query alone", plan, plan.place)
+    if analyze and plan.measured:
+        _show_costs("Measured in the recent weather", plan.measured, plan.place)
+    elif analyze:
+        print("\nNothing has been measured yet: the query has not run for a round.")
+
+
+def _show_cells(plan: Plan) -> None:
+    if plan.cells:
+        print(
+            f"\nCells: {len(plan.cells)}"
+            + (f", the first {MOST_CELLS}" if len(plan.cells) > MOST_CELLS else "")
+        )
+        rows = ((c.shape, len(c.stored), len(c.routed), listed(c.site)) for c in plan.cells[:MOST_CELLS])
+        print_table(("shape", "stored sources", "routed sources", "site"), rows, indent="  ")
+
+
+def _show_costs(title: str, costs: Costs, chosen: str) -> None:
+    print(f"\n{title}")
+    print_table(
+        ("operand", "sources", "pass filter", "match", "sent"),
+        (
+            (o.table, len(o.sources), *(f"{share:.1%}" for share in (o.passing, o.matching, o.sent)))
+            for o in costs.operands
+        ),
+        indent="  ",
+    )
+    print()
+    print_table(
+        ("place", "radio J/h", "hottest mW", "days", ""),
+        (
+            (p.place, f"{p.radio_j_per_hour:,.1f}", f"{p.hottest_radio_mw:.3f}", f"{p.days:,.0f}", mark)
+            for p in costs.places
+            for mark in ["<- chosen" if p.place == chosen else ""]
+        ),
+        indent="  ",
+    )

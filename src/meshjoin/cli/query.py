@@ -1,0 +1,149 @@
+"""`meshjoin query`: manage the queries of a running mesh, and watch their results."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable
+from itertools import islice
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.cli.remote import Json, Run, clock, connect, listed, print_json, print_table
+from meshjoin.query.statements import Statement, split_statements
+from meshjoin.serve.errors import Refused
+
+if TYPE_CHECKING:
+    from meshjoin.serve.schemas import Decision, Report
+
+app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
+
+WATCH_PATIENCE_S = 60.0
+
+Name = Annotated[str, Argument(help="The query's name.")]
+Source = Annotated[
+    str, Argument(metavar="SQL", help="CREATE QUERY statements: the text, a file, or - for stdin.")
+]
+
+
+@app.command()
+def add(source: Source, run: Run = None, as_json: Json = False) -> None:
+    """Submit queries. One that is refused does not stop the others, but the exit code is then 1."""
+    with connect(run) as mesh:
+        _decide_each(source, lambda statement: mesh.submit(statement.sql), as_json)
+
+
+@app.command()
+def replace(source: Source, run: Run = None, as_json: Json = False) -> None:
+    """Give running queries a new text. The old one runs until the new one is admitted and starts."""
+    with connect(run) as mesh:
+        _decide_each(source, lambda statement: mesh.replace(statement.name, statement.sql), as_json)
+
+
+@app.command("list")
+def list_(run: Run = None, as_json: Json = False) -> None:
+    """List the queries, each with its newest window."""
+    with connect(run) as mesh:
+        queries = mesh.queries()
+    if as_json:
+        return print_json(queries)
+    rows = (
+        (q.name, q.state, q.reason or (_describe(q.latest) if q.latest else "no data yet")) for q in queries
+    )
+    return print_table(("query", "state", "newest window"), rows)
+
+
+@app.command()
+def drop(name: Name, run: Run = None, as_json: Json = False) -> None:
+    """End a query. Windows that have already ended are still reported and revised."""
+    with connect(run) as mesh:
+        _confirm(mesh.drop(name), f"Dropped {name}.", as_json)
+
+
+@app.command()
+def pause(name: Name, run: Run = None, as_json: Json = False) -> None:
+    """Stop a query and keep its text. The windows that it misses are never reported."""
+    with connect(run) as mesh:
+        _confirm(mesh.pause(name), f"Paused {name}.", as_json)
+
+
+@app.command()
+def resume(name: Name, run: Run = None, as_json: Json = False) -> None:
+    """Start a paused query again, if the budgets still allow it."""
+    with connect(run) as mesh:
+        _confirm(mesh.resume(name), f"Resumed {name}.", as_json)
+
+
+@app.command()
+def watch(
+    name: Annotated[str | None, Argument(help="One query.", show_default="all")] = None,
+    after: Annotated[
+        int | None, Option(min=0, help="Start after this report.", show_default="the last")
+    ] = None,
+    count: Annotated[int | None, Option(min=1, help="Stop after this many reports.")] = None,
+    rows: Annotated[bool, Option("--rows", help="Print the rows that each report adds.")] = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Print reports as they are published. A restart of the base loses and repeats none."""
+    with connect(run) as mesh:
+        query = mesh.query(name).name if name else ""
+        if after is None:
+            after = max((report.report for report in mesh.latest()), default=0)
+        for report in islice(mesh.watch(query, after, WATCH_PATIENCE_S), count):
+            added = list(mesh.rows(report.report, "report")) if rows and report.rows else []
+            if as_json:
+                print_json(report.model_dump() | ({"data": added} if rows else {}))
+                continue
+            print(f"#{report.report}  {report.query}  {_describe(report)}")
+            if added:
+                print_table(list(added[0]), (list(row.values()) for row in added), indent="    ")
+            sys.stdout.flush()
+
+
+def read_statements(source: str) -> list[Statement]:
+    if source == "-":
+        text = sys.stdin.read()
+    elif "create query" in " ".join(source.lower().split()):
+        text = source
+    else:
+        text = Path(source).read_text(encoding="utf-8", errors="replace")
+    if not (statements := split_statements(text)):
+        raise typer.BadParameter("it holds no statement", param_hint="SQL")
+    return statements
+
+
+def _decide_each(source: str, decide: Callable[[Statement], Decision], as_json: bool) -> None:
+    from meshjoin.serve.schemas import Decision
+
+    all_admitted = True
+    for statement in read_statements(source):
+        try:
+            decision = decide(statement)
+        except Refused as refusal:
+            decision = Decision(query=statement.name, admitted=False, reason=str(refusal), warning=None)
+        all_admitted &= decision.admitted
+        warning = f" Warning: {decision.warning}" if decision.warning else ""
+        refused = f"Refused {decision.query}, the statement at line {statement.line}: {decision.reason}"
+        _confirm(decision, f"Admitted {decision.query}.{warning}" if decision.admitted else refused, as_json)
+    raise typer.Exit(0 if all_admitted else 1)
+
+
+def _confirm(answer: object, text: str, as_json: bool) -> None:
+    if as_json:
+        print_json(answer)
+    else:
+        print(text)
+
+
+def _describe(report: Report) -> str:
+    window = f"{clock(report.window_start_ms)} to {clock(report.window_end_ms)}"
+    if report.window_start and report.window_end:
+        window = f"{report.window_start.isoformat()} to {report.window_end:%H:%M:%S}"
+    revision = f"  (revision {report.revision} adds {report.rows:,})" if report.revision else ""
+    if not report.missing:
+        return f"{window}  complete, {report.total_rows:,} rows{revision}"
+    missing = listed([f"{missing.node} ({missing.cause})" for missing in report.missing], most=4)
+    return f"{window}  INCOMPLETE, {report.total_rows:,} rows so far, missing {missing}{revision}"

@@ -1,0 +1,82 @@
+"""Assembles the web application. Only the console's files, the API's description and the health
+check are open; everything else needs a token, and every failure has the same body, with a reason.
+"""
+
+from importlib.metadata import version
+from pathlib import Path
+
+from fastapi import APIRouter, FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from fastapi.responses import FileResponse, PlainTextResponse
+from fastapi.staticfiles import StaticFiles
+from starlette.exceptions import HTTPException
+
+from meshjoin.base.desk import NoSuchQuery
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.guard import Guard, problem
+from meshjoin.serve.logs import Audit
+from meshjoin.serve.metrics import Metrics
+from meshjoin.serve.routes import emulator, mesh, queries, reports
+from meshjoin.serve.routes.needs import ANY_TOKEN, problems
+from meshjoin.serve.schemas import Health
+
+CONSOLE = Path(__file__).parent / "console"
+MOST_COMPLAINTS = 5
+NO_TOKEN = problems(http_401="The token is missing or wrong.")
+ANY_PROBLEM = NO_TOKEN | problems(
+    http_400="The body cannot be read.",
+    http_403="The token is read-only, and this needs an operator's.",
+    http_413="The request is too large.",
+    http_422="The request is malformed.",
+)
+
+
+def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
+    app = FastAPI(
+        title="meshjoin",
+        version=version("meshjoin"),
+        summary="Continuous joins inside a mesh of sensor nodes.",
+        docs_url=None,  # those pages fetch their scripts from the internet
+        redoc_url=None,
+        generate_unique_id_function=lambda route: route.name,
+    )
+    app.state.backend = backend
+    for subject in (queries, reports, mesh, emulator):
+        app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
+    app.include_router(_operations(backend, metrics))
+    app.add_api_route("/", lambda: FileResponse(CONSOLE / "index.html"), include_in_schema=False)
+    app.mount("/console", StaticFiles(directory=CONSOLE))
+    for kind in (HTTPException, RequestValidationError, NoSuchQuery, Exception):
+        app.add_exception_handler(kind, _explain_failure)
+    app.add_middleware(Guard, backend.access, audit)
+    return app
+
+
+def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
+    router = APIRouter(tags=["operations"])
+
+    @router.get(
+        "/healthz", responses={503: {"model": Health, "description": "The base's clock has stopped."}}
+    )
+    async def get_health(response: Response) -> Health:
+        health = backend.health()
+        response.status_code = 200 if health.status == "ok" else 503
+        return health
+
+    @router.get("/metrics", dependencies=[ANY_TOKEN], response_class=PlainTextResponse, responses=NO_TOKEN)
+    def get_metrics() -> Response:
+        """In Prometheus's text format."""
+        return PlainTextResponse(metrics.render())
+
+    return router
+
+
+async def _explain_failure(_: Request, error: Exception) -> Response:
+    if isinstance(error, HTTPException):
+        return problem(error.status_code, error.detail, dict(error.headers or {}))
+    if isinstance(error, RequestValidationError):
+        complaints = (f"{'.'.join(map(str, e['loc']))}: {e['msg']}" for e in error.errors()[:MOST_COMPLAINTS])
+        return problem(422, "; ".join(complaints))
+    if isinstance(error, NoSuchQuery):  # another operator got there first
+        return problem(409, str(error))
+    return problem(500, "the service failed: its log has the details")

@@ -1,0 +1,126 @@
+"""What all requests share: the base, its results, and recent answers.
+
+A call on the base's loop holds up the mesh. So whatever a read-only token can ask of the loop is
+computed once for all clients and kept for a while, and that much is all that readers can ever cost.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar
+
+from meshjoin.base.archive import Archive
+from meshjoin.base.program import Base
+from meshjoin.base.store import QueryRecord
+from meshjoin.scenario.model import Origin
+from meshjoin.serve import schemas
+from meshjoin.serve.access import Access
+from meshjoin.serve.host import Host
+from meshjoin.serve.results import Results
+from meshjoin.serve.tally import Tally
+
+T = TypeVar("T")
+
+FOLLOW_EVERY_S = 0.1
+STATUS_KEPT_S = 1.0
+PLAN_KEPT_S = 10.0
+STALLED_AFTER_S = 30.0  # the base's clock also stands still while it plans, but never this long
+
+
+class Recent:
+    """Answers that are kept for a time. One is computed at once, however many are asking."""
+
+    def __init__(self, kept_s: float) -> None:
+        self._kept_s = kept_s
+        self._lock = threading.Lock()
+        self._answers: dict[Hashable, tuple[float, Any]] = {}
+
+    def get(self, key: Hashable, compute: Callable[[], T]) -> T:
+        with self._lock:
+            now_s = time.monotonic()
+            self._answers = {k: kept for k, kept in self._answers.items() if now_s - kept[0] < self._kept_s}
+            if key not in self._answers:
+                answer = compute()
+                self._answers[key] = time.monotonic(), answer
+            return self._answers[key][1]
+
+
+class Backend:
+    def __init__(self, host: Host, access: Access, origin: Origin | None) -> None:
+        self.host, self.access = host, access
+        self.archive = Archive(host.store_path, host.deployment)
+        self.results = Results(self.archive, host.deployment, origin, access.run_id)
+        self.tally = Tally(self.archive)
+        self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S)
+        self._clock = host.now_ms, time.monotonic()
+
+    def follow(self, stop: threading.Event) -> None:
+        """Keeps the tally fresh, and notes when the base's clock last moved."""
+        while not stop.wait(FOLLOW_EVERY_S):
+            self.tally.catch_up()
+            if self.host.now_ms != self._clock[0]:
+                self._clock = self.host.now_ms, time.monotonic()
+
+    def health(self) -> schemas.Health:
+        now_ms, moved_s = self._clock
+        stalled = time.monotonic() - moved_s > STALLED_AFTER_S
+        return schemas.Health(status="stalled" if stalled else "ok", now_ms=now_ms)
+
+    def status(self) -> schemas.Status:
+        return self._statuses.get("base", self._ask_status)
+
+    def emulated(self) -> schemas.Emulated:
+        faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
+        memory = [{"node": node, "peak_ram_bytes": peak} for node, peak in peaks_bytes.items()]
+        return schemas.Emulated.model_validate({"faults": map(vars, faults), "memory": memory})
+
+    def explain(self, query: schemas.Query) -> schemas.Explanation:
+        described = self._plans.get(
+            query.query_id, lambda: self.host.call(lambda base, _: base.desk.explain(query.name))
+        )
+        return schemas.Explanation.of(described)
+
+    def queries(self) -> list[schemas.Query]:
+        """One for each name: the last that was admitted under it, or else the last that was refused."""
+        records = self.archive.queries()
+        latest = {record.name.lower(): record for record in records}
+        latest |= {record.name.lower(): record for record in records if record.admitted}
+        return [self._describe(record) for record in latest.values()]
+
+    def _describe(self, record: QueryRecord) -> schemas.Query:
+        parsed = self.results.query(record.id) if record.admitted else None
+        newest = self.tally.newest(record.name)
+        return schemas.Query.model_validate(
+            record._asdict()
+            | {
+                "query_id": record.id,
+                "state": _state(record),
+                "size_ms": parsed and parsed.size_ms,
+                "advance_ms": parsed and parsed.advance_ms,
+                "latest": newest and self.results.describe(newest),
+            }
+        )
+
+    def _ask_status(self) -> schemas.Status:
+        windows = self.tally.windows()
+        return schemas.Status.model_validate(
+            self.host.call(_status_of)
+            | {
+                "windows": windows.total(),
+                "complete_at_first": windows["complete"],
+                "delay": self.tally.delay(),
+            }
+        )
+
+
+def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
+    counts = {"incomplete_windows": base.reporter.incomplete_windows, "rejected_frames": base.rejected_frames}
+    return base.desk.status(now_ms) | counts
+
+
+def _state(record: QueryRecord) -> schemas.QueryState:
+    if not record.admitted:
+        return "refused"
+    if record.dropped_ms is None:
+        return "running"
+    return "paused" if record.paused else "dropped"

@@ -1,0 +1,174 @@
+"""A typed client of the API.
+
+with Client.for_run("runs/tonight") as mesh:
+    mesh.submit(sql)
+    for report in mesh.watch("flash_flood"):
+        print(report.status, list(mesh.rows(report.report, scope="report")))
+"""
+
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+from pydantic import TypeAdapter
+
+from meshjoin.serve import schemas
+from meshjoin.serve.access import Access
+from meshjoin.serve.errors import ApiError, Refused, Unreachable
+
+T = TypeVar("T")
+
+ANSWER_S = 120.0  # the base may be planning
+SILENT_STREAM_S = 20.0  # several keep-alives
+RECONNECT_S = 0.25
+PATIENCE_S = 120.0
+
+
+class Client:
+    """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
+
+    def __init__(self, url: str, token: str) -> None:
+        self._url = url.rstrip("/")
+        headers = {"Authorization": f"Bearer {token}"}
+        self._http = httpx.Client(
+            base_url=f"{self._url}/api/v1", headers=headers, timeout=ANSWER_S, trust_env=False
+        )
+
+    @classmethod
+    def for_run(cls, run_folder: Path | str) -> Self:
+        """As an operator of the mesh that is writing this folder."""
+        access = Access.load(Path(run_folder))
+        return cls(access.url, access.operator_token)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._http.close()
+
+    def deployment(self) -> schemas.Deployment:
+        return self._get(schemas.Deployment, "/deployment")
+
+    def status(self) -> schemas.Status:
+        return self._get(schemas.Status, "/status")
+
+    def queries(self) -> list[schemas.Query]:
+        return self._get(list[schemas.Query], "/queries")
+
+    def query(self, name: str) -> schemas.Query:
+        return self._get(schemas.Query, _query_path(name))
+
+    def submit(self, sql: str) -> schemas.Decision:
+        return self._send(schemas.Decision, "POST", "/queries", sql=sql)
+
+    def replace(self, name: str, sql: str) -> schemas.Decision:
+        return self._send(schemas.Decision, "PUT", _query_path(name), sql=sql)
+
+    def drop(self, name: str) -> schemas.Query:
+        return self._send(schemas.Query, "DELETE", _query_path(name))
+
+    def pause(self, name: str) -> schemas.Query:
+        return self._send(schemas.Query, "POST", f"{_query_path(name)}/pause")
+
+    def resume(self, name: str) -> schemas.Decision:
+        return self._send(schemas.Decision, "POST", f"{_query_path(name)}/resume")
+
+    def preview(self, sql: str) -> schemas.Explanation:
+        return self._send(schemas.Explanation, "POST", "/preview", sql=sql)
+
+    def explain(self, name: str) -> schemas.Explanation:
+        return self._get(schemas.Explanation, f"{_query_path(name)}/plan")
+
+    def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
+        """Those that have been published so far."""
+        while page := self._get(list[schemas.Report], "/reports", query=query, after=after, limit=1_000):
+            yield from page
+            after = page[-1].report
+
+    def latest(self, query: str = "", limit: int = 1) -> list[schemas.Report]:
+        return self._get(list[schemas.Report], "/latest", query=query, limit=limit)
+
+    def watch(
+        self, query: str = "", after: int = 0, patience_s: float = PATIENCE_S
+    ) -> Iterator[schemas.Report]:
+        """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`."""
+        heard_s = time.monotonic()
+        while time.monotonic() - heard_s <= patience_s:
+            try:
+                for line in self._stream(query, after):
+                    if line.startswith("data: "):
+                        report = schemas.Report.model_validate_json(line.removeprefix("data: "))
+                        yield report
+                        after = report.report
+                    heard_s = time.monotonic()
+            except httpx.TransportError:
+                time.sleep(RECONNECT_S)
+        raise Unreachable(self._url)
+
+    def matches(self) -> list[schemas.Matches]:
+        return self._get(list[schemas.Matches], "/matches")
+
+    def rows(self, report: int, scope: schemas.Scope = "window") -> Iterator[dict[str, schemas.Value]]:
+        offset: int | None = 0
+        while offset is not None:
+            page = self._get(schemas.Rows, f"/reports/{report}/rows", scope=scope, offset=offset)
+            yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
+            offset = page.next_offset
+
+    def download(self, report: int, format: schemas.Format, scope: schemas.Scope = "window") -> bytes:
+        return self._request("GET", f"/reports/{report}/download", params={"format": format, "scope": scope})
+
+    def emulated(self) -> schemas.Emulated:
+        return self._get(schemas.Emulated, "/emulator")
+
+    def inject(self, kind: str, nodes: Sequence[int], duration_s: float | None = None) -> schemas.Fault:
+        order = {"kind": kind, "nodes": list(nodes), "duration_s": duration_s}
+        return self._send(schemas.Fault, "POST", "/emulator/faults", **order)
+
+    def heal(self) -> schemas.Healed:
+        return self._send(schemas.Healed, "DELETE", "/emulator/faults")
+
+    def storm(
+        self,
+        x: float,
+        y: float,
+        radius_m: float,
+        duration_s: float,
+        values: Mapping[str, Mapping[str, float]],
+    ) -> schemas.Storm:
+        order = {"x": x, "y": y, "radius_m": radius_m, "duration_s": duration_s, "values": values}
+        return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
+
+    def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
+        return TypeAdapter(kind).validate_json(self._request("GET", path, params=parameters))
+
+    def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T:
+        return TypeAdapter(kind).validate_json(self._request(method, path, json=body or None))
+
+    def _request(self, method: str, path: str, **options: Any) -> bytes:
+        try:
+            return _checked(self._http.request(method, path, **options)).content
+        except httpx.TransportError as error:
+            raise Unreachable(self._url) from error
+
+    def _stream(self, query: str, after: int) -> Iterator[str]:
+        parameters: dict[str, Any] = {"query": query, "after": after}
+        with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
+            yield from _checked(response).iter_lines()
+
+
+def _query_path(name: str) -> str:
+    return f"/queries/{quote(name, safe='')}"
+
+
+def _checked(response: httpx.Response) -> httpx.Response:
+    if response.is_success:
+        return response
+    try:
+        reason = schemas.Problem.model_validate_json(response.read()).reason
+    except ValueError:
+        reason = f"{response.url} answered {response.status_code} {response.reason_phrase}"
+    raise (Refused if response.status_code == httpx.codes.CONFLICT else ApiError)(reason)

@@ -1,0 +1,85 @@
+"""A report's rows as files. Each file says whether its window was complete, because files get passed on."""
+
+import io
+import json
+from collections.abc import Callable, Iterator
+from datetime import datetime
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+
+from meshjoin.serve.results import Results
+from meshjoin.serve.schemas import Format, Report, Value
+
+BATCH_ROWS = 5_000
+
+
+class Writer(NamedTuple):
+    media_type: str
+    write: Callable[[Results, Report, pa.Table], Iterator[bytes]]
+
+
+def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
+    columns = ([_plain(value) for value in column.to_pylist()] for column in table.columns)
+    return [list(row) for row in zip(*columns, strict=True)]
+
+
+def file_name(report: Report, extension: Format) -> str:
+    window = f"{report.window_start_ms // 1000}s-{report.window_end_ms // 1000}s"
+    return f"{report.query}-{window}-r{report.revision}-{report.status}.{extension}"
+
+
+def _plain(value: Any) -> Value:
+    if isinstance(value, datetime):
+        return value.isoformat(timespec="milliseconds")
+    return float(value) if isinstance(value, Decimal) else value
+
+
+def _csv(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
+    out = io.BytesIO()
+    pyarrow.csv.write_csv(table.append_column("window_status", pa.repeat(report.status, len(table))), out)
+    yield out.getvalue()
+
+
+def _parquet(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
+    out = io.BytesIO()
+    pyarrow.parquet.write_table(table.replace_schema_metadata({"report": report.model_dump_json()}), out)
+    yield out.getvalue()
+
+
+def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
+    """A feature for each row, at the nodes that it names; and one for each missing node."""
+    units = "degrees" if results.origin else "metres"
+    head = {"type": "FeatureCollection", "units": units, "report": report.model_dump(mode="json")}
+    yield f'{json.dumps(head)[:-1]}, "features": ['.encode()
+    separator = ""
+    for features in filter(None, _features(results, report, table)):
+        yield (separator + json.dumps(features)[1:-1]).encode()
+        separator = ","
+    yield b"]}"
+
+
+def _features(results: Results, report: Report, table: pa.Table) -> Iterator[list[dict[str, Any]]]:
+    def feature(nodes: list[Any], properties: dict[str, Any]) -> dict[str, Any]:
+        points = [results.position(node) for node in nodes]
+        return {
+            "type": "Feature",
+            "geometry": {"type": "MultiPoint", "coordinates": points} if points else None,
+            "properties": properties | {"window_status": report.status},
+        }
+
+    yield [feature([m.node], {"missing_node": m.node, "cause": m.cause}) for m in report.missing]
+    node_columns = results.node_columns(report.query_id)
+    for batch in table.to_batches(BATCH_ROWS):
+        rows = (dict(zip(table.column_names, row, strict=True)) for row in plain_rows(batch))
+        yield [feature([row[name] for name in node_columns], row) for row in rows]
+
+
+WRITERS: dict[Format, Writer] = {
+    "csv": Writer("text/csv", _csv),
+    "geojson": Writer("application/geo+json", _geojson),
+    "parquet": Writer("application/vnd.apache.parquet", _parquet),
+}

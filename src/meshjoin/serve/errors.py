@@ -1,0 +1,16 @@
+"""What the client raises. They stand apart so that the command line can name them without loading it."""
+
+
+class ApiError(Exception):
+    """The request failed. The message is the server's reason."""
+
+
+class Refused(ApiError):
+    """The base understood, said no, and changed nothing."""
+
+
+class Unreachable(ApiError):
+    """No answer came, so a change may or may not have been made. Changes to queries are safe to repeat."""
+
+    def __init__(self, url: str) -> None:
+        super().__init__(f"no base station answers at {url}: it is down, or its run has ended")

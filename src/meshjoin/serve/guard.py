@@ -1,0 +1,96 @@
+"""Stands before every request: bounds its size, finds who sent it, and writes it down.
+
+Tokens travel only in the Authorization header, never in a cookie, so another site cannot make a
+browser act for its user. An operator's request is in the audit log before it is carried out, so a
+crash can leave a change that was asked for and not made, but never one that was made unrecorded.
+"""
+
+import json
+import secrets
+import time
+from typing import Any
+
+from starlette.concurrency import run_in_threadpool
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from meshjoin.serve.access import Access, Role
+from meshjoin.serve.logs import Audit, log
+
+LARGEST_BODY_BYTES = 131_072
+READING_METHODS = ("GET", "HEAD", "OPTIONS")
+PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
+SAFETY_HEADERS = [
+    (b"content-security-policy", b"default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"),
+    (b"x-content-type-options", b"nosniff"),
+    (b"cache-control", b"no-cache"),
+]
+
+
+def problem(status: int, reason: str, headers: dict[str, str] | None = None) -> Response:
+    """Escaped to ASCII, because a reason may quote text that is not valid Unicode."""
+    return Response(json.dumps({"reason": reason}), status, headers, "application/json")
+
+
+class Guard:
+    def __init__(self, app: ASGIApp, access: Access, audit: Audit) -> None:
+        self._app, self._access, self._audit = app, access, audit
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["type"] != "http":
+            return await self._app(scope, receive, send)
+        request, started_s = Request(scope, receive), time.monotonic()
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        role = request.state.role = self._access.role_of(token) if scheme.lower() == "bearer" else None
+        facts: dict[str, Any] = {
+            "request": secrets.token_hex(4),
+            "role": role,
+            "client": request.client and request.client.host,
+            "method": request.method,
+            "path": scope["path"],
+        }
+        try:
+            body = await _bounded_body(request)
+        except ClientDisconnect:
+            return None
+        changes = (
+            role == Role.OPERATOR and request.method not in READING_METHODS and scope["path"] != PREVIEW_PATH
+        )
+        if changes:
+            await run_in_threadpool(
+                self._audit.record, "asked", **facts, body=(body or b"").decode(errors="replace")
+            )
+
+        async def answer(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                message["headers"] = [*message["headers"], *SAFETY_HEADERS]
+                status, took_ms = message["status"], round((time.monotonic() - started_s) * 1000, 1)
+                log("request", **facts, status=status, took_ms=took_ms)
+                if changes:
+                    await run_in_threadpool(self._audit.record, "answered", **facts, status=status)
+            await send(message)
+
+        if body is None:
+            refusal = problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
+            return await refusal(scope, receive, answer)
+        return await self._app(scope, _replaying(body, receive), answer)
+
+
+async def _bounded_body(request: Request) -> bytes | None:
+    """Counts what arrives, not what the headers promise."""
+    body = bytearray()
+    async for chunk in request.stream():
+        body += chunk
+        if len(body) > LARGEST_BODY_BYTES:
+            return None
+    return bytes(body)
+
+
+def _replaying(body: bytes, receive: Receive) -> Receive:
+    unread: list[Message] = [{"type": "http.request", "body": body}]
+
+    async def replay() -> Message:
+        return unread.pop() if unread else await receive()
+
+    return replay

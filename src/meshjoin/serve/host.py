@@ -1,0 +1,42 @@
+"""What the service needs of the process that it lives in, beside the base's loop."""
+
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+from meshjoin.base.program import Base
+from meshjoin.deployment import Deployment
+from meshjoin.scenario.model import Fault
+
+T = TypeVar("T")
+
+
+class Emulator(Protocol):
+    """A request that makes no sense raises ValueError."""
+
+    def inject(self, kind: str, nodes: list[int], duration_s: float | None) -> Fault: ...
+
+    def heal(self) -> int: ...
+
+    def storm(
+        self,
+        x: float,
+        y: float,
+        radius_m: float,
+        duration_s: float,
+        values: Mapping[str, Mapping[str, float]],
+    ) -> int: ...
+
+    def observe(self) -> tuple[list[Fault], dict[int, int]]: ...
+
+
+class Host(Protocol):
+    deployment: Deployment
+    store_path: Path
+    now_ms: int
+
+    @property
+    def emulator(self) -> Emulator: ...
+
+    def call(self, function: Callable[[Base, int], T]) -> T:
+        """Runs `function(base, now_ms)` on the base's loop, which does nothing else meanwhile."""

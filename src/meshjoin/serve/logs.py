@@ -1,0 +1,54 @@
+"""Two files of JSON lines in the run folder: what the service did, and who changed what."""
+
+import json
+import logging
+import os
+import threading
+from datetime import UTC, datetime
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+
+LOG_NAME = "service.jsonl"
+AUDIT_NAME = "audit.jsonl"
+LOG_BYTES = 20_000_000
+OLD_LOGS = 2
+
+_logger = logging.getLogger("meshjoin.serve")
+
+
+def log(event: str, level: int = logging.INFO, **fields: object) -> None:
+    _logger.log(level, event, extra={"fields": fields})
+
+
+def log_to(run_folder: Path) -> None:
+    """Takes the web server's own complaints too, which would otherwise land among the results on screen."""
+    handler = RotatingFileHandler(run_folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
+    handler.setFormatter(_JsonLines())
+    for logger, level in ((_logger, logging.INFO), (logging.getLogger("uvicorn"), logging.WARNING)):
+        logger.handlers, logger.propagate = [handler], False
+        logger.setLevel(level)
+
+
+class Audit:
+    """Never rotated, and on the disk before `record` returns."""
+
+    def __init__(self, run_folder: Path) -> None:
+        self._path = run_folder / AUDIT_NAME
+        self._lock = threading.Lock()
+
+    def record(self, event: str, **fields: object) -> None:
+        with self._lock, self._path.open("a") as file:
+            print(_line(event=event, **fields), file=file, flush=True)
+            os.fsync(file.fileno())
+
+
+class _JsonLines(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        fields = getattr(record, "fields", {})
+        if record.exc_info:
+            fields = fields | {"traceback": self.formatException(record.exc_info)}
+        return _line(level=record.levelname.lower(), event=record.getMessage(), **fields)
+
+
+def _line(**fields: object) -> str:
+    return json.dumps({"time": datetime.now(UTC).isoformat(timespec="milliseconds"), **fields})

@@ -1,0 +1,93 @@
+"""Prometheus metrics, worked out at each scrape from the same status and tally that the API gives.
+
+Counters come from the store, so they do not fall back to zero when the base restarts. There is no
+label for a node: a thousand series for each figure would be of no use to an alert.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.mqtt import Publisher
+
+NODE_STATES = ("dormant", "quiet", "sending", "doubted", "unreachable")
+
+
+class Metrics(Collector):
+    def __init__(self, backend: Backend, publisher: Publisher | None) -> None:
+        self._backend, self._publisher = backend, publisher
+        self._registry = CollectorRegistry()
+        self._registry.register(self)
+
+    def render(self) -> bytes:
+        return generate_latest(self._registry)
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._of_mesh()
+        yield from self._of_results()
+        if publisher := self._publisher:
+            backlog = max(0, self._backend.tally.last_report - publisher.acknowledged)
+            yield _gauge("mqtt_connected", "Whether the broker is connected.", publisher.connected)
+            yield _gauge("mqtt_backlog_reports", "Reports that the broker has not acknowledged.", backlog)
+
+    def _of_mesh(self) -> Iterator[Metric]:
+        status = self._backend.status()
+        states = dict.fromkeys(NODE_STATES, 0) | Counter(node.state for node in status.nodes)
+        hottest_w = max((node.radio_mw for node in status.nodes), default=0) / 1000
+        yield _gauge("clock_seconds", "The mesh's clock.", status.now_ms / 1000)
+        yield _gauge("battery_days_left", "Days until the first battery is empty.", status.days_left)
+        yield _gauge("hottest_radio_watts", "Radio power of the busiest node.", hottest_w)
+        yield _gauge(
+            "incomplete_windows", "Windows that are waiting for a source.", status.incomplete_windows
+        )
+        yield _family(GaugeMetricFamily, "nodes", "Nodes, as the base sees them.", ["state"], states)
+        yield CounterMetricFamily(
+            "meshjoin_rejected_frames",
+            "Forged, repeated or broken frames at the base.",
+            status.rejected_frames,
+        )
+        if delay := status.delay:
+            delays_s = {"0.5": delay.p50_ms / 1000, "0.99": delay.p99_ms / 1000, "1": delay.max_ms / 1000}
+            meaning = "From a window's end to its first report, over recent windows."
+            yield _family(GaugeMetricFamily, "report_delay_seconds", meaning, ["quantile"], delays_s)
+
+    def _of_results(self) -> Iterator[Metric]:
+        tally, queries = self._backend.tally, self._backend.queries()
+        newest = {query.name: query.latest for query in queries if query.state == "running" and query.latest}
+        states = Counter(query.state for query in queries)
+        yield _family(GaugeMetricFamily, "queries", "Queries.", ["state"], states)
+        labels = ["query", "status", "revision"]
+        yield _family(CounterMetricFamily, "reports", "Reports published.", labels, tally.reports())
+        yield _family(CounterMetricFamily, "rows", "Rows published.", ["query"], tally.rows())
+        for name, meaning, figure in (
+            ("window_rows", "Rows in the newest window.", lambda report: report.total_rows),
+            (
+                "window_missing_nodes",
+                "Nodes that the newest window lacks.",
+                lambda report: len(report.missing),
+            ),
+            (
+                "window_end_seconds",
+                "When the newest window ended.",
+                lambda report: report.window_end_ms / 1000,
+            ),
+        ):
+            figures = {query: figure(report) for query, report in newest.items()}
+            yield _family(GaugeMetricFamily, name, meaning, ["query"], figures)
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"meshjoin_{name}", meaning, value)
+
+
+def _family(kind: Any, name: str, meaning: str, labels: list[str], values: Mapping[Any, float]) -> Metric:
+    family = kind(f"meshjoin_{name}", meaning, labels=labels)
+    for key, value in values.items():
+        parts = key if isinstance(key, tuple) else (key,)
+        family.add_metric([str(part).lower() if isinstance(part, bool) else part for part in parts], value)
+    return family

@@ -1,0 +1,83 @@
+"""Publishes every report to an MQTT broker, at least once and in order.
+
+The queue is the base's store itself. All that is kept here is the number of the last report that the
+broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
+a crash of the base can repeat a few reports, which their ids give away, but cannot lose one.
+"""
+
+import logging
+import threading
+from pathlib import Path
+from typing import Any
+
+from paho.mqtt.client import Client, ReasonCode
+from paho.mqtt.enums import CallbackAPIVersion
+
+from meshjoin.base.store import Report
+from meshjoin.serve.broker import Broker
+from meshjoin.serve.logs import log
+from meshjoin.serve.results import Results
+
+CURSOR_NAME = "mqtt.cursor"
+AT_LEAST_ONCE = 1
+BATCH_REPORTS = 100  # and so the most that can be repeated
+POLL_S = 0.05
+LONGEST_RECONNECT_S = 5
+
+
+class Publisher:
+    def __init__(self, broker: Broker, results: Results, run_folder: Path) -> None:
+        self._broker, self._results = broker, results
+        self._cursor = run_folder / CURSOR_NAME
+        self.acknowledged = int(self._cursor.read_text() or 0) if self._cursor.exists() else 0
+        self._acknowledgements = threading.Semaphore(0)
+        self._client = client = Client(CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}")
+        client.username_pw_set(broker.user, broker.password)
+        client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
+        client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
+        client.on_publish = lambda *_: self._acknowledgements.release()
+        if broker.tls:
+            client.tls_set()
+
+    @property
+    def connected(self) -> bool:
+        return self._client.is_connected()
+
+    def run(self, stop: threading.Event) -> None:
+        self._client.connect_async(self._broker.host, self._broker.port)
+        self._client.loop_start()
+        while not stop.is_set():
+            batch = self._results.archive.reports(self.acknowledged, limit=BATCH_REPORTS)
+            if not (batch and self.connected):
+                stop.wait(POLL_S)
+            elif self._deliver(batch, stop):
+                self._advance(batch[-1].report)
+        self._client.disconnect()
+        self._client.loop_stop()
+
+    def _deliver(self, batch: list[Report], stop: threading.Event) -> bool:
+        """The client sends again, after each reconnection, whatever has not been acknowledged."""
+        for report in batch:
+            payload = self._results.describe(report).model_dump_json()
+            self._client.publish(f"{self._broker.prefix}/reports/{report.query}", payload, AT_LEAST_ONCE)
+        awaited = len(batch)
+        while awaited and not stop.is_set():
+            awaited -= self._acknowledgements.acquire(timeout=POLL_S)
+        return not awaited
+
+    def _advance(self, number: int) -> None:
+        draft = self._cursor.with_suffix(".new")
+        draft.write_text(str(number))
+        draft.replace(self._cursor)
+        self.acknowledged = number
+
+    def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:
+        if reason.is_failure:
+            log("mqtt refused", logging.ERROR, broker=self._broker.host, reason=str(reason))
+        else:
+            log("mqtt connected", broker=self._broker.host, after=self.acknowledged)
+
+    def _on_disconnect(
+        self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any
+    ) -> None:
+        log("mqtt disconnected", logging.WARNING, broker=self._broker.host, reason=str(reason))

@@ -1,0 +1,99 @@
+"""Published reports and their rows, in the shapes that leave the base.
+
+Everything here is read from the base's store and never from its memory. So reading holds up no
+round, and gives the same answer after a restart. A report never changes, so it is safe to cache.
+"""
+
+from functools import lru_cache
+
+import pyarrow as pa
+
+from meshjoin.base import store
+from meshjoin.base.archive import Archive
+from meshjoin.deployment import Deployment
+from meshjoin.query.model import Query, Static, Time
+from meshjoin.query.parse import parse
+from meshjoin.scenario.model import Origin
+from meshjoin.serve import schemas
+
+CACHED_TABLES = 4  # enough for a few people paging at once
+CACHED_QUERIES = 512
+
+
+class Results:
+    def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
+        self.archive, self.origin, self.run_id = archive, origin, run_id
+        self._deployment = deployment
+        self.query = lru_cache(CACHED_QUERIES)(self._parse)
+        self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
+        self.table = lru_cache(CACHED_TABLES)(self._build_table)
+
+    def describe(self, report: store.Report) -> schemas.Report:
+        times = {
+            "window_start": report.window_start,
+            "window_end": report.window_end,
+            "reported_at": report.reported_at,
+        }
+        return schemas.Report.model_validate(
+            report._asdict()
+            | {f"{name}_ms": time_ms for name, time_ms in times.items()}
+            | {name: self.origin and self.origin.time_of(time_ms) for name, time_ms in times.items()}
+            | {
+                "id": f"{self.run_id}-{report.report}",
+                "status": report.status,
+                "missing": [
+                    {"node": n, "cause": c} for n, c in zip(report.missing, report.causes, strict=True)
+                ],
+            }
+        )
+
+    def node_columns(self, query_id: int) -> list[str]:
+        """The items of the select list that say which node a reading came from."""
+        outputs = self.query(query_id).outputs
+        return [o.name for o in outputs if isinstance(o.expr, Static) and o.expr.name == "node"]
+
+    def position(self, node: int) -> tuple[float, float]:
+        """East, then north: in degrees if the scenario has an origin, and otherwise in metres."""
+        station = self._deployment.stations[self._deployment.index_of[node]]
+        if self.origin is None:
+            return station.x, station.y
+        latitude, longitude = self.origin.lat_lon_of(station.x, station.y)
+        return round(longitude, 6), round(latitude, 6)
+
+    def _parse(self, query_id: int) -> Query:
+        return parse(self.archive.queries()[query_id - 1].sql, self._deployment)
+
+    def _stored(self, number: int) -> store.Report:
+        report = self.archive.report(number)
+        assert report, "callers name only reports that they have seen"
+        return report
+
+    def _find_matches(self, number: int) -> schemas.Matches:
+        report = self._stored(number)
+        nodes = self.archive.matched_nodes(report) if report.total_rows else []
+        return schemas.Matches(report=self.describe(report), nodes=nodes)
+
+    def _build_table(self, number: int, scope: schemas.Scope) -> pa.Table:
+        report = self._stored(number)
+        table = self.archive.rows(report._replace(after_chunk=0) if scope == "window" else report)
+        for name, column in self._real_columns(report.query_id, table).items():
+            if name not in table.column_names:
+                table = table.append_column(name, column)
+        return table
+
+    def _real_columns(self, query_id: int, table: pa.Table) -> dict[str, pa.Array]:
+        """A real time for each `ts` in the select list, and coordinates for each `node`."""
+        if self.origin is None:
+            return {}
+        columns, start_ms = {}, round(self.origin.start.timestamp() * 1000)
+        for output in self.query(query_id).outputs:
+            if isinstance(output.expr, Time):
+                times_ms = table[output.name].to_numpy() + start_ms
+                columns[f"{output.name}_utc"] = pa.array(times_ms, pa.timestamp("ms", "UTC"))
+        for name in self.node_columns(query_id):
+            nodes = table[name].combine_chunks().dictionary_encode()
+            places = [self.position(node) for node in nodes.dictionary.to_pylist()]
+            for suffix, axis in (("latitude", 1), ("longitude", 0)):
+                degrees = pa.array([place[axis] for place in places], pa.float64())
+                columns[f"{name}_{suffix}"] = degrees.take(nodes.indices)
+        return columns

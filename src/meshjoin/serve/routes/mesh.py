@@ -1,0 +1,52 @@
+"""The deployment, and the state of its mesh as the base knows it."""
+
+from typing import Annotated
+
+from fastapi import APIRouter
+
+from meshjoin.serve.access import Role
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.routes.needs import ANY_TOKEN, Served
+from meshjoin.serve.schemas import Deployment, Identity, Station, Status
+
+router = APIRouter(tags=["mesh"])
+
+
+@router.get("/identity")
+def get_identity(role: Annotated[Role, ANY_TOKEN]) -> Identity:
+    """What this token may do."""
+    return Identity(role=role)
+
+
+@router.get("/deployment")
+def get_deployment(backend: Served) -> Deployment:
+    """It never changes during a run."""
+    settings, origin = backend.host.deployment.settings, backend.results.origin
+    return Deployment(
+        name=settings.name,
+        run_id=backend.access.run_id,
+        start=origin.start if origin else None,
+        warmup_ms=settings.warmup_ms,
+        duration_ms=settings.duration_ms,
+        deadline_ms=settings.deadline_ms,
+        season_days=settings.season_days,
+        range_m=settings.radio.range_m,
+        ram_bytes=settings.hardware.ram_bytes,
+        tables={name: [column.name for column in table.columns] for name, table in settings.tables.items()},
+        stations=_stations(backend),
+    )
+
+
+@router.get("/status")
+def get_status(backend: Served) -> Status:
+    """At most a second old."""
+    return backend.status()
+
+
+def _stations(backend: Backend) -> list[Station]:
+    deployment, results, stations = backend.host.deployment, backend.results, []
+    for station in deployment.stations:
+        longitude, latitude = results.position(station.node) if results.origin else (None, None)
+        battery_j = deployment.battery_j(station)
+        stations.append(Station(**vars(station), latitude=latitude, longitude=longitude, battery_j=battery_j))
+    return stations

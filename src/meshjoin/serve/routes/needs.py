@@ -1,0 +1,40 @@
+"""What endpoints declare that they need: the backend, and a token of some role."""
+
+from typing import Annotated, Any
+
+from fastapi import Depends, HTTPException, Request
+from fastapi.security import HTTPBearer
+
+from meshjoin.serve.access import Role
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.schemas import Problem
+
+_bearer = HTTPBearer(auto_error=False, description="A token from api.json in the run folder.")
+
+
+def problems(**meanings: str) -> dict[int | str, dict[str, Any]]:
+    """For the OpenAPI description: `problems(http_404="No such query.")`."""
+    return {
+        int(name.removeprefix("http_")): {"model": Problem, "description": meaning}
+        for name, meaning in meanings.items()
+    }
+
+
+async def _backend(request: Request) -> Backend:
+    return request.app.state.backend
+
+
+async def _any_role(request: Request, _: Annotated[object, Depends(_bearer)]) -> Role:
+    if request.state.role is None:
+        raise HTTPException(401, "this needs a valid token", {"WWW-Authenticate": "Bearer"})
+    return request.state.role
+
+
+async def _operator(role: Annotated[Role, Depends(_any_role)]) -> None:
+    if role != Role.OPERATOR:
+        raise HTTPException(403, "this token is read-only")
+
+
+Served = Annotated[Backend, Depends(_backend)]
+ANY_TOKEN = Depends(_any_role)
+OPERATOR = Depends(_operator)

@@ -1,0 +1,98 @@
+"""Submit, explain, pause, resume, replace and drop queries. A change is durable before it is confirmed."""
+
+from typing import Annotated, Any
+
+from fastapi import APIRouter, Depends, HTTPException, Path
+
+from meshjoin.base import desk
+from meshjoin.query.statements import NAME, statement_name
+from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.schemas import Decision, Explanation, Query, Sql
+
+router = APIRouter(tags=["queries"])
+
+REFUSED = problems(http_409="Refused, and nothing has changed. The reason names the budget or the mistake.")
+UNKNOWN = problems(http_404="No query has this name.")
+WRONG_STATE = UNKNOWN | problems(http_409="The query is not in a state that allows this.")
+
+
+def _named(backend: Served, name: Annotated[str, Path(pattern=f"^{NAME.pattern}$")]) -> Query:
+    for query in backend.queries():
+        if query.name.lower() == name.lower():
+            return query
+    raise HTTPException(404, f"there is no query named {name}")
+
+
+Named = Annotated[Query, Depends(_named)]
+
+
+@router.get("/queries")
+def list_queries(backend: Served) -> list[Query]:
+    return backend.queries()
+
+
+@router.post("/queries", status_code=201, dependencies=[OPERATOR], responses=REFUSED)
+def submit_query(backend: Served, body: Sql) -> Decision:
+    """Safe to repeat: submitting the text of a running query changes nothing."""
+    return _admitted(backend.host.call(lambda base, now_ms: base.desk.submit(now_ms, body.sql)))
+
+
+@router.post("/preview", dependencies=[OPERATOR])
+def preview_query(backend: Served, body: Sql) -> Explanation:
+    """The plan, the cost and the decision that a query would get. It only takes the base's time."""
+    described: dict[str, Any] = backend.host.call(lambda base, now_ms: base.desk.preview(now_ms, body.sql))
+    return Explanation.of(described)
+
+
+@router.get("/queries/{name}", responses=UNKNOWN)
+def get_query(query: Named) -> Query:
+    return query
+
+
+@router.get("/queries/{name}/plan", responses=WRONG_STATE)
+def explain_query(backend: Served, query: Named) -> Explanation:
+    """The plan that is running, what the other places would cost, and what has been measured."""
+    _require(query, "running", "paused", "dropped")
+    return backend.explain(query)
+
+
+@router.put("/queries/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
+def replace_query(backend: Served, query: Named, body: Sql) -> Decision:
+    """The old text runs until the first window of the new one, and for good if that is refused."""
+    if (statement_name(body.sql) or "").lower() != query.name.lower():
+        raise HTTPException(409, f"the new text must begin CREATE QUERY {query.name}")
+    return _admitted(backend.host.call(lambda base, now_ms: base.desk.submit(now_ms, body.sql, replace=True)))
+
+
+@router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE)
+def drop_query(backend: Served, query: Named) -> Query:
+    """Windows that have already ended are still reported and revised."""
+    _require(query, "running", "paused", "dropped")
+    backend.host.call(lambda base, now_ms: base.desk.drop(now_ms, query.name))
+    return _named(backend, query.name)
+
+
+@router.post("/queries/{name}/pause", dependencies=[OPERATOR], responses=WRONG_STATE)
+def pause_query(backend: Served, query: Named) -> Query:
+    """A paused query costs no energy, and the windows that it misses are never reported."""
+    _require(query, "running", "paused")
+    backend.host.call(lambda base, now_ms: base.desk.drop(now_ms, query.name, paused=True))
+    return _named(backend, query.name)
+
+
+@router.post("/queries/{name}/resume", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
+def resume_query(backend: Served, query: Named) -> Decision:
+    """It freed its budget when it was paused, so it is admitted anew and may be refused."""
+    _require(query, "running", "paused")
+    return _admitted(backend.host.call(lambda base, now_ms: base.desk.resume(now_ms, query.name)))
+
+
+def _require(query: Query, *states: str) -> None:
+    if query.state not in states:
+        raise HTTPException(409, f"{query.name} was {query.state}")
+
+
+def _admitted(decision: desk.Decision) -> Decision:
+    if not decision.admitted:
+        raise HTTPException(409, decision.reason)
+    return Decision(**decision._asdict())

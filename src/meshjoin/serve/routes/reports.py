@@ -1,0 +1,160 @@
+"""Reports, live and past, and their rows.
+
+A stream is only a cursor into the base's store. The server keeps no queue for a client, so a slow one
+costs nothing, and one that comes back with its last id gets exactly what followed, whatever has
+restarted in between.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from typing import Annotated
+
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query
+from fastapi.concurrency import run_in_threadpool
+from fastapi.responses import StreamingResponse
+
+from meshjoin.base import store
+from meshjoin.base.archive import PAGE_REPORTS
+from meshjoin.query.statements import NAME
+from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
+from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
+from meshjoin.serve.routes.needs import Served, problems
+from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
+
+router = APIRouter(tags=["reports"])
+
+LARGEST_NUMBER = 2**53  # what SQLite and JavaScript can both count to
+LARGEST_PAGE_ROWS = 10_000
+STREAMED_AT_ONCE = 200
+KEEP_ALIVE_S = 5.0
+UNKNOWN = problems(http_404="No report has this number.")
+
+After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports that follow this number.")]
+Limit = Annotated[int, Query(ge=1, le=PAGE_REPORTS)]
+OfQuery = Annotated[str, Query(pattern=f"^({NAME.pattern})?$", description="Only this query's.")]
+ScopeOfRows = Annotated[
+    Scope, Query(description="`window`: all its rows as of this report. `report`: only those that it adds.")
+]
+
+
+def _numbered(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> store.Report:
+    if report := backend.archive.report(number):
+        return report
+    raise HTTPException(404, f"there is no report {number}")
+
+
+Numbered = Annotated[store.Report, Depends(_numbered)]
+
+
+@router.get("/reports")
+def list_reports(backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+    """In order of publication. For the next page, pass the last `report` as `after`."""
+    return [backend.results.describe(r) for r in backend.archive.reports(after, query or None, limit)]
+
+
+@router.get("/latest")
+def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+    """The most recent reports, oldest first."""
+    return [backend.results.describe(r) for r in backend.archive.latest_reports(query or None, limit)]
+
+
+@router.get("/matches")
+def live_matches(backend: Served) -> list[Matches]:
+    """For each running query, its newest window and the nodes that match in it."""
+    running = (query for query in backend.queries() if query.state == "running")
+    return [backend.results.matches(query.latest.report) for query in running if query.latest]
+
+
+@router.get(
+    "/stream",
+    response_class=StreamingResponse,
+    responses={200: {"content": {"text/event-stream": {}}}}
+    | problems(http_409="This base never published that report: the id is from another run."),
+)
+def stream_reports(
+    backend: Served,
+    after: After = 0,
+    query: OfQuery = "",
+    follow: Annotated[bool, Query(description="False: end once caught up.")] = True,
+    last_event_id: Annotated[int, Header(ge=0, le=LARGEST_NUMBER, description="Overrides `after`.")] = 0,
+) -> StreamingResponse:
+    """Server-sent events named `report`. An event's id is the report's number, and its data a Report."""
+    after = last_event_id or after
+    backend.tally.catch_up()
+    if after > backend.tally.last_report:
+        raise HTTPException(409, f"report {after} has not been published: is it from another run?")
+    return StreamingResponse(_events(backend, after, query or None, follow), media_type="text/event-stream")
+
+
+@router.get("/reports/{number}", responses=UNKNOWN)
+def get_report(backend: Served, report: Numbered) -> Report:
+    return backend.results.describe(report)
+
+
+@router.get("/reports/{number}/revisions", responses=UNKNOWN)
+def list_revisions(backend: Served, report: Numbered) -> list[Report]:
+    """Every report so far on the same window."""
+    return [backend.results.describe(revision) for revision in backend.archive.revisions(report)]
+
+
+@router.get("/reports/{number}/matches", responses=UNKNOWN)
+def get_matches(backend: Served, report: Numbered) -> Matches:
+    return backend.results.matches(report.report)
+
+
+@router.get("/reports/{number}/rows", responses=UNKNOWN)
+def get_rows(
+    backend: Served,
+    report: Numbered,
+    scope: ScopeOfRows = "window",
+    offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
+    limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
+) -> Rows:
+    """The rows of a report never change, and nor does their order."""
+    table = backend.results.table(report.report, scope)
+    return Rows(
+        report=backend.results.describe(report),
+        columns=table.column_names,
+        rows=plain_rows(table.slice(min(offset, len(table)), limit)),
+        total=len(table),
+        next_offset=offset + limit if offset + limit < len(table) else None,
+    )
+
+
+@router.get(
+    "/reports/{number}/download",
+    response_class=StreamingResponse,
+    responses={200: {"content": {writer.media_type: {} for writer in WRITERS.values()}}} | UNKNOWN,
+)
+def download_rows(
+    backend: Served, report: Numbered, format: Format = "csv", scope: ScopeOfRows = "window"
+) -> StreamingResponse:
+    results, writer = backend.results, WRITERS[format]
+    described = results.describe(report)
+    return StreamingResponse(
+        writer.write(results, described, results.table(report.report, scope)),
+        media_type=writer.media_type,
+        headers={"Content-Disposition": f'attachment; filename="{file_name(described, format)}"'},
+    )
+
+
+async def _events(backend: Backend, after: int, query: str | None, follow: bool) -> AsyncIterator[str]:
+    yield "retry: 1000\n\n"
+    spoke_s = time.monotonic()
+    while (head := backend.tally.last_report) > after or follow:
+        if head > after:
+            events, last = await run_in_threadpool(_next_events, backend, after, query)
+            after = last or head  # with none, everything up to the head was of other queries
+        else:
+            await asyncio.sleep(FOLLOW_EVERY_S)
+            events = ""
+        if events or time.monotonic() - spoke_s > KEEP_ALIVE_S:
+            yield events or ": still here\n\n"
+            spoke_s = time.monotonic()
+
+
+def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
+    reports = [backend.results.describe(r) for r in backend.archive.reports(after, query, STREAMED_AT_ONCE)]
+    events = (f"id: {r.report}\nevent: report\ndata: {r.model_dump_json()}\n\n" for r in reports)
+    return "".join(events), reports[-1].report if reports else None

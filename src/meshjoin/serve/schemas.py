@@ -1,0 +1,277 @@
+"""What the API takes and gives. The server, its OpenAPI description and the client all use these.
+
+Times that end in `_ms` count from the start of the run. Where the scenario has an origin, real
+times and coordinates stand beside them.
+"""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
+
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.serve.access import Role
+
+LONGEST_SQL = 16_384
+FOR_EVER_DAYS = 99_999  # JSON has no infinity
+
+Days = Annotated[float, BeforeValidator(lambda days: min(days, FOR_EVER_DAYS))]
+Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
+Seconds = Annotated[float, Field(ge=1, le=1e7)]
+FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
+QueryState = Literal["running", "paused", "dropped", "refused"]
+Scope = Literal["window", "report"]
+Format = Literal["csv", "geojson", "parquet"]
+Value = int | float | str
+
+
+class _Request(BaseModel):
+    model_config = ConfigDict(extra="forbid", strict=True, allow_inf_nan=False)
+
+
+class Problem(BaseModel):
+    """The body of every answer that is not a success."""
+
+    reason: str
+
+
+class Health(BaseModel):
+    status: Literal["ok", "stalled"]
+    now_ms: int
+
+
+class Identity(BaseModel):
+    role: Role
+
+
+class Station(BaseModel):
+    node: int
+    kind: str
+    x: int
+    y: int
+    latitude: float | None
+    longitude: float | None
+    battery_j: float
+    static: dict[str, int | str]
+
+
+class Deployment(BaseModel):
+    name: str
+    run_id: str
+    start: datetime | None = Field(description="When time 0 was, if the scenario says.")
+    warmup_ms: int
+    duration_ms: int
+    deadline_ms: int
+    season_days: float
+    range_m: float
+    ram_bytes: int
+    tables: dict[str, list[str]] = Field(description="The measured columns of each table.")
+    stations: list[Station]
+
+
+class Cell(BaseModel):
+    """Sources that are joined together inside the mesh, and the nodes of the site where they meet."""
+
+    shape: str
+    queries: list[str]
+    site: list[int]
+    stored: list[int]
+    routed: list[int]
+
+
+class Node(BaseModel):
+    node: int
+    parent: int | None
+    state: str = Field(description="dormant, quiet, sending, doubted or unreachable.")
+    heard_ms: int | None
+    radio_mw: float
+    battery_j: float
+    days_left: Days
+
+
+class Delay(BaseModel):
+    """From the end of a window to its first report, over recent windows."""
+
+    p50_ms: int
+    p99_ms: int
+    max_ms: int
+
+
+class Status(BaseModel):
+    """The mesh as the base knows it, which is only what has come over the air."""
+
+    now_ms: int
+    strategy: str
+    commissioned: bool = Field(description="False while the mesh is still surveying its links.")
+    round_ms: int
+    days_left: Days
+    weakest_node: int
+    warnings: list[str]
+    windows: int
+    complete_at_first: int
+    incomplete_windows: int = Field(description="Those that are still waiting for a source.")
+    rejected_frames: int
+    delay: Delay | None
+    cells: list[Cell]
+    nodes: list[Node]
+
+
+class Missing(BaseModel):
+    node: int
+    cause: str = Field(description="unreachable, hole (its log lacks the window) or late.")
+
+
+class Report(BaseModel):
+    id: str = Field(description="Unique across runs. Drop a report whose id you have seen.")
+    report: int = Field(description="Counts from 1 in order of publication, without gaps.")
+    query: str
+    query_id: int = Field(description="Changes when the query is replaced or resumed.")
+    window_start_ms: int
+    window_end_ms: int
+    reported_at_ms: int
+    window_start: datetime | None
+    window_end: datetime | None
+    reported_at: datetime | None
+    revision: int
+    status: Literal["complete", "incomplete"]
+    missing: list[Missing]
+    rows: int = Field(description="How many rows this revision adds.")
+    total_rows: int = Field(description="How many the window has so far.")
+
+
+class Rows(BaseModel):
+    """Rows never come without the report that says whether they are all there is."""
+
+    report: Report
+    columns: list[str]
+    rows: list[list[Value]]
+    total: int
+    next_offset: int | None
+
+
+class Matches(BaseModel):
+    """Where the rows of one window come from."""
+
+    report: Report
+    nodes: list[int]
+
+
+class Sql(_Request):
+    sql: str = Field(min_length=1, max_length=LONGEST_SQL, description="One CREATE QUERY statement.")
+
+
+class Decision(BaseModel):
+    query: str
+    admitted: bool
+    reason: str | None = Field(description="Why it was refused.")
+    warning: str | None
+
+
+class Query(BaseModel):
+    name: str
+    query_id: int
+    sql: str
+    state: QueryState
+    reason: str | None
+    warning: str | None
+    submitted_ms: int
+    dropped_ms: int | None
+    size_ms: int | None
+    advance_ms: int | None
+    latest: Report | None = Field(description="The last word on its newest window.")
+
+
+class SqlError(BaseModel):
+    problem: str
+    line: int
+    column: int
+
+
+class Operand(BaseModel):
+    """The shares are of the sources, in an average round."""
+
+    table: str
+    sources: list[int]
+    passing: float
+    matching: float
+    sent: float
+
+
+class Price(BaseModel):
+    """What the query would cost on its own, if it were joined in this place."""
+
+    place: str
+    radio_j_per_hour: float
+    hottest_radio_mw: float
+    days: Days
+
+
+class Costs(BaseModel):
+    operands: list[Operand]
+    places: list[Price]
+
+
+class Plan(Costs):
+    sql: str
+    place: str
+    cells: list[Cell]
+    pairs: int
+    round_ms: int
+    season_days_without: Days
+    season_days_with: Days
+    measured: Costs | None = Field(None, description="From the rounds that have run, once there are some.")
+
+
+class Explanation(Decision):
+    """There is a plan unless the text has an error."""
+
+    error: SqlError | None
+    plan: Plan | None
+
+    @classmethod
+    def of(cls, described: dict[str, object]) -> "Explanation":
+        """From what the base's desk says."""
+        return cls.model_validate(
+            {"error": None, "plan": described if "place" in described else None} | described
+        )
+
+
+class FaultOrder(_Request):
+    kind: FaultKind
+    nodes: list[Annotated[int, Field(ge=0, le=MAX_NODE_ID)]] = Field(min_length=1)
+    duration_s: Seconds | None = Field(None, description="In mesh time. Without it, until healed.")
+
+
+class Fault(BaseModel):
+    kind: FaultKind
+    nodes: list[int]
+    start_ms: int
+    end_ms: int | None
+
+
+class StormOrder(_Request):
+    x: Metres
+    y: Metres
+    radius_m: float = Field(gt=0, le=1e8)
+    duration_s: Seconds
+    values: dict[str, dict[str, float]] = Field(description="What sensors will measure, by table and column.")
+
+
+class Storm(BaseModel):
+    sensors: int
+
+
+class Healed(BaseModel):
+    faults: int
+
+
+class Memory(BaseModel):
+    node: int
+    peak_ram_bytes: int
+
+
+class Emulated(BaseModel):
+    """What only the emulator knows. A real base station would not."""
+
+    faults: list[Fault] = Field(description="Those that are in force.")
+    memory: list[Memory]
