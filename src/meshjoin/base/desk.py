@@ -121,8 +121,8 @@ class Desk:
         short = days[weakest] + now_ms / 86_400_000 < settings.season_days
         if short and now_ms > settings.warmup_ms + FORECAST_AFTER_MS:
             warnings.append(
-                f"at the drain measured so far, node {deployment.stations[weakest].node} has {days[weakest]:.0f} "
-                f"days left, and will not last the season of {settings.season_days:g}"
+                f"at the drain measured so far, node {deployment.stations[weakest].node} has "
+                f"{days[weakest]:.0f} days left, and will not last the season of {settings.season_days:g}"
             )
         return {
             "now_ms": now_ms,

@@ -55,17 +55,18 @@ class Intake:
             case Hello():
                 self._steering.on_hello(now_ms, station, fact)
             case Broken() if fact.neighbour in self._index_of:
-                self.take_broken(now_ms, station, self._index_of[fact.neighbour], fact.downward)
+                self.take_broken(now_ms, station, self._index_of[fact.neighbour], fact.downward, muster)
             case Battery():
                 self._steering.batteries.read_gauge(now_ms, station, fact.level_mj)
             case Installed():
                 self._rollout.installed(station, fact.version)
         if lane in (Lane.REPLY, Lane.DETOUR) and not isinstance(fact, Broken | Battery | Installed):
+            muster.answered[station] |= muster.asked[station] and not isinstance(fact, Hello)
             self._courier.answered(now_ms, station, by_its_route=lane == Lane.REPLY)
 
-    def take_broken(self, now_ms: int, sender: int, station: int, downward: bool) -> None:
+    def take_broken(self, now_ms: int, sender: int, station: int, downward: bool, muster: Muster) -> None:
         self._reach.broken(now_ms, sender, station, downward)
-        self._courier.broken(station)
+        self._courier.broken(now_ms, station, muster.silent)
 
     def _take_claim(self, now_ms: int, station: int, claim: Claim, muster: Muster) -> None:
         topic = claim.topic

@@ -18,6 +18,7 @@ class Muster:
         self.spoke = np.zeros(len(due), bool)
         self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
         self.asked = np.zeros(len(due), bool)
+        self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
         self._spread_ms = FIRST_WORD_MS + FIRST_WORD_PER_HOP_MS * depth
         self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)

@@ -120,7 +120,7 @@ class Base:
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         if self._link.on_sent(now_ms, dst, acked):
-            self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], downward=True)
+            self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], True, self._muster)
             self._news = True
 
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
@@ -138,9 +138,11 @@ class Base:
                 return False
             steering.rollout.add_hello(BASE, self._neighbours.hello(placed=True))
             steering.commission(now_ms)
-            self._begin_round(now_ms, expect_word=False)
+            self._begin_round(now_ms, listening=False)
         if now_ms >= next_multiple(self._muster.end_ms, steering.rollout.round_ms):
-            self._begin_round(now_ms, expect_word=True)
+            self._begin_round(
+                now_ms, listening=reporter.back_ms <= now_ms - now_ms % steering.rollout.round_ms
+            )
         muster, doubted = self._muster, steering.reach.doubted
         overdue = now_ms >= (reporter.next_deadline_ms() or now_ms + 1)
         if muster.collecting:
@@ -162,14 +164,15 @@ class Base:
         needed = any(now_ms >= entry.next_start_ms for entry in self._catalogue.owing)
         return everyone or quiet or needed
 
-    def _begin_round(self, now_ms: int, expect_word: bool) -> None:
+    def _begin_round(self, now_ms: int, listening: bool) -> None:
+        """If the base was not `listening` when the round ended, nobody's silence means anything."""
         steering, round_ms = self.steering, self.steering.rollout.round_ms
         end_ms = now_ms // round_ms * round_ms
-        due = np.array([band is not None for band in steering.rollout.bands]) & expect_word
+        due = np.array([band is not None for band in steering.rollout.bands])
         queries = [entry.join.query for entry in self._catalogue.owing]
         left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
-        self._muster = Muster(end_ms, round_ms, due, steering.depth, left_ms)
-        self._muster.collecting = expect_word
+        self._muster = Muster(end_ms, round_ms, due & listening, steering.depth, left_ms)
+        self._muster.collecting = listening
         self._roll.begin(end_ms)
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)

@@ -125,10 +125,16 @@ class Steering:
         """Orders are not acknowledged. A node that has missed one shows it by what it does next."""
         rollout = self.rollout
         told = rollout.watch_sent_ms < muster.end_ms
-        for station in np.flatnonzero(muster.silent & ~self.reach.doubted).tolist():
+        missing = (
+            muster.silent
+            & self._was_silent
+            & ~self.reach.doubted
+            & (self.reach.heard_ms >= muster.end_ms - muster.round_ms)
+        )
+        for station in np.flatnonzero(missing).tolist():
             rollout.repeat_watch(station)
             for hop in route(rollout.parent, station)[:-1]:
-                if hop == station or (self.reach.heard_ms[hop] < muster.end_ms and self._was_silent[station]):
+                if self.reach.heard_ms[hop] < muster.end_ms:
                     rollout.repeat_place(hop)
         self._was_silent = muster.silent
         for station in np.flatnonzero(muster.claimed & told).tolist():
