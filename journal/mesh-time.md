@@ -14,9 +14,14 @@ looks like a slow CPU. Strict lockstep was not built: it would run one process a
 |---|---|---|---|
 | 2 | 40 | 20.5 | the first 31 minutes, dry |
 | 32 | 30 | 30.0 | the first 24 minutes, dry |
+| 32 | 10 | 10.0 | all 137 minutes, through a storm |
+| 32 | 10 | 10.0 | 87 minutes of faults |
 
 On 61 nodes under faults at 100 times real time, real processes and virtual time reported the same
 402 windows, 123 of them complete at once, and the same 22,145 rows.
+
+The 30 ms do show. Through the storm, a frame's median wait for the air was 62 to 72 ms, against 50
+to 52 in virtual time.
 
 **Memory.** A node's process costs 4.4 MiB (proportional set size, 3,986 MiB for 900), of which 0.5
 is the page cache of its flash file. Booting a throwaway node before the first fork gave 3,894 MiB,

@@ -100,7 +100,7 @@ def run(
     if 0 < live.achieved_speed < KEPT_UP * options.speed:
         print(
             f"This machine could not keep up with --speed {options.speed:g}, so the mesh's clock was "
-            "slowed. The timings inside the run are unaffected."
+            "slowed. To the nodes, that looked like no more than a slow CPU."
         )
     if summary.ended_ms < loaded.deployment.settings.finish_ms:
         raise typer.Exit(INTERRUPTED)

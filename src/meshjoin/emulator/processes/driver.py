@@ -2,7 +2,7 @@
 
 The medium is the only keeper of mesh time. It advances at `speed` times real time, but never past
 the switchboard's horizon, and afterwards hurries to catch up. So a machine that is too slow takes
-longer, and says so, but the timings inside the run stay true.
+longer, and says so, but inside the run no event is handled later than that horizon allows.
 """
 
 import os
