@@ -17,6 +17,7 @@ from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.node.pools import Budget
 from meshjoin.node.relay import PACKET_FRAMES
+from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.energy import Traffic, frame_bits, full_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.planner.rounds import air_bits_per_s
@@ -26,12 +27,12 @@ from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
 ANSWER_WAIT_MS = 1_200
 ANSWER_WAIT_PER_HOP_MS = 230
-FRAME_MS = 90
+FRAME_MS = 60
 STRAGGLER_MS = 1_000  # while answers keep coming, the rest are probably queued behind them...
-LONGEST_EXTRA_WAIT_MS = 4_000  # ...but not for longer than this
+LONGEST_EXTRA_WAIT_MS = 6_000  # ...but not for longer than this
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
-BACKGROUND_AIR_MS = 3_500
+BACKGROUND_AIR_MS = 5_000
 HURRIED_FRAMES = 2
 LONGEST_ASK_MS = 1_200_000
 NOTE_BITS = 60
@@ -58,6 +59,7 @@ class Courier:
         self._ledger = ledger
         self._packer = Packer(deployment)
         self._tick_ms = Cadence.of(settings).tick_ms
+        self._pause_ms = Cadence.of(settings).retry_pause_ms
         self._tick_bits = full_bits(deployment, self._tick_ms)
         self._bits_per_ms = air_bits_per_s(settings.radio) / 1000
         self._frame_bits = frame_bits(settings.radio)
@@ -68,13 +70,15 @@ class Courier:
         self._issued_ms = 0
         self._air_free_ms = 0
 
-    def is_waiting(self, now_ms: int, last_frame_ms: int) -> bool:
-        """Whether answers are still to come. Gives up on those that are overdue."""
+    def is_asking(self, now_ms: int) -> bool:
+        return now_ms < self._air_free_ms or any(sent.order.ask for sent in self._sent.values())
+
+    def expire(self, now_ms: int, last_frame_ms: int) -> None:
+        """Gives up on the answers that are overdue."""
         extra_ms = LONGEST_EXTRA_WAIT_MS if now_ms - last_frame_ms < STRAGGLER_MS else 0
         self._sent = {
             station: sent for station, sent in self._sent.items() if now_ms < sent.expires_ms + extra_ms
         }
-        return now_ms < self._air_free_ms or bool(self._awaited())
 
     def answered(self, now_ms: int, station: int, by_its_route: bool) -> None:
         if station in self._sent and self._sent[station].order.wants_reply:
@@ -120,7 +124,11 @@ class Courier:
         busy_ms = int(bits.sum() / self._bits_per_ms)
         self._issued_ms, self._air_free_ms = issued_ms, max(now_ms, self._air_free_ms) + busy_ms
         # Answers wait for each other on the way back, and each hop passes on whole packets.
-        hop_ms = ANSWER_WAIT_PER_HOP_MS + FRAME_MS * min(packet_bits, bits.sum()) / self._frame_bits
+        hop_ms = (
+            ANSWER_WAIT_PER_HOP_MS
+            + 2 * self._pause_ms
+            + FRAME_MS * min(packet_bits, bits.sum()) / self._frame_bits
+        )
         expires_ms = int(self._air_free_ms + ANSWER_WAIT_MS + hop_ms * max(len(routes[s]) for s in orders))
         for station, order in orders.items():
             self._sent[station] = _Sent(order, routes[station], bits[station], expires_ms, fenced[station])
@@ -183,9 +191,13 @@ class Courier:
         if ask is None:
             return 0
         if not ask.exact and ask.end_ms - ask.start_ms == self._rollout.round_ms:
-            return CLAIM_BITS
+            return max(CLAIM_BITS, self._steering.sent_bits[station])
         share = 0.6 if ask.exact else 0.2  # of the planner's cautious size
-        return NOTE_BITS + share * self._tick_bits[station] * (ask.end_ms - ask.start_ms) / self._tick_ms
+        tick_bits = max(
+            share * self._tick_bits[station],
+            self._steering.sent_bits[station] * self._tick_ms / self._rollout.round_ms,
+        )
+        return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
     def _routes(self, now_ms: int, many: bool, silent: np.ndarray) -> np.ndarray:
         mesh, parent = self._steering.mesh, self._rollout.parent

@@ -2,16 +2,18 @@
 
 import numpy as np
 
-from meshjoin.node.roll import Roll, patience_ms
+from meshjoin.node.roll import Roll
+from meshjoin.wire.cadence import Cadence
 
 QUIET_MS = 700  # with no frame for this long, the air has emptied
-FIRST_WORD_MS = 1_000
-FIRST_WORD_PER_HOP_MS = 250
+FEW_SILENT = 0.1  # of those due. With more, a whole branch may still be on its way
 LONGEST_SHARE = 0.6  # of the time to the deadline. The rest is for repair
 
 
 class Muster:
-    def __init__(self, end_ms: int, round_ms: int, due: np.ndarray, depth: int, time_left_ms: int) -> None:
+    def __init__(
+        self, end_ms: int, round_ms: int, due: np.ndarray, cadence: Cadence, depth: int, time_left_ms: int
+    ) -> None:
         self.end_ms, self.round_ms = end_ms, round_ms
         self.due = due
         self.collecting = True
@@ -20,7 +22,8 @@ class Muster:
         self.asked = np.zeros(len(due), bool)
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
-        self._spread_ms = FIRST_WORD_MS + FIRST_WORD_PER_HOP_MS * depth
+        self._cadence = cadence
+        self._depth = depth
         self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)
 
     @property
@@ -30,7 +33,12 @@ class Muster:
     def is_over(
         self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
     ) -> bool:
-        if now_ms >= self._latest_ms or not ((self.silent & ~doubted).any() or sites_close_ms):
+        silent = (self.silent & ~doubted).sum()
+        if now_ms >= self._latest_ms or not (silent or sites_close_ms):
             return True
-        wait_ms = max(sites_close_ms + self._spread_ms, patience_ms(roll.height) if roll.awaited else 0)
+        hops = self._depth if silent > FEW_SILENT * self.due.sum() else self._depth // 2
+        wait_ms = max(
+            sites_close_ms + self._cadence.patience_ms(hops),
+            self._cadence.patience_ms(roll.height) * bool(roll.awaited),
+        )
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)

@@ -30,7 +30,7 @@ from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import Cadence, next_multiple
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane
+from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane, Message
 
 RAM_BYTES = 1 << 26
 BUSY_STEP_MS = 200
@@ -39,6 +39,7 @@ FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 SURVEY_QUIET_MS = 6_000
 GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
 LONGEST_GATHER_MS = 1_500
+STARVED_MS = 75_000  # catching up waits for the live windows, but no longer than this
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
 
@@ -56,7 +57,7 @@ class Base:
         self._deployment = deployment
         self._cadence = cadence = Cadence.of(deployment.settings)
         memory = Memory(RAM_BYTES)
-        self._link = Link(BASE, key, deployment.settings.radio.payload_bytes, memory, now_ms)
+        self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms)
         self.outbox = self._link.outbox
         self._neighbours = Neighbours(BASE, memory.neighbours, cadence, Random(f"{seed}/{now_ms}"), now_ms)
         self._roll = Roll(memory.neighbours)
@@ -67,10 +68,12 @@ class Base:
         self.reporter = Reporter(deployment, store, self._catalogue, steering, now_ms)
         self._courier = Courier(steering, self.reporter.ledger)
         self._intake = Intake(deployment, self.reporter.ledger, steering, self._courier)
-        self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), 0, 0)
+        self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), cadence, 0, 0)
         self._last_frame_ms = self._repaired_ms = self._step_at_ms = self.wake_at_ms = now_ms
-        self._news = True  # since windows were last looked at
-        self._needs: Needs = {}
+        self._live_news = self._old_news = True  # since those windows were last looked at
+        self._live_needs: Needs = {}
+        self._old_needs: Needs = {}
+        self._caught_up_ms = now_ms
 
     @property
     def rejected_frames(self) -> int:
@@ -88,6 +91,8 @@ class Base:
         self._store.close()
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
+        if self._link.wake_at_ms <= now_ms:
+            self._link.on_timer(now_ms)
         if self._neighbours.wake_at_ms <= now_ms:
             beacon = self._neighbours.next_beacon(now_ms)
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
@@ -97,38 +102,45 @@ class Base:
             busy = self._step(now_ms)
             next_round_ms = next_multiple(now_ms, self.steering.rollout.round_ms)
             self._step_at_ms = min(now_ms + (BUSY_STEP_MS if busy else IDLE_STEP_MS), next_round_ms)
-        self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms)
+        self._rearm()
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
         rejected = self._link.rejected_frames
-        data = self._link.on_frame(now_ms, frame)
+        packets = self._link.on_frame(now_ms, frame)
         if self._link.rejected_frames != rejected or frame.src not in self._deployment.index_of:
             return
         self._last_frame_ms = now_ms
         self.steering.reach.heard(now_ms, self._deployment.index_of[frame.src])
-        try:
-            message = packet.decode(data, now_ms, self._cadence) if data else None
-            if isinstance(message, Beacon):
-                self._neighbours.on_beacon(now_ms, frame.src, message)
-                self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms)
-            elif isinstance(message, Enrol):
-                self._roll.enrol(frame.src, message.height)
-            elif isinstance(message, Bundle):
-                self._on_bundle(now_ms, frame.src, message)
-        except Malformed:
-            self._link.rejected_frames += 1
+        for data in packets:
+            try:
+                self._on_message(now_ms, frame.src, packet.decode(data, now_ms, self._cadence))
+            except Malformed:
+                self._link.rejected_frames += 1
+        self._rearm()
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         if self._link.on_sent(now_ms, dst, acked):
             self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], True, self._muster)
-            self._news = True
+            self._live_news = self._old_news = True
+        self._rearm()
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms, self._link.wake_at_ms)
+
+    def _on_message(self, now_ms: int, src: int, message: Message) -> None:
+        if isinstance(message, Beacon):
+            self._neighbours.on_beacon(now_ms, src, message)
+        elif isinstance(message, Enrol):
+            self._roll.enrol(src, message.height)
+        elif isinstance(message, Bundle):
+            self._on_bundle(now_ms, src, message)
 
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
             self._roll.heard(src, bundle.height, bundle.last)
         for fact in bundle.facts:
             self._intake.take(now_ms, fact, self._muster, bundle.lane)
-        self._news = True
+        self._live_news = self._old_news = True
 
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
@@ -149,14 +161,14 @@ class Base:
             sites_ms = steering.siting.awaited_ms(muster.end_ms, doubted)
             if not overdue and not muster.is_over(now_ms, self._roll, self._last_frame_ms, doubted, sites_ms):
                 return True
-            muster.collecting, self._news = False, True
+            muster.collecting = False
             steering.revise(now_ms, muster)
         gathering = (
             now_ms - self._last_frame_ms < GATHER_MS and now_ms - self._repaired_ms < LONGEST_GATHER_MS
         )
         if overdue or not gathering:
             self._repair(now_ms, overdue)
-        return reporter.waiting or self._courier.is_waiting(now_ms, self._last_frame_ms)
+        return reporter.waiting or self._courier.is_asking(now_ms)
 
     def _survey_is_over(self, now_ms: int) -> bool:
         everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1
@@ -171,8 +183,10 @@ class Base:
         due = np.array([band is not None for band in steering.rollout.bands])
         queries = [entry.join.query for entry in self._catalogue.owing]
         left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
-        self._muster = Muster(end_ms, round_ms, due & listening, steering.depth, left_ms)
+        self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.depth, left_ms)
         self._muster.collecting = listening
+        self._live_news = self._old_news = True
+        self._old_needs = {}
         self._roll.begin(end_ms)
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)
@@ -181,16 +195,17 @@ class Base:
     def _repair(self, now_ms: int, overdue: bool) -> None:
         reporter, courier = self.reporter, self._courier
         self._repaired_ms = now_ms
-        if reporter.waiting and (self._news or overdue):
-            self._needs = reporter.settle(now_ms)
-            self._news = not reporter.waiting
-        waiting = courier.is_waiting(now_ms, self._last_frame_ms)
-        if not reporter.waiting:
-            if next_multiple(now_ms, self.steering.rollout.round_ms) - now_ms < CLEAR_AIR_MS:
-                return
-            if self._news and not waiting:
-                self._needs, self._news = reporter.catch_up(now_ms), False
-        needs = self._needs if reporter.waiting or not waiting else {}
+        if reporter.waiting and (self._live_news or overdue):
+            self._live_needs, self._live_news = reporter.settle(now_ms), False
+        courier.expire(now_ms, self._last_frame_ms)
+        if not reporter.waiting and next_multiple(now_ms, self._muster.round_ms) - now_ms < CLEAR_AIR_MS:
+            return
+        needs = self._live_needs if reporter.waiting else {}
+        if not (reporter.waiting or courier.is_asking(now_ms)) or now_ms - self._caught_up_ms > STARVED_MS:
+            if self._old_news:
+                self._old_needs, self._old_news = reporter.catch_up(now_ms), False
+            self._caught_up_ms = now_ms
+            needs = {s: needs.get(s, []) + self._old_needs.get(s, []) for s in {*needs, *self._old_needs}}
         dispatches = courier.next_batch(now_ms, needs, reporter.waiting, self._muster)
         if dispatches:
             self.steering.rollout.save()

@@ -98,6 +98,9 @@ def find_gaps(
     """`due` sources should have spoken unasked. `away` ones are thought to be out of reach."""
     span, unseen, seen = view.span, view.unseen, view.seen
     open_ = join.may_match(unseen, view.either, None, span) | join.may_match(view.either, unseen, None, span)
+    # Even where the predicate alone rules a pair out, "complete" is never said of sources nobody heard from.
+    unheard = view.unheard[join.left] & view.unheard[join.right]
+    open_ |= unheard
     for lefts, rights in joined:
         open_ &= ~(lefts[join.left] & rights[join.right])
     pairs = np.flatnonzero(open_)
@@ -107,7 +110,7 @@ def find_gaps(
     # When both are holding readings back, word from one may settle the pair. Wait on the one that has
     # said least, or that will have to be named anyway: there is no use in waking its partners.
     silence = view.unheard * (1 + due) + 4 * away + 8 * ~view.askable
-    both = join.may_match(unseen, unseen, pairs, span)
+    both = join.may_match(unseen, unseen, pairs, span) | unheard[pairs]
     on_left = join.may_match(unseen, seen, pairs, span) | both & (silence[left] >= silence[right])
     on_right = join.may_match(seen, unseen, pairs, span) | both & (silence[right] >= silence[left])
     waits = on_left | on_right  # the hull of seen and unseen may match where neither does

@@ -36,6 +36,7 @@ class Window:
     gaps: Gaps | None = None
     wanted: np.ndarray = field(default_factory=lambda: np.zeros(0, int))  # stations that may yet fill gaps
     judged_at: int = -1  # the ledger's version
+    published: bool = False  # as last judged
 
 
 class Reporter:
@@ -53,7 +54,7 @@ class Reporter:
         self._live: dict[Entry, list[Window]] = {}
         self._open = [
             Window(catalogue.entry(report.query_id), report.window_start, report.window_end, report)
-            for report in store.incomplete_reports(now_ms - HORIZON_MS)
+            for report in store.open_reports(now_ms - HORIZON_MS)
         ]
         self._views: dict[tuple[int, int], View] = {}
         self.ledger = Ledger(deployment, store, self._floor_ms(now_ms))
@@ -113,10 +114,9 @@ class Reporter:
         ready, spoke = [], self.ledger.changed_at
         away = self._reach.out_of_reach(now_ms)
         for window in self._open:
-            if window.judged_at >= 0 and (spoke[window.wanted] <= window.judged_at).all():
-                named = window.latest and np.isin(self._nodes(window.wanted), window.latest.missing).all()
-                if named and (away[window.wanted] >= window.end_ms).all():
-                    continue
+            unchanged = window.published and (spoke[window.wanted] <= window.judged_at).all()
+            if unchanged and (away[window.wanted] >= window.end_ms).all():
+                continue
             if len(asks := self._judge(now_ms, window)):
                 needs.setdefault((window.start_ms, window.end_ms), set()).update(asks.tolist())
             else:
@@ -128,12 +128,16 @@ class Reporter:
 
     def _judge(self, now_ms: int, window: Window) -> np.ndarray:
         """Finds the window's gaps, and returns the stations that are worth asking about them."""
+        window.published = False
         if window.judged_at < 0 or window.gaps:
             join, view = window.entry.join, self._view(window)
             joined = self._siting.joined(join, window.end_ms)
             window.gaps = find_gaps(join, view, joined, self._due, self._reach.doubted)
             wanted = window.gaps.wanted if window.gaps else np.zeros(0, int)
             window.wanted, window.judged_at = wanted[view.askable[wanted]], self.ledger.version
+        return self._to_ask(now_ms, window)
+
+    def _to_ask(self, now_ms: int, window: Window) -> np.ndarray:
         return window.wanted[self._reach.out_of_reach(now_ms)[window.wanted] < window.end_ms]
 
     def _publish(self, now_ms: int, windows: list[Window]) -> None:
@@ -142,6 +146,7 @@ class Reporter:
         with self._store.transaction():
             self.ledger.save()
             for window in windows:
+                window.published = not len(self._to_ask(now_ms, window))
                 if report := self._report(now_ms, window):
                     self._store.add_report(report)
                     window.latest = report
@@ -174,6 +179,7 @@ class Reporter:
             total_rows=total_rows,
             after_chunk=before.upto_chunk if before else 0,
             upto_chunk=self._store.last_chunk,
+            final=not len(window.wanted),
         )
 
     def _name_missing(self, now_ms: int, window: Window, view: View) -> dict[int, Cause]:
@@ -210,9 +216,6 @@ class Reporter:
                 del self._views[next(iter(self._views))]
             self._views[span] = View(self.ledger, *span, self._deployment.width)
         return self._views[span].refresh()
-
-    def _nodes(self, stations: np.ndarray) -> list[int]:
-        return [self._deployment.stations[station].node for station in stations]
 
     def _deadline_ms(self, window: Window) -> int:
         return max(window.end_ms, self.back_ms) + self._deployment.settings.deadline_ms - DEADLINE_MARGIN_MS

@@ -28,11 +28,13 @@ from meshjoin.planner.season import choose_leads
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Hello
 
 REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
 CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
 ROOM_TO_LENGTHEN = 1.5
+BURST_PAUSES_PER_HOP = 20  # in bursty air, a round and a few tries at repair take about this many
 SITE_TO_BASE_MS = 3_000
 
 
@@ -49,6 +51,7 @@ class Steering:
         self.usage = Usage(deployment)
         self.outlook = Outlook(catalogue.season.typical, catalogue.season.has_typical)
         self.price = np.ones(self.mesh.size)
+        self.sent_bits = np.zeros(self.mesh.size)  # by station, in the latest round that it spoke in
         self._deployment = deployment
         self._catalogue = catalogue
         self._joins: list[Join] | None = None
@@ -97,6 +100,7 @@ class Steering:
     def revise(self, now_ms: int, muster: Muster) -> None:
         rollout = self.rollout
         self._rounds += 1
+        self.sent_bits = np.where(muster.spoke, muster.bits, self.sent_bits)
         traffic = Traffic(muster.bits, muster.spoke)
         self.batteries.charge(now_ms, tree_mj(self.mesh, np.array(rollout.parent), traffic))
         self._refresh_mesh()
@@ -159,6 +163,7 @@ class Steering:
         sites_ms = max(
             (cell.timing.close_ms + SITE_TO_BASE_MS for cell in self.siting.cells.values()), default=0
         )
+        sites_ms += BURST_PAUSES_PER_HOP * Cadence.of(settings).retry_pause_ms * self.depth
         present_ms = self.rollout.round_ms
         fitting_ms = longest_round_ms(settings, queries, share, sites_ms)
         self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0

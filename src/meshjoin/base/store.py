@@ -21,7 +21,7 @@ CREATE TABLE IF NOT EXISTS queries (
 CREATE TABLE IF NOT EXISTS reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
-    after_chunk INT, upto_chunk INT, UNIQUE (query_id, window_start, revision));
+    after_chunk INT, upto_chunk INT, final INT, UNIQUE (query_id, window_start, revision));
 CREATE INDEX IF NOT EXISTS reports_by_query ON reports (query, report);
 CREATE TABLE IF NOT EXISTS readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX IF NOT EXISTS readings_by_time ON readings (last_ms, first_ms);
@@ -59,6 +59,7 @@ class Report(NamedTuple):
     total_rows: int
     after_chunk: int
     upto_chunk: int
+    final: bool  # no revision will follow: it is complete, or lacks only what no log holds
 
     @property
     def status(self) -> str:
@@ -66,7 +67,7 @@ class Report(NamedTuple):
 
     @classmethod
     def of_row(cls, row: Sequence[Any]) -> "Report":
-        return cls._make([*row[:7], json.loads(row[7]), json.loads(row[8]), *row[9:]])
+        return cls._make([*row[:7], json.loads(row[7]), json.loads(row[8]), *row[9:-1], bool(row[-1])])
 
 
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
@@ -113,10 +114,10 @@ class Store:
             "SELECT max(window_start) FROM reports WHERE query_id = ?", [query_id]
         ).fetchone()[0]
 
-    def incomplete_reports(self, since_ms: int) -> list[Report]:
-        """The latest revision of each recent window, where that is incomplete."""
+    def open_reports(self, since_ms: int) -> list[Report]:
+        """The latest revision of each recent window, where more may follow."""
         latest = "SELECT max(report) FROM reports WHERE window_end >= ? GROUP BY query_id, window_start"
-        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND missing != '[]' ORDER BY report"
+        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
         return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
 
     def add_readings(self, rows: np.ndarray) -> None:

@@ -29,7 +29,17 @@ class Listener(Protocol):
 class Transceiver:
     """One node's radio chip."""
 
-    __slots__ = ("interruptions", "links", "listener", "node", "on", "partitions", "resets", "spent_mj")
+    __slots__ = (
+        "interruptions",
+        "links",
+        "listener",
+        "node",
+        "on",
+        "partitions",
+        "resets",
+        "spent_mj",
+        "train",
+    )
     listener: Listener
 
     def __init__(self, node: int, links: dict[int, float]) -> None:
@@ -40,6 +50,7 @@ class Transceiver:
         self.spent_mj = 0.0
         self.interruptions = 0
         self.resets = 0
+        self.train: tuple[int, int] | None = None  # whom its latest frame is for, and when that ends
 
     def switch(self, on: bool) -> None:
         self.interruptions += self.on != on
@@ -75,7 +86,10 @@ class Medium:
             agenda.at(ready_us, self._report, sender, sender.resets, frame.dst, False)
             return
         airtime_us = self._airtime_us[size]
+        if sender.train and sender.train[0] == frame.dst:
+            ready_us = max(ready_us, sender.train[1])  # a short frame must not overtake its train
         start_us = self.timetable.book(sender.node, frame.dst, airtime_us, ready_us, agenda.now_us)
+        sender.train = frame.dst, start_us + airtime_us
         booking = sender, sender.resets, sender.interruptions, frame, queued_us, start_us
         agenda.at(start_us + airtime_us, self._finish, *booking)
 
@@ -95,7 +109,7 @@ class Medium:
         if self.eavesdropper:
             self.eavesdropper(frame)
         heard = self._radiate(sender, dst, frame.payload, queued_us, start_us, ack=False)
-        if dst == BROADCAST:
+        if dst == BROADCAST or not frame.wants_ack:
             self._agenda.at(now_us, self._report, sender, resets, dst, False)
         else:
             acked = bool(

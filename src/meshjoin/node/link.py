@@ -1,15 +1,19 @@
 """Packets to a neighbour, over frames that get lost. It knows nothing of what packets hold.
 
-A packet is cut into frames, and each is repeated until it is acknowledged. A retry is the very
+An acknowledgement costs a third of a full frame, and a lost one costs a needless repeat. So a packet
+goes as a *train*: only its last frame is acknowledged, and repeated until it is. If the receiver then
+lacks some of the others it sends a *gap list*, and those are repeated one by one. A repeat is the very
 same sealed frame, so the replay filter also drops the copies that lost acknowledgements cause.
-Each frame opens with one byte: whether it is the last, its number, and its packet's number.
 """
 
 from collections import deque
 from dataclasses import dataclass, field
 
+from meshjoin.deployment import Radio
+from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, LAST, MAX_FRAMES, Assembly, read_gap_list
 from meshjoin.node.pools import Memory
-from meshjoin.wire.cadence import PACKET_LIFE_MS
+from meshjoin.node.ports import NEVER
+from meshjoin.wire.cadence import PACKET_LIFE_MS, retry_pause_ms
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import Seal
 
@@ -17,122 +21,160 @@ TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
 is found in under a second."""
 
-MAX_FRAMES = 32
-HEADER_BYTES = 1
-_PACKET_BYTES = 6  # kept with each queued packet: its length and when it expires
+GAP_LIST_WAIT_MS = 2_500  # for so long a train is kept, in case part of it is asked for again
+_PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames still to send
 _FLOW_BYTES = 16  # kept with each flow, besides the frame in flight
-_LAST = 0x80
+
+
+@dataclass(slots=True)
+class _Packet:
+    dst: int
+    data: bytes
+    expires_ms: int
+    is_gap_list: bool = False
+    counter: int | None = None  # of its first frame, once it has been sealed
+    unsent: list[int] = field(default_factory=list)
 
 
 @dataclass(slots=True)
 class _Flow:
     """What is on its way to one neighbour."""
 
-    packets: deque[tuple[bytes, int]] = field(default_factory=deque)
-    frame: Frame | None = None
-    number: int = 0
+    packets: deque[_Packet]
+    frame: Frame | None = None  # the one that must be acknowledged
+    with_radio: int = 0
     tries: int = 0
-    serial: int = 0
+    retry_ms: int = NEVER
 
 
 class Link:
-    def __init__(self, node: int, key: bytes, payload_bytes: int, memory: Memory, now_ms: int) -> None:
+    def __init__(self, node: int, key: bytes, radio: Radio, memory: Memory, now_ms: int) -> None:
         self.outbox: list[Frame] = []
+        self.wake_at_ms = NEVER
         self.rejected_frames = 0
-        self.room_bytes = payload_bytes - HEADER_BYTES
+        self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
-        self._memory = memory
-        self._flow_bytes = _FLOW_BYTES + payload_bytes
+        self._assembly = Assembly(memory.reassembly)
+        self._pool = memory.queue
+        self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
+        # Where losses come in spells, a train would be lost whole and quick repeats would all fail.
+        self._pause_ms = retry_pause_ms(radio)
         self._flows: dict[int, _Flow] = {}
-        self._serial = 0
-        self._partial: dict[tuple[int, bool], tuple[int, bytes]] = {}  # next header, bytes so far
+        self._kept: deque[tuple[int, _Packet]] = deque()  # trains that have been sent, and until when
 
-    @property
-    def busy(self) -> bool:
-        return bool(self._flows)
-
-    def send(self, now_ms: int, dst: int, packet: bytes) -> bool:
+    def send(self, now_ms: int, dst: int, data: bytes) -> bool:
         """False if there is no room for it."""
-        flow = self._flows.get(dst)
-        size_bytes = len(packet) + _PACKET_BYTES + (0 if flow else self._flow_bytes)
-        if len(packet) > MAX_FRAMES * self.room_bytes or not self._memory.queue.take(size_bytes):
-            return False
-        if flow:
-            flow.packets.append((packet, now_ms + PACKET_LIFE_MS))
-        else:
-            self._flows[dst] = flow = _Flow(deque([(packet, now_ms + PACKET_LIFE_MS)]))
-            self._send_next(now_ms, dst, flow)
-        return True
+        fits = len(data) <= MAX_FRAMES * self.room_bytes
+        return fits and self._queue(now_ms, _Packet(dst, data, now_ms + PACKET_LIFE_MS), first=False)
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> list[bytes]:
         """Returns the packets for `dst`, if it has to be given up."""
         flow = self._flows.get(dst)
-        if flow is None or flow.frame is None:
+        if flow is None or not flow.with_radio:
             return []
-        packet, expires_ms = flow.packets[0]
+        flow.with_radio -= 1
+        if flow.with_radio:
+            return []
+        given_up = []
         if acked or dst == BROADCAST:
-            flow.number += 1
-            if flow.number * self.room_bytes >= len(packet):
-                self._release(flow)
-        elif flow.tries >= TRIES:
-            given_up = [packet for packet, expires_ms in flow.packets if now_ms < expires_ms]
-            while flow.packets:
-                self._release(flow)
-            self._send_next(now_ms, dst, flow)
-            return given_up
-        elif now_ms < expires_ms:
-            flow.tries += 1
-            self.outbox.append(flow.frame)
+            if not flow.packets[0].unsent:
+                self._finish(now_ms, flow.packets.popleft())
+        elif flow.tries < TRIES:
+            flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
+            self._retry(now_ms, flow)
             return []
+        else:
+            given_up = [p.data for p in flow.packets if now_ms < p.expires_ms and not p.is_gap_list]
+            while flow.packets:
+                self._release(flow.packets.pop())
         self._send_next(now_ms, dst, flow)
-        return []
+        return given_up
 
-    def on_frame(self, now_ms: int, frame: Frame) -> bytes | None:
-        """Returns a packet, if this frame completes one."""
-        payload = self._seal.open(now_ms, frame)
-        if not payload:
+    def on_frame(self, now_ms: int, frame: Frame) -> list[bytes]:
+        """Returns the packets from this sender that are now whole, in the order that they were sent."""
+        opened = self._seal.open(now_ms, frame)
+        if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
             self.rejected_frames += 1
-            return None
-        sender, header = (frame.src, frame.dst == BROADCAST), payload[0]
-        expected, packet = self._forget(sender) if sender in self._partial else (None, b"")
-        if header % MAX_FRAMES == 0:
-            packet = b""
-        elif header & ~_LAST != expected:
-            return None
-        packet += payload[HEADER_BYTES:]
-        if header & _LAST:
-            return packet
-        while not self._memory.reassembly.take(len(packet) + _PACKET_BYTES):
-            if not self._partial:
-                return None
-            self._forget(next(iter(self._partial)))
-        self._partial[sender] = (header + 1, packet)
-        return None
+            return []
+        if opened.payload[0] == GAP_LIST:
+            self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
+            return []
+        packets, gap_list = self._assembly.add(now_ms, frame, opened)
+        if gap_list:
+            self._queue(
+                now_ms, _Packet(frame.src, gap_list, now_ms + PACKET_LIFE_MS, is_gap_list=True), first=True
+            )
+        return packets
 
-    def _forget(self, sender: tuple[int, bool]) -> tuple[int, bytes]:
-        expected, packet = self._partial.pop(sender)
-        self._memory.reassembly.give_back(len(packet) + _PACKET_BYTES)
-        return expected, packet
+    def on_timer(self, now_ms: int) -> None:
+        self.wake_at_ms = NEVER
+        for flow in list(self._flows.values()):
+            self._retry(now_ms, flow)
 
-    def _release(self, flow: _Flow) -> None:
-        self._memory.queue.give_back(len(flow.packets.popleft()[0]) + _PACKET_BYTES)
-        flow.number = 0
+    def _retry(self, now_ms: int, flow: _Flow) -> None:
+        if flow.retry_ms > now_ms:
+            self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
+            return
+        assert flow.frame
+        flow.retry_ms = NEVER
+        if now_ms < flow.packets[0].expires_ms:
+            flow.tries, flow.with_radio = flow.tries + 1, 1
+            self.outbox.append(flow.frame)
+        else:
+            self._send_next(now_ms, flow.frame.dst, flow)
+
+    def _queue(self, now_ms: int, packet: _Packet, first: bool) -> bool:
+        flow = self._flows.get(packet.dst)
+        size_bytes = len(packet.data) + _PACKET_BYTES + (0 if flow else self._flow_bytes)
+        while self._kept and (self._kept[0][0] <= now_ms or size_bytes > self._pool.free_bytes):
+            self._release(self._kept.popleft()[1])
+        if not self._pool.take(size_bytes):
+            return False
+        if flow:
+            flow.packets.insert(1 if first else len(flow.packets), packet)
+        else:
+            self._flows[packet.dst] = flow = _Flow(deque([packet]))
+            self._send_next(now_ms, packet.dst, flow)
+        return True
+
+    def _repeat(self, now_ms: int, dst: int, counter_bits: int, numbers: list[int]) -> None:
+        flow = self._flows.get(dst)
+        for packet in (*(flow.packets if flow else ()), *(packet for _, packet in self._kept)):
+            if packet.dst == dst and packet.counter is not None and packet.counter & 0xFFFF == counter_bits:
+                again = [number for number in numbers if number * self.room_bytes < len(packet.data)]
+                if again:
+                    copy = _Packet(dst, packet.data, packet.expires_ms, False, packet.counter, again)
+                    self._queue(now_ms, copy, first=True)
+                return
+
+    def _finish(self, now_ms: int, packet: _Packet) -> None:
+        if len(packet.data) > self.room_bytes and packet.dst != BROADCAST:
+            self._kept.append((now_ms + GAP_LIST_WAIT_MS, packet))
+        else:
+            self._release(packet)
+
+    def _release(self, packet: _Packet) -> None:
+        self._pool.give_back(len(packet.data) + _PACKET_BYTES)
 
     def _send_next(self, now_ms: int, dst: int, flow: _Flow) -> None:
-        while flow.packets and flow.packets[0][1] <= now_ms:
-            self._release(flow)
+        while flow.packets and flow.packets[0].expires_ms <= now_ms:
+            self._release(flow.packets.popleft())
         if not flow.packets:
             del self._flows[dst]
-            self._memory.queue.give_back(self._flow_bytes)
+            self._pool.give_back(self._flow_bytes)
             return
-        if flow.number == 0:
-            flow.serial = self._serial = (self._serial + 1) % 4
-        packet, offset = flow.packets[0][0], flow.number * self.room_bytes
-        header = (
-            flow.serial * MAX_FRAMES + flow.number + (_LAST if offset + self.room_bytes >= len(packet) else 0)
-        )
-        flow.frame = self._seal.close(
-            now_ms, dst, bytes([header]) + packet[offset : offset + self.room_bytes]
-        )
-        flow.tries = 1
-        self.outbox.append(flow.frame)
+        packet, count = flow.packets[0], 1
+        if packet.counter is None:
+            packet.unsent = list(range(-(-len(packet.data) // self.room_bytes)))
+            packet.counter = self._seal.reserve(now_ms, len(packet.unsent))
+            count = 1 if self._pause_ms else len(packet.unsent)
+        numbers, packet.unsent = packet.unsent[:count], packet.unsent[count:]
+        self.outbox += [self._frame(packet, number, wants_ack=number == numbers[-1]) for number in numbers]
+        flow.frame, flow.with_radio, flow.tries = self.outbox[-1], count, 1
+
+    def _frame(self, packet: _Packet, number: int, wants_ack: bool) -> Frame:
+        assert packet.counter is not None
+        part = packet.data[number * self.room_bytes : (number + 1) * self.room_bytes]
+        is_last = (number + 1) * self.room_bytes >= len(packet.data)
+        header = GAP_LIST if packet.is_gap_list else number + LAST * is_last
+        return self._seal.close(packet.dst, packet.counter + number, bytes([header]) + part, wants_ack)

@@ -43,6 +43,10 @@ class Pool:
         self.used_bytes = 0
         self.refusals = 0
 
+    @property
+    def free_bytes(self) -> int:
+        return self.capacity_bytes - self.used_bytes
+
     def take(self, size_bytes: int) -> bool:
         if self.used_bytes + size_bytes > self.capacity_bytes:
             self.refusals += 1

@@ -32,10 +32,10 @@ class Program(Protocol):
         """`battery_mj` is what the fuel gauge shows. An early or needless call does no harm."""
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        """A frame was heard. If it was a unicast, the radio has already acknowledged it."""
+        """A frame was heard. If it asked for it, the radio has already acknowledged it."""
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         """The radio is done with the frame for `dst`, after one attempt or none (it was off).
 
-        A program has at most one frame with the radio for each `dst`, BROADCAST included.
+        There is one call for each frame. Frames for one `dst` go out, and are reported, in order.
         """

@@ -36,7 +36,6 @@ BATTERY_NEWS_MJ = 400
 FIRST_HELLO_RETRY_MS = 20_000
 LAST_HELLO_RETRY_MS = 600_000
 ROUTE_WAIT_MS = 3_000
-ANSWER_BYTES = 400
 SETTLE_MS = 4_000  # before enrolling with a parent, so that the nodes around have their orders too
 
 
@@ -49,13 +48,13 @@ class Node:
         self._idle_mw = settings.hardware.idle_mw
         random = Random(f"{seed}/{node}/{now_ms}")
         self.memory = memory = Memory(settings.hardware.ram_bytes)
-        self._link = Link(node, key, settings.radio.payload_bytes, memory, now_ms)
+        self._link = Link(node, key, settings.radio, memory, now_ms)
         self.outbox = self._link.outbox
         self._neighbours = Neighbours(node, memory.neighbours, cadence, random, now_ms)
         self._relay = Relay(node, self._link, self._neighbours, memory, cadence)
         table = settings.tables.get(station.kind)
         log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
-        self._source = log and Source(log, cadence, min(ANSWER_BYTES, memory.queue.capacity_bytes // 3))
+        self._source = log and Source(log, cadence, memory.queue.capacity_bytes)
         self._cells = Cells(node, log, self._relay, memory, cadence)
         self._slot: int | None = None
         # Orders may overtake each other. One issued before these times is out of date.
@@ -89,28 +88,14 @@ class Node:
         self._do_what_is_due(now_ms)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        data = self._link.on_frame(now_ms, frame)
-        if data is None:
-            return
-        if self.wake_at_ms <= now_ms:
-            self._do_what_is_due(now_ms)
-        try:
-            message = packet.decode(data, now_ms, self._cadence)
-            if isinstance(message, Beacon):
-                self._neighbours.on_beacon(now_ms, frame.src, message)
-            elif isinstance(message, Enrol):
-                self._relay.roll.enrol(frame.src, message.height)
-                self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
-            elif isinstance(message, Bundle):
-                self._on_bundle(now_ms, frame.src, message)
-            else:
-                self._on_dispatch(now_ms, frame.src, message)
-        except Malformed:
-            self._link.rejected_frames += 1
-        self._rearm()
+        for data in self._link.on_frame(now_ms, frame):
+            if self.wake_at_ms <= now_ms:
+                self._do_what_is_due(now_ms)
+            self._on_packet(now_ms, frame.src, data)
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         given_up = self._link.on_sent(now_ms, dst, acked)
+        self.wake_at_ms = min(self.wake_at_ms, self._link.wake_at_ms)
         if not given_up:
             return
         self._neighbours.block(now_ms, dst)
@@ -121,6 +106,8 @@ class Node:
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:
+        if self._link.wake_at_ms <= now_ms:
+            self._link.on_timer(now_ms)
         if self._neighbours.wake_at_ms <= now_ms:
             beacon = self._neighbours.next_beacon(now_ms)
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
@@ -141,6 +128,7 @@ class Node:
     def _rearm(self) -> None:
         self.wake_at_ms = min(
             self._neighbours.wake_at_ms,
+            self._link.wake_at_ms,
             self._hello_at_ms,
             self._enrol_at_ms,
             self._source.wake_at_ms if self._source else NEVER,
@@ -182,6 +170,22 @@ class Node:
             return []
         self._reserve_told_mj = reserve_mj
         return [Battery(self._node, int(self._battery_mj))]
+
+    def _on_packet(self, now_ms: int, src: int, data: bytes) -> None:
+        try:
+            message = packet.decode(data, now_ms, self._cadence)
+            if isinstance(message, Beacon):
+                self._neighbours.on_beacon(now_ms, src, message)
+            elif isinstance(message, Enrol):
+                self._relay.roll.enrol(src, message.height)
+                self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
+            elif isinstance(message, Bundle):
+                self._on_bundle(now_ms, src, message)
+            else:
+                self._on_dispatch(now_ms, src, message)
+        except Malformed:
+            self._link.rejected_frames += 1
+        self._rearm()
 
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.SITE:

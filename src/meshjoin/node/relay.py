@@ -11,13 +11,13 @@ from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
-from meshjoin.node.roll import Roll, patience_ms
+from meshjoin.node.roll import Roll
 from meshjoin.wire import packet
 from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
 from meshjoin.wire.messages import Broken, Bundle, Claim, Fact, Lane, Topic
 from meshjoin.wire.upward import fact_bits
 
-PACKET_FRAMES = 5  # longer packets pack better, but each hop holds a packet until it has all of it
+PACKET_FRAMES = 8  # longer packets pack better, but each hop holds a packet until it has all of it
 HOLD_MS = 150  # for company, when nobody in particular is expected
 HELLO_HOLD_MS = 1_000
 NO_ROUTE_HOLD_MS = 4_000  # long enough for a node that has just booted to hear a beacon
@@ -82,7 +82,7 @@ class Relay:
         height = 0 if src is None else bundle.height + 1
         waiting = self._add(now_ms, (bundle.lane, topic), bundle.facts, height, HOLD_MS)
         if waiting and not late:
-            limit_ms = topic.end_ms + delay_ms + patience_ms(roll.height)
+            limit_ms = topic.end_ms + delay_ms + self._cadence.patience_ms(roll.height)
             waiting.due_ms = max(limit_ms, waiting.since_ms + HOLD_MS) if roll.awaited else now_ms
         self._rearm()
 
@@ -91,7 +91,7 @@ class Relay:
         self._repliers.update(children[: self._memory.neighbours - len(self._repliers)])
         waiting = self._add(now_ms, (Lane.REPLY, None), facts, 0, 0)
         if waiting and children:
-            waiting.due_ms = max(waiting.due_ms, now_ms + patience_ms(height))
+            waiting.due_ms = max(waiting.due_ms, now_ms + self._cadence.patience_ms(height))
         self._rearm()
 
     def add_reply(self, now_ms: int, src: int, facts: list[Fact], height: int, last: bool) -> None:

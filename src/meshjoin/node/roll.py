@@ -6,14 +6,6 @@ the height of the tree below, so that it always outwaits the relays beneath it. 
 more packet or a short delay.
 """
 
-FIRST_WAIT_MS = 1_000
-WAIT_PER_HOP_MS = 450
-LONGEST_WAIT_MS = 14_000
-
-
-def patience_ms(height: int) -> int:
-    return min(FIRST_WAIT_MS + height * WAIT_PER_HOP_MS, LONGEST_WAIT_MS)
-
 
 class Roll:
     def __init__(self, capacity: int) -> None:

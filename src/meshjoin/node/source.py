@@ -13,15 +13,16 @@ from meshjoin.wire.messages import Ask, Bounded, Claim, Fact, Hole, Logged, Topi
 from meshjoin.wire.upward import fact_bits
 
 TOO_LATE_MS = 25_000  # a node that slept through the end of a round leaves that round to be asked for
+ANSWER_BYTES = 400
 PIECE_VALUES = 128  # so that any series fits a few frames
 
 
 class Source:
-    def __init__(self, log: Log, cadence: Cadence, answer_bytes: int) -> None:
+    def __init__(self, log: Log, cadence: Cadence, queue_bytes: int) -> None:
         self.log = log
         self.wake_at_ms = NEVER
         self._cadence = cadence
-        self._answer_bits = 8 * answer_bytes
+        self._answer_bits = 8 * min(ANSWER_BYTES, queue_bytes // 3)
         self._watch = Watch(None)
         self._unconfirmed = False
         self._sent = (0, 0)  # the latest span that was sent in full: the next series may anchor on it

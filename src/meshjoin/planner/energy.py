@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import BASE, Deployment, Radio
-from meshjoin.node.link import HEADER_BYTES
+from meshjoin.node.assembly import HEADER_BYTES
 from meshjoin.planner.mesh import NO_PARENT, Mesh
 
 BUNDLE_BITS = 44  # what a bundle takes before its first claim
@@ -17,6 +17,7 @@ QUIET_BITS = 3  # to say that one more source is within its band
 SERIES_BITS = 7  # to name a source and frame its series
 VALUE_BITS = 5  # for a value not yet seen: history has no consecutive readings to judge noise by
 SPREAD_TREES = 24
+TRAIN_SHARE = 0.6  # of the fixed cost of a lone frame, for each further frame of a train
 
 HOTTEST_WORTH = 250
 """How many millijoules anywhere the planner will spend to spare the hottest node one."""
@@ -80,7 +81,7 @@ def tree_mj(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> np.ndarray:
     senders = np.flatnonzero((parent != NO_PARENT) & (speaks > 0))
     to = parent[senders]
     bits = carried_by(parent, traffic.bits)[senders] + BUNDLE_BITS * speaks[senders]
-    frames = np.maximum(speaks[senders], bits / frame_bits(radio) + speaks[senders] / 2)
+    frames = speaks[senders] + TRAIN_SHARE * np.maximum(0, bits / frame_bits(radio) - speaks[senders] / 2)
     cost = link_cost(radio, mesh.quality[senders, to], mesh.quality[to, senders])
     spent = np.zeros(mesh.size)
     spent[senders] = frames * cost.send_frame + bits * cost.send_bit

@@ -13,7 +13,7 @@ from itertools import pairwise
 import numpy as np
 
 from meshjoin.deployment import BASE
-from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, LinkCost, frame_bits, link_cost
+from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, TRAIN_SHARE, LinkCost, frame_bits, link_cost
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 
 HORIZON_ROUNDS = 12
@@ -205,7 +205,9 @@ class Tree:
             if parent == NO_PARENT:
                 return
             old, new = old and old + BUNDLE_BITS, new and new + BUNDLE_BITS
-            frames = (new and max(1, new / per_frame + 0.5)) - (old and max(1, old / per_frame + 0.5))
+            frames = (
+                bool(new) - bool(old) + TRAIN_SHARE * (max(new / per_frame, 0.5) - max(old / per_frame, 0.5))
+            )
             cost = self._links.get((node, parent)) or self._link(node, parent)
             before.setdefault(node, energy[node])
             energy[node] += frames * cost[0] + (new - old) * cost[1]

@@ -15,13 +15,13 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.node.pools import Budget
-from meshjoin.node.roll import patience_ms
 from meshjoin.node.site import batch_bytes
 from meshjoin.planner.demand import Demand
 from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, spread_mj, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, Mesh, positions, route
 from meshjoin.planner.strategy import Shape
 from meshjoin.query.join import Join
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.duty import TIME_STEP_MS, Timing
 
 MOST_HOLDERS = 12
@@ -203,9 +203,14 @@ class Siter:
     ) -> Timing:
         """Time for each operand to arrive and cross the site, if all of it passes its predicates."""
         per_frame = frame_bits(self._mesh.deployment.settings.radio)
-        crossing_ms = (4 if shape == Shape.REGION else 1) * FRAME_MS * (holders + 2)
+        cadence = Cadence.of(self._mesh.deployment.settings)
+        crossing_ms = (
+            (4 if shape == Shape.REGION else 1) * (FRAME_MS + cadence.retry_pause_ms) * (holders + 2)
+        )
         store_ms, route_ms = (
-            patience_ms(depth) + crossing_ms + 2 * FRAME_MS * self._batch_bits[members].sum() / per_frame
+            cadence.patience_ms(depth)
+            + crossing_ms
+            + 2 * FRAME_MS * self._batch_bits[members].sum() / per_frame
             for members in sources
         )
         squeeze = min(1.0, 0.8 * min(self._round_ms, 30_000) / (store_ms + route_ms))

@@ -6,7 +6,7 @@ At the end of each round, sources speak.
 
 from dataclasses import dataclass
 
-from meshjoin.deployment import Settings
+from meshjoin.deployment import Radio, Settings
 
 MAX_ROUND_TICKS = 4
 LONGEST_TICK_MS = 30_000
@@ -14,6 +14,11 @@ SHORTEST_TICK_MS = 5_000
 
 PACKET_LIFE_MS = 40_000
 """Nothing waits longer than this in one node. Times on the wire are sent modulo a longer span."""
+
+FIRST_WAIT_MS = 1_000
+WAIT_PER_HOP_MS = 450
+LONGEST_WAIT_MS = 14_000
+LONGEST_RETRY_PAUSE_MS = 600
 
 GRADIENT_MS = 12_000
 """Time for routes to spread from the base to the edge, after the survey of links."""
@@ -26,6 +31,7 @@ class Cadence:
     columns: int
     survey_ms: int  # from time 0, every node counts its neighbours' beacons
     hello_ms: int  # then, over this long, each tells the base whom it heard
+    retry_pause_ms: int
 
     @classmethod
     def of(cls, settings: Settings) -> "Cadence":
@@ -37,7 +43,13 @@ class Cadence:
             columns=len(table.columns),
             survey_ms=_clamp(settings.warmup_ms // 15, 10_000, 40_000),
             hello_ms=_clamp(settings.warmup_ms // 5, 15_000, 240_000),
+            retry_pause_ms=retry_pause_ms(settings.radio),
         )
+
+    def patience_ms(self, height: int) -> int:
+        """How long to wait for word from so many hops away, before taking it that something has failed."""
+        first_ms, hop_ms = FIRST_WAIT_MS + 4 * self.retry_pause_ms, WAIT_PER_HOP_MS + self.retry_pause_ms
+        return min(first_ms + height * hop_ms, LONGEST_WAIT_MS)
 
     @property
     def hellos_from_ms(self) -> int:
@@ -46,6 +58,11 @@ class Cadence:
     @property
     def hellos_until_ms(self) -> int:
         return self.hellos_from_ms + self.hello_ms
+
+
+def retry_pause_ms(radio: Radio) -> int:
+    """Between tries of one frame, so that a dozen of them outlast a bad spell."""
+    return min(radio.loss_burst_ms // 3, LONGEST_RETRY_PAUSE_MS)
 
 
 def next_multiple(after_ms: int, of_ms: int) -> int:

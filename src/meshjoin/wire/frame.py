@@ -12,3 +12,4 @@ class Frame(NamedTuple):
     counter: int  # 32 bits
     payload: bytes
     tag: bytes
+    wants_ack: bool = True  # a bit in the overhead. Broadcasts are never acknowledged

@@ -5,6 +5,8 @@ to be new: a reboot, a wipe or a rollback cannot take the clock back. Only its l
 sent. The receiver supplies the rest from its own clock, so an old frame fails its tag or its age.
 """
 
+from typing import NamedTuple
+
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
@@ -15,32 +17,43 @@ from meshjoin.wire.frame import BROADCAST, TAG_BYTES, Frame
 
 COUNTS_PER_MS = 64
 FRESH_MS = 20_000
-SENDER_BYTES = 7  # to remember one sender: its id, whether it broadcast, and its counter
+
+
+class Opened(NamedTuple):
+    counter: int
+    payload: bytes
+    is_new: bool  # later than anything heard from its sender
 
 
 class Seal:
     def __init__(self, node: int, key: bytes, now_ms: int, senders: int) -> None:
         self._node = node
         self._cipher = AESCCM(key, TAG_BYTES)
-        self._counter = 0
+        self._next_counter = 0
         self._senders = senders
         self._latest: dict[tuple[int, bool], int] = {}  # oldest first
         self._floor = now_ms * COUNTS_PER_MS - 1  # stands for every sender that is not remembered
 
-    def close(self, now_ms: int, dst: int, payload: bytes) -> Frame:
-        self._counter = max(self._counter + 1, now_ms * COUNTS_PER_MS)
-        sealed = self._cipher.encrypt(_nonce(self._node, dst, self._counter), payload, None)
-        return Frame(self._node, dst, self._counter & 0xFFFF_FFFF, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:])
+    def reserve(self, now_ms: int, frames: int) -> int:
+        """The first of so many consecutive counters that have never been used."""
+        first = max(self._next_counter, now_ms * COUNTS_PER_MS)
+        self._next_counter = first + frames
+        return first
 
-    def open(self, now_ms: int, frame: Frame) -> bytes | None:
-        """The payload, if the frame is genuine, recent, for this node and not seen before."""
+    def close(self, dst: int, counter: int, payload: bytes, wants_ack: bool = True) -> Frame:
+        """A counter may be used again only for the same payload."""
+        sealed = self._cipher.encrypt(_nonce(self._node, dst, counter), payload, None)
+        return Frame(
+            self._node, dst, counter & 0xFFFF_FFFF, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack
+        )
+
+    def open(self, now_ms: int, frame: Frame) -> Opened | None:
+        """None unless the frame is genuine, recent, and meant for this node."""
         counter = unwrap(frame.counter, 32, (now_ms + CLOCK_SKEW_MS) * COUNTS_PER_MS)
-        sender = (frame.src, frame.dst == BROADCAST)
         if (
             frame.dst not in (self._node, BROADCAST)
-            or not 0 <= frame.src <= MAX_NODE_ID
-            or counter < (now_ms - FRESH_MS) * COUNTS_PER_MS
-            or counter <= self._latest.get(sender, self._floor)
+            or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
+            or counter < max(0, now_ms - FRESH_MS) * COUNTS_PER_MS
         ):
             return None
         try:
@@ -49,11 +62,14 @@ class Seal:
             )
         except InvalidTag:
             return None
-        self._latest.pop(sender, None)
-        self._latest[sender] = counter
-        if len(self._latest) > self._senders:
-            self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
-        return payload
+        sender = (frame.src, frame.dst == BROADCAST)
+        is_new = counter > self._latest.get(sender, self._floor)
+        if is_new:
+            self._latest.pop(sender, None)
+            self._latest[sender] = counter
+            if len(self._latest) > self._senders:
+                self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
+        return Opened(counter, payload, is_new)
 
 
 def _nonce(src: int, dst: int, counter: int) -> bytes:
