@@ -49,7 +49,10 @@ class Air:
 
 def test_a_unicast_waits_out_the_hop_latency_is_acknowledged_at_once_and_is_not_overheard():
     air = Air().hand_over(1, 0).run()
-    assert air.log == [(0, 50_000, 1, 0, FULL, False, [0]), (74_000, 74_000, 0, 1, b"", True, [1])]
+    assert air.log == [
+        (0, 50_000, 1, 0, FULL, False, [0], 0, b""),
+        (74_000, 74_000, 0, 1, b"", True, [1], 0, b""),
+    ]
     assert air.told == [(74, 0, "heard", 1), (82, 1, "sent", True)]
     assert air.spent_mj == [0.025 * 24 + 0.009 * 67, 0.025 * 67 + 0.009 * 24, 0]
 
@@ -69,7 +72,7 @@ def test_a_broadcast_costs_only_the_radios_that_are_on():
     air = Air()
     air.radios[2].switch(False)
     air.hand_over(1, BROADCAST).run()
-    assert air.log == [(0, 50_000, 1, BROADCAST, FULL, False, [0])]
+    assert air.log == [(0, 50_000, 1, BROADCAST, FULL, False, [0], 0, b"")]
     assert air.spent_mj == [0.025 * 24, 0.025 * 67, 0]
 
 

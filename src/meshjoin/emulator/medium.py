@@ -16,8 +16,10 @@ from meshjoin.emulator.links import BurstyLoss, IndependentLoss, Links
 from meshjoin.emulator.timetable import Timetable
 from meshjoin.wire.frame import BROADCAST, Frame
 
-LoggedFrame = tuple[int, int, int, int, bytes, bool, list[int]]
-"""queued_us, start_us, src, dst, data, ack, heard."""
+LoggedFrame = tuple[int, int, int, int, bytes, bool, list[int], int, bytes]
+"""queued_us, start_us, src, dst, data, ack, heard, counter, tag."""
+
+_ACK = Frame(0, 0, 0, b"", b"")  # it carries nothing
 
 
 class Listener(Protocol):
@@ -108,21 +110,20 @@ class Medium:
             return
         if self.eavesdropper:
             self.eavesdropper(frame)
-        heard = self._radiate(sender, dst, frame.payload, queued_us, start_us, ack=False)
+        heard = self._radiate(sender, dst, frame, queued_us, start_us)
         if dst == BROADCAST or not frame.wants_ack:
             self._agenda.at(now_us, self._report, sender, resets, dst, False)
         else:
-            acked = bool(
-                heard and self._radiate(self.transceivers[dst], sender.node, b"", now_us, now_us, True)
-            )
+            acked = bool(heard and self._radiate(self.transceivers[dst], sender.node, _ACK, now_us, now_us))
             self._agenda.at(now_us + self._airtime_us[0], self._report, sender, resets, dst, acked)
         for node in heard:
             self.transceivers[node].listener.hear(frame)
 
     def _radiate(
-        self, sender: Transceiver, dst: int, data: bytes, queued_us: int, start_us: int, ack: bool
+        self, sender: Transceiver, dst: int, frame: Frame, queued_us: int, start_us: int
     ) -> list[int]:
         """Charge for one transmission, log it, and return who heard it."""
+        data, ack = frame.payload, frame is _ACK
         src, links, rx_mj = sender.node, sender.links, self._rx_mj[len(data)]
         sender.spent_mj += self._tx_mj[len(data)]
         heard = []
@@ -134,7 +135,7 @@ class Medium:
                     src, node, links[node], start_us
                 ):
                     heard.append(node)
-        self._log.append((queued_us, start_us, src, dst, data, ack, heard))
+        self._log.append((queued_us, start_us, src, dst, data, ack, heard, frame.counter, frame.tag))
         return heard
 
     def _report(self, sender: Transceiver, resets: int, dst: int, acked: bool) -> None:

@@ -25,6 +25,7 @@ from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_faults
 
 STORE_NAME = "base.sqlite"
+KEY_NAME = "mesh.key"
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
 FRAMES = pa.schema(
@@ -36,6 +37,8 @@ FRAMES = pa.schema(
         "data": pa.binary(),
         "ack": pa.bool_(),
         "heard": pa.list_(pa.int32()),
+        "counter": pa.uint32(),
+        "tag": pa.binary(),
     }
 )
 
@@ -101,6 +104,11 @@ class RunFolder:
         self._write_facts({"finished": False})
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
+
+    def keep_key(self, key: bytes) -> None:
+        """For the run's owner alone. With it, the frame log can be read."""
+        (self.path / KEY_NAME).touch(mode=0o600)
+        (self.path / KEY_NAME).write_text(key.hex() + "\n")
 
     def spill(self) -> None:
         for stream in (self.frames, self.saved):

@@ -62,6 +62,7 @@ class Simulation:
         deployment = scenario.deployment
         folder = RunFolder(out, deployment, software, strategy=str(strategy), seed=seed, speed=None)
         self.key = blake2s(f"key/{seed}".encode(), digest_size=16).digest()
+        folder.keep_key(self.key)
         self.store_path = folder.store_path
         self.world = World(scenario, folder, seed)
         self.nodes: dict[int, Any] = {}

@@ -8,6 +8,7 @@ can still be verified.
 
 from collections.abc import Callable, Mapping
 from dataclasses import replace
+from os.path import relpath
 from random import Random
 
 from meshjoin.deployment import BASE, Station
@@ -101,6 +102,7 @@ class World:
         if self._weather_changed:
             traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
             self.folder.write_readings(traces)
+        facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, facts)

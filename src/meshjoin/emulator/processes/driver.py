@@ -92,6 +92,7 @@ class LiveRun:
         options, scenario, folder = self._options, self.world.scenario, self.world.folder
         deployment, medium = scenario.deployment, self._switchboard.rendezvous
         firmware = Firmware(options.software, deployment.settings, secrets.token_bytes(16), options.seed)
+        folder.keep_key(firmware.key)
         node_folder = folder.path / "nodes"
         node_folder.mkdir()
         stations = {station.node: station for station in deployment.stations}
