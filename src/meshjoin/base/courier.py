@@ -25,9 +25,7 @@ from meshjoin.wire.band import contains
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
-ANSWER_WAIT_MS = 1_200
-ANSWER_WAIT_PER_HOP_MS = 230
-FRAME_MS = 60
+TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each frame of a train
 STRAGGLER_MS = 1_000  # while answers keep coming, the rest are probably queued behind them...
 LONGEST_EXTRA_WAIT_MS = 6_000  # ...but not for longer than this
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
@@ -59,7 +57,7 @@ class Courier:
         self._ledger = ledger
         self._packer = Packer(deployment)
         self._tick_ms = Cadence.of(settings).tick_ms
-        self._pause_ms = Cadence.of(settings).retry_pause_ms
+        self._frame_ms = Cadence.of(settings).frame_ms
         self._tick_bits = full_bits(deployment, self._tick_ms)
         self._bits_per_ms = air_bits_per_s(settings.radio) / 1000
         self._frame_bits = frame_bits(settings.radio)
@@ -81,6 +79,7 @@ class Courier:
         }
 
     def answered(self, now_ms: int, station: int, by_its_route: bool) -> None:
+        """`by_its_route` is false for an answer that took a detour."""
         if station in self._sent and self._sent[station].order.wants_reply:
             sent = self._sent.pop(station)
             self._reach.answered(now_ms, sent.route if by_its_route else [station], sent.was_fenced)
@@ -121,20 +120,32 @@ class Courier:
             if hurry and not many
             else self._packet_bits
         )
-        busy_ms = int(bits.sum() / self._bits_per_ms)
-        self._issued_ms, self._air_free_ms = issued_ms, max(now_ms, self._air_free_ms) + busy_ms
-        # Answers wait for each other on the way back, and each hop passes on whole packets.
-        hop_ms = (
-            ANSWER_WAIT_PER_HOP_MS
-            + 2 * self._pause_ms
-            + FRAME_MS * min(packet_bits, bits.sum()) / self._frame_bits
-        )
-        expires_ms = int(self._air_free_ms + ANSWER_WAIT_MS + hop_ms * max(len(routes[s]) for s in orders))
+        self._issued_ms = issued_ms
+        self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
+        expires_ms = self._air_free_ms + self._round_trip_ms(orders, routes, bits, packet_bits, muster)
         for station, order in orders.items():
             self._sent[station] = _Sent(order, routes[station], bits[station], expires_ms, fenced[station])
             muster.asked[station] |= bool(order.ask)
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits)
+
+    def _round_trip_ms(
+        self,
+        orders: dict[int, Order],
+        routes: dict[int, list[int]],
+        bits: np.ndarray,
+        packet_bits: int,
+        muster: Muster,
+    ) -> int:
+        """Answers wait for each other on the way back, and each hop passes on whole packets. A dead relay
+        is reported, not timed out, so this can be generous: asking twice only lengthens the queues."""
+        hops = max(len(routes[station]) for station in orders)
+        busiest_bits = np.bincount([routes[station][0] for station in orders], bits[list(orders)]).max()
+        train_frames = (hops * min(packet_bits, busiest_bits) + busiest_bits) / self._frame_bits
+        timed_out = (muster.asked & ~self._reach.doubted)[list(orders)].any()
+        return int(
+            (10 + 2 * hops + TRAIN_FRAME_SHARE * train_frames) * self._frame_ms * (1.3 if timed_out else 1)
+        )
 
     def _awaited(self) -> dict[int, _Sent]:
         return {station: sent for station, sent in self._sent.items() if sent.order.wants_reply}

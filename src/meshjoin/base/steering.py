@@ -34,7 +34,7 @@ from meshjoin.wire.messages import Hello
 REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
 CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
 ROOM_TO_LENGTHEN = 1.5
-BURST_PAUSES_PER_HOP = 20  # in bursty air, a round and a few tries at repair take about this many
+ROUND_FRAMES_PER_HOP = 6  # to collect a round and ask once, however little there is to send
 SITE_TO_BASE_MS = 3_000
 
 
@@ -163,7 +163,7 @@ class Steering:
         sites_ms = max(
             (cell.timing.close_ms + SITE_TO_BASE_MS for cell in self.siting.cells.values()), default=0
         )
-        sites_ms += BURST_PAUSES_PER_HOP * Cadence.of(settings).retry_pause_ms * self.depth
+        sites_ms += ROUND_FRAMES_PER_HOP * Cadence.of(settings).frame_ms * self.depth
         present_ms = self.rollout.round_ms
         fitting_ms = longest_round_ms(settings, queries, share, sites_ms)
         self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0

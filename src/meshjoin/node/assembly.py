@@ -18,8 +18,7 @@ GAP_LIST = (
     0x40  # in place of a number: two bytes of the packet's counter follow, then a bit for each frame lacked
 )
 
-REPAIR_WAIT_MS = 1_500  # a packet with gaps holds back later ones for no longer than this
-STALE_MS = 10_000  # one that has been held back this long is dropped: its times could be misread
+STALE_MS = 15_000  # a packet that has been held back this long is dropped: its times could be misread
 _PART_BYTES = 2
 _PARTIAL_BYTES = 16
 
@@ -38,7 +37,8 @@ class _Partial:
 
 
 class Assembly:
-    def __init__(self, pool: Pool) -> None:
+    def __init__(self, pool: Pool, repair_wait_ms: int) -> None:
+        self._repair_wait_ms = repair_wait_ms
         self._pool = pool
         self._partials: dict[
             tuple[int, bool, int], _Partial
@@ -60,6 +60,7 @@ class Assembly:
         gap_list = None
         if header & LAST:
             partial.total, partial.ended_ms = _number(opened) + 1, now_ms
+        if frame.wants_ack:
             lacking = sum(1 << number for number in range(partial.total) if number not in partial.parts)
             if lacking and frame.dst != BROADCAST:
                 gap_list = (key[2] & 0xFFFF).to_bytes(2) + lacking.to_bytes((lacking.bit_length() + 7) // 8)
@@ -75,12 +76,10 @@ class Assembly:
             if len(partial.parts) == partial.total:
                 data = b"".join(part for _, part in sorted(self._forget(key).parts.items()))
                 packets += [data] if now_ms < partial.ended_ms + STALE_MS else []
-            elif key == newest or (
-                partial.total and not key[1] and now_ms < partial.ended_ms + REPAIR_WAIT_MS
-            ):
-                break
-            elif key[2] < newest[2]:
+            elif key[2] < newest[2] and (key[1] or not partial.total or now_ms > partial.ended_ms + STALE_MS):
                 self._forget(key)  # its sender has moved on
+            elif now_ms < partial.ended_ms + self._repair_wait_ms:
+                break
         return packets
 
     def _charge(self, key: tuple[int, bool, int], size_bytes: int) -> None:

@@ -2,7 +2,7 @@
 
 An acknowledgement costs a third of a full frame, and a lost one costs a needless repeat. So a packet
 goes as a *train*: only its last frame is acknowledged, and repeated until it is. If the receiver then
-lacks some of the others it sends a *gap list*, and those are repeated one by one. A repeat is the very
+lacks some of the others it sends a *gap list*, and those go again as a train. A repeat is the very
 same sealed frame, so the replay filter also drops the copies that lost acknowledgements cause.
 """
 
@@ -13,7 +13,7 @@ from meshjoin.deployment import Radio
 from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, LAST, MAX_FRAMES, Assembly, read_gap_list
 from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
-from meshjoin.wire.cadence import PACKET_LIFE_MS, retry_pause_ms
+from meshjoin.wire.cadence import PACKET_LIFE_MS, frame_ms, retry_pause_ms
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import Seal
 
@@ -21,8 +21,9 @@ TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
 is found in under a second."""
 
-GAP_LIST_WAIT_MS = 2_500  # for so long a train is kept, in case part of it is asked for again
-_PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames still to send
+REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
+GAP_LIST_WAIT_MS = 8_000  # if there is room, a train is kept so long in case part of it is asked for
+_PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 _FLOW_BYTES = 16  # kept with each flow, besides the frame in flight
 
 
@@ -33,7 +34,7 @@ class _Packet:
     expires_ms: int
     is_gap_list: bool = False
     counter: int | None = None  # of its first frame, once it has been sealed
-    unsent: list[int] = field(default_factory=list)
+    numbers: list[int] = field(default_factory=list)  # of the frames to send
 
 
 @dataclass(slots=True)
@@ -54,10 +55,9 @@ class Link:
         self.rejected_frames = 0
         self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
-        self._assembly = Assembly(memory.reassembly)
+        self._assembly = Assembly(memory.reassembly, REPAIR_FRAMES * frame_ms(radio))
         self._pool = memory.queue
         self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
-        # Where losses come in spells, a train would be lost whole and quick repeats would all fail.
         self._pause_ms = retry_pause_ms(radio)
         self._flows: dict[int, _Flow] = {}
         self._kept: deque[tuple[int, _Packet]] = deque()  # trains that have been sent, and until when
@@ -77,8 +77,7 @@ class Link:
             return []
         given_up = []
         if acked or dst == BROADCAST:
-            if not flow.packets[0].unsent:
-                self._finish(now_ms, flow.packets.popleft())
+            self._finish(now_ms, flow.packets.popleft())
         elif flow.tries < TRIES:
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
             self._retry(now_ms, flow)
@@ -94,7 +93,7 @@ class Link:
         """Returns the packets from this sender that are now whole, in the order that they were sent."""
         opened = self._seal.open(now_ms, frame)
         if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
-            self.rejected_frames += 1
+            self.rejected_frames += not (opened and opened.is_retry)
             return []
         if opened.payload[0] == GAP_LIST:
             self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
@@ -163,14 +162,14 @@ class Link:
             del self._flows[dst]
             self._pool.give_back(self._flow_bytes)
             return
-        packet, count = flow.packets[0], 1
+        packet = flow.packets[0]
         if packet.counter is None:
-            packet.unsent = list(range(-(-len(packet.data) // self.room_bytes)))
-            packet.counter = self._seal.reserve(now_ms, len(packet.unsent))
-            count = 1 if self._pause_ms else len(packet.unsent)
-        numbers, packet.unsent = packet.unsent[:count], packet.unsent[count:]
-        self.outbox += [self._frame(packet, number, wants_ack=number == numbers[-1]) for number in numbers]
-        flow.frame, flow.with_radio, flow.tries = self.outbox[-1], count, 1
+            packet.numbers = list(range(-(-len(packet.data) // self.room_bytes)))
+            packet.counter = self._seal.reserve(now_ms, len(packet.numbers))
+        self.outbox += [
+            self._frame(packet, number, number == packet.numbers[-1]) for number in packet.numbers
+        ]
+        flow.frame, flow.with_radio, flow.tries = self.outbox[-1], len(packet.numbers), 1
 
     def _frame(self, packet: _Packet, number: int, wants_ack: bool) -> Frame:
         assert packet.counter is not None

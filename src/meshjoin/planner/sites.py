@@ -204,9 +204,7 @@ class Siter:
         """Time for each operand to arrive and cross the site, if all of it passes its predicates."""
         per_frame = frame_bits(self._mesh.deployment.settings.radio)
         cadence = Cadence.of(self._mesh.deployment.settings)
-        crossing_ms = (
-            (4 if shape == Shape.REGION else 1) * (FRAME_MS + cadence.retry_pause_ms) * (holders + 2)
-        )
+        crossing_ms = (4 if shape == Shape.REGION else 1) * max(FRAME_MS, cadence.frame_ms) * (holders + 2)
         store_ms, route_ms = (
             cadence.patience_ms(depth)
             + crossing_ms

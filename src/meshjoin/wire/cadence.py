@@ -15,8 +15,8 @@ SHORTEST_TICK_MS = 5_000
 PACKET_LIFE_MS = 40_000
 """Nothing waits longer than this in one node. Times on the wire are sent modulo a longer span."""
 
-FIRST_WAIT_MS = 1_000
-WAIT_PER_HOP_MS = 450
+FIRST_WAIT_FRAMES = 9
+WAIT_FRAMES_PER_HOP = 4
 LONGEST_WAIT_MS = 14_000
 LONGEST_RETRY_PAUSE_MS = 600
 
@@ -31,7 +31,7 @@ class Cadence:
     columns: int
     survey_ms: int  # from time 0, every node counts its neighbours' beacons
     hello_ms: int  # then, over this long, each tells the base whom it heard
-    retry_pause_ms: int
+    frame_ms: int
 
     @classmethod
     def of(cls, settings: Settings) -> "Cadence":
@@ -43,13 +43,12 @@ class Cadence:
             columns=len(table.columns),
             survey_ms=_clamp(settings.warmup_ms // 15, 10_000, 40_000),
             hello_ms=_clamp(settings.warmup_ms // 5, 15_000, 240_000),
-            retry_pause_ms=retry_pause_ms(settings.radio),
+            frame_ms=frame_ms(settings.radio),
         )
 
     def patience_ms(self, height: int) -> int:
         """How long to wait for word from so many hops away, before taking it that something has failed."""
-        first_ms, hop_ms = FIRST_WAIT_MS + 4 * self.retry_pause_ms, WAIT_PER_HOP_MS + self.retry_pause_ms
-        return min(first_ms + height * hop_ms, LONGEST_WAIT_MS)
+        return min((FIRST_WAIT_FRAMES + height * WAIT_FRAMES_PER_HOP) * self.frame_ms, LONGEST_WAIT_MS)
 
     @property
     def hellos_from_ms(self) -> int:
@@ -58,6 +57,13 @@ class Cadence:
     @property
     def hellos_until_ms(self) -> int:
         return self.hellos_from_ms + self.hello_ms
+
+
+def frame_ms(radio: Radio) -> int:
+    """How long one acknowledged frame takes to cross a link, on average."""
+    success = max(1 - radio.loss, 0.5) ** 2
+    try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) / 1000
+    return round(try_ms / success + 1.5 * radio.loss_burst_ms * (1 - success))
 
 
 def retry_pause_ms(radio: Radio) -> int:

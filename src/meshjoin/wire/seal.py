@@ -23,6 +23,7 @@ class Opened(NamedTuple):
     counter: int
     payload: bytes
     is_new: bool  # later than anything heard from its sender
+    is_retry: bool  # the same as the last, which is what a lost acknowledgement causes
 
 
 class Seal:
@@ -63,13 +64,14 @@ class Seal:
         except InvalidTag:
             return None
         sender = (frame.src, frame.dst == BROADCAST)
-        is_new = counter > self._latest.get(sender, self._floor)
+        latest = self._latest.get(sender, self._floor)
+        is_new = counter > latest
         if is_new:
             self._latest.pop(sender, None)
             self._latest[sender] = counter
             if len(self._latest) > self._senders:
                 self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
-        return Opened(counter, payload, is_new)
+        return Opened(counter, payload, is_new, counter == latest)
 
 
 def _nonce(src: int, dst: int, counter: int) -> bytes:
