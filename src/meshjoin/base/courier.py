@@ -43,6 +43,7 @@ class _Sent(NamedTuple):
     order: Order
     route: list[int]
     bits: float  # there and back
+    issued_ms: int
     expires_ms: int
     was_fenced: bool
 
@@ -84,12 +85,14 @@ class Courier:
             sent = self._sent.pop(station)
             self._reach.answered(now_ms, sent.route if by_its_route else [station], sent.was_fenced)
 
-    def broken(self, now_ms: int, station: int, silent: np.ndarray) -> None:
-        """Nothing that was to go through this station has got there."""
-        behind = [target for target, sent in self._sent.items() if station in sent.route]
+    def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
+        """Nothing that was to go through this station has got there. True if any was sent in this round."""
+        behind = {target: sent for target, sent in self._sent.items() if station in sent.route}
+        silent = muster.silent
         self._reach.fence(now_ms, (target for target in behind if silent[target]))
         for target in behind:
             self._rollout.repeat(target, self._sent.pop(target).order)
+        return any(sent.issued_ms >= muster.end_ms for sent in behind.values())
 
     def next_batch(self, now_ms: int, needs: Needs, live: bool, muster: Muster) -> Dispatches:
         """Asks for `needs`, checks on doubted nodes, and delivers the orders that are owed."""
@@ -124,7 +127,9 @@ class Courier:
         self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
         expires_ms = self._air_free_ms + self._round_trip_ms(orders, routes, bits, packet_bits, muster)
         for station, order in orders.items():
-            self._sent[station] = _Sent(order, routes[station], bits[station], expires_ms, fenced[station])
+            self._sent[station] = _Sent(
+                order, routes[station], bits[station], issued_ms, expires_ms, fenced[station]
+            )
             muster.asked[station] |= bool(order.ask)
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits)
@@ -188,7 +193,7 @@ class Courier:
             * self._tick_ms
         )
         if start_ms < muster.end_ms - muster.round_ms:
-            return Ask(start_ms, end_ms, exact=bool(muster.answered[station]))
+            return Ask(start_ms, end_ms, exact=muster.collecting or bool(muster.answered[station]))
         # Within the latest round, the source's usual claim will do, unless it has made that already.
         band, anything = self._rollout.bands[station], self._ledger.anything[station]
         futile = band is None or any(

@@ -65,8 +65,8 @@ class Intake:
             self._courier.answered(now_ms, station, by_its_route=lane == Lane.REPLY)
 
     def take_broken(self, now_ms: int, sender: int, station: int, downward: bool, muster: Muster) -> None:
-        self._reach.broken(now_ms, sender, station, downward)
-        self._courier.broken(now_ms, station, muster.silent)
+        answers_this_round = self._courier.broken(now_ms, station, muster)
+        self._reach.broken(now_ms, sender, station, is_evidence=downward and answers_this_round)
 
     def _take_claim(self, now_ms: int, station: int, claim: Claim, muster: Muster) -> None:
         topic = claim.topic

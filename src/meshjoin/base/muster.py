@@ -28,12 +28,12 @@ class Muster:
 
     @property
     def silent(self) -> np.ndarray:
-        return self.due & ~self.spoke
+        return self.due & ~self.spoke & (not self.collecting)
 
     def is_over(
         self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
     ) -> bool:
-        silent = (self.silent & ~doubted).sum()
+        silent = (self.due & ~self.spoke & ~doubted).sum()
         if now_ms >= self._latest_ms or not (silent or sites_close_ms):
             return True
         hops = self._depth if silent > FEW_SILENT * self.due.sum() else self._depth // 2

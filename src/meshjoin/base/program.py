@@ -71,6 +71,7 @@ class Base:
         self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), cadence, 0, 0)
         self._last_frame_ms = self._repaired_ms = self._step_at_ms = self.wake_at_ms = now_ms
         self._live_news = self._old_news = True  # since those windows were last looked at
+        self._due = self._muster.due
         self._live_needs: Needs = {}
         self._old_needs: Needs = {}
         self._caught_up_ms = now_ms
@@ -151,24 +152,25 @@ class Base:
             steering.rollout.add_hello(BASE, self._neighbours.hello(placed=True))
             steering.commission(now_ms)
             self._begin_round(now_ms, listening=False)
-        if now_ms >= next_multiple(self._muster.end_ms, steering.rollout.round_ms):
-            self._begin_round(
-                now_ms, listening=reporter.back_ms <= now_ms - now_ms % steering.rollout.round_ms
-            )
+        round_ms = steering.rollout.round_ms
+        if now_ms >= next_multiple(self._muster.end_ms, round_ms):
+            self._begin_round(now_ms, listening=reporter.back_ms <= now_ms - now_ms % round_ms)
         muster, doubted = self._muster, steering.reach.doubted
-        overdue = now_ms >= (reporter.next_deadline_ms() or now_ms + 1)
         if muster.collecting:
             sites_ms = steering.siting.awaited_ms(muster.end_ms, doubted)
-            if not overdue and not muster.is_over(now_ms, self._roll, self._last_frame_ms, doubted, sites_ms):
+            if muster.is_over(now_ms, self._roll, self._last_frame_ms, doubted, sites_ms):
+                muster.collecting = False
+                steering.revise(now_ms, muster)
+                self._open_windows(now_ms)
+            elif not reporter.waiting:
                 return True
-            muster.collecting = False
-            steering.revise(now_ms, muster)
+        overdue = now_ms >= (reporter.next_deadline_ms() or now_ms + 1)
         gathering = (
             now_ms - self._last_frame_ms < GATHER_MS and now_ms - self._repaired_ms < LONGEST_GATHER_MS
         )
         if overdue or not gathering:
             self._repair(now_ms, overdue)
-        return reporter.waiting or self._courier.is_asking(now_ms)
+        return muster.collecting or reporter.waiting or self._courier.is_asking(now_ms)
 
     def _survey_is_over(self, now_ms: int) -> bool:
         everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1
@@ -185,12 +187,17 @@ class Base:
         left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
         self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.depth, left_ms)
         self._muster.collecting = listening
-        self._live_news = self._old_news = True
-        self._old_needs = {}
         self._roll.begin(end_ms)
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)
-        self.reporter.begin_round(now_ms, end_ms, due)
+        self._due = due
+        if not listening:
+            self._open_windows(now_ms)
+
+    def _open_windows(self, now_ms: int) -> None:
+        self._live_news = self._old_news = True
+        self._old_needs = {}
+        self.reporter.open_windows(now_ms, self._muster.end_ms, self._due)
 
     def _repair(self, now_ms: int, overdue: bool) -> None:
         reporter, courier = self.reporter, self._courier
@@ -198,7 +205,8 @@ class Base:
         if reporter.waiting and (self._live_news or overdue):
             self._live_needs, self._live_news = reporter.settle(now_ms), False
         courier.expire(now_ms, self._last_frame_ms)
-        if not reporter.waiting and next_multiple(now_ms, self._muster.round_ms) - now_ms < CLEAR_AIR_MS:
+        round_near = next_multiple(now_ms, self._muster.round_ms) - now_ms < CLEAR_AIR_MS
+        if not reporter.waiting and (round_near or self._muster.collecting):
             return
         needs = self._live_needs if reporter.waiting else {}
         if not (reporter.waiting or courier.is_asking(now_ms)) or now_ms - self._caught_up_ms > STARVED_MS:

@@ -85,14 +85,14 @@ class Reach:
         for station in route:
             self.heard(now_ms, station)
 
-    def broken(self, now_ms: int, sender: int, station: int, downward: bool) -> None:
-        """Only a failure on the way down is evidence: only then is the sender known to be within
+    def broken(self, now_ms: int, sender: int, station: int, is_evidence: bool) -> None:
+        """Only the failure of this round's orders is evidence: only then is the sender known to be within
         reach, and to have had its own radio on just before."""
         self._failed_ms[sender, station], self._out_of_reach = now_ms, None
         if station == BASE:
             return
         self.doubted[station], self.troubled_ms[station] = True, now_ms
-        if downward:
+        if is_evidence:
             there, back = (
                 max(0.0, self._mesh.quality[link] - QUALITY_DOUBT)
                 for link in ((sender, station), (station, sender))

@@ -73,7 +73,8 @@ class Reporter:
             (self._deadline_ms(windows[0]) for windows in self._live.values() if windows), default=None
         )
 
-    def begin_round(self, now_ms: int, end_ms: int, due: np.ndarray) -> None:
+    def open_windows(self, now_ms: int, end_ms: int, due: np.ndarray) -> None:
+        """Those that ended by `end_ms`. The `due` sources have watches, and so should have spoken."""
         self._due = due
         self._catalogue.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalogue.owing}

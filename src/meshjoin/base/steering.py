@@ -35,6 +35,9 @@ REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
 CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
 ROOM_TO_LENGTHEN = 1.5
 ROUND_FRAMES_PER_HOP = 6  # to collect a round and ask once, however little there is to send
+SITE_FAILURES = 3
+SITE_FAILURES_FORGIVEN = 0.5  # by each round without one
+RETREAT_ROUNDS = 30
 SITE_TO_BASE_MS = 3_000
 
 
@@ -61,6 +64,8 @@ class Steering:
         self._poor_links = 0
         self._rounds = 0
         self._crowded_rounds = 0
+        self._site_failures = 0.0
+        self._retreats = self._no_sites_until = 0
         self._was_silent = np.zeros(self.mesh.size, bool)
 
     @property
@@ -110,11 +115,28 @@ class Steering:
             self.usage.note_round(muster.bits > QUIET_BITS, muster.spoke, self.siting.sited)
         round_ms = self._choose_round_ms(muster)
         broken_site = self.siting.depends_on(self.reach.down)
-        if changed or broken_site or round_ms != rollout.round_ms or self._rounds % REPLACE_ROUNDS == 0:
-            self._place(round_ms, must=changed or broken_site or round_ms != rollout.round_ms)
+        if self._sites_keep_failing(muster):
+            self.siting.run([])
+        elif self._rounds >= self._no_sites_until:
+            must = (
+                changed or broken_site or round_ms != rollout.round_ms or self._rounds == self._no_sites_until
+            )
+            if must or self._rounds % REPLACE_ROUNDS == 0:
+                self._place(round_ms, must)
         rollout.set_bands(now_ms, self._choose_bands(muster), round_ms)
         self._choose_parents(now_ms, muster)
         self.batteries.save()
+
+    def _sites_keep_failing(self, muster: Muster) -> bool:
+        """Sites keep to a timetable, which harsh air can defeat round after round. The slow path then
+        carries their whole load as well, so even a forced strategy falls back on bands for a while."""
+        failed = self.siting.awaited_ms(muster.end_ms, self.reach.doubted) > 0
+        self._site_failures = max(0.0, self._site_failures + (1 if failed else -SITE_FAILURES_FORGIVEN))
+        if self._site_failures < SITE_FAILURES:
+            return False
+        self._site_failures, self._retreats = 0, self._retreats + 1
+        self._no_sites_until = self._rounds + RETREAT_ROUNDS * 2 ** min(self._retreats - 1, 6)
+        return True
 
     def _refresh_mesh(self) -> None:
         if self._links_changed or len(self.reach.poor_links) != self._poor_links:
