@@ -94,14 +94,20 @@ class Courier:
             self._rollout.repeat(target, self._sent.pop(target).order)
         return any(sent.issued_ms >= muster.end_ms for sent in behind.values())
 
-    def next_batch(self, now_ms: int, needs: Needs, live: bool, muster: Muster) -> Dispatches:
-        """Asks for `needs`, checks on doubted nodes, and delivers the orders that are owed."""
+    def next_batch(self, now_ms: int, needs: Needs, deadline_ms: int | None, muster: Muster) -> Dispatches:
+        """Asks for `needs`, checks on doubted nodes, and delivers the orders that are owed.
+
+        There is a deadline as long as some window awaits its first report.
+        """
+        live = deadline_ms is not None
         reach, awaited = self._reach, self._awaited().keys()
         issued_ms = now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
         asked = {station for station, spans in needs.items() if spans} - awaited
         pings = reach.worth_a_ping(now_ms) - awaited
         # When something has gone wrong, short packets that carry nothing else cross the mesh soonest.
-        hurry = live and (muster.silent | muster.asked | reach.doubted)[list(needs)].any()
+        hurry = live and bool(
+            muster.collecting or (muster.silent | muster.asked | reach.doubted)[list(needs)].any()
+        )
         owed = set[int]()
         if now_ms >= self._air_free_ms and not hurry and (asked or not live):
             owed = self._rollout.owed - awaited - reach.in_the_way(now_ms)
@@ -125,32 +131,27 @@ class Courier:
         )
         self._issued_ms = issued_ms
         self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
-        expires_ms = self._air_free_ms + self._round_trip_ms(orders, routes, bits, packet_bits, muster)
+        trip_ms = self._round_trip_ms(orders, routes, bits, packet_bits)
+        if deadline_ms is not None:  # leave time for another try
+            trip_ms = min(trip_ms, max(trip_ms // 2, (deadline_ms - self._air_free_ms) // 3))
+        expires_ms = self._air_free_ms + trip_ms
         for station, order in orders.items():
             self._sent[station] = _Sent(
                 order, routes[station], bits[station], issued_ms, expires_ms, fenced[station]
             )
             muster.asked[station] |= bool(order.ask)
         self._charge(now_ms, parent, orders, bits)
-        return self._packer.pack(issued_ms, orders, routes, packet_bits)
+        return self._packer.pack(issued_ms, orders, routes, packet_bits, hurry)
 
     def _round_trip_ms(
-        self,
-        orders: dict[int, Order],
-        routes: dict[int, list[int]],
-        bits: np.ndarray,
-        packet_bits: int,
-        muster: Muster,
+        self, orders: dict[int, Order], routes: dict[int, list[int]], bits: np.ndarray, packet_bits: int
     ) -> int:
         """Answers wait for each other on the way back, and each hop passes on whole packets. A dead relay
         is reported, not timed out, so this can be generous: asking twice only lengthens the queues."""
         hops = max(len(routes[station]) for station in orders)
         busiest_bits = np.bincount([routes[station][0] for station in orders], bits[list(orders)]).max()
         train_frames = (hops * min(packet_bits, busiest_bits) + busiest_bits) / self._frame_bits
-        timed_out = (muster.asked & ~self._reach.doubted)[list(orders)].any()
-        return int(
-            (10 + 2 * hops + TRAIN_FRAME_SHARE * train_frames) * self._frame_ms * (1.3 if timed_out else 1)
-        )
+        return int((10 + 2 * hops + TRAIN_FRAME_SHARE * train_frames) * self._frame_ms)
 
     def _awaited(self) -> dict[int, _Sent]:
         return {station: sent for station, sent in self._sent.items() if sent.order.wants_reply}

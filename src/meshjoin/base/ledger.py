@@ -9,6 +9,7 @@ that is proved once stays proved, whatever plan runs later.
 from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -46,6 +47,7 @@ class Ledger:
 
     def narrow(self, station: int, span: Span) -> None:
         if span.end_ms > self._floor_ms:
+            span = span._replace(start_ms=max(span.start_ms, self._floor_ms))  # as no older reading is kept
             self._spans[station] = _overlay(self._spans[station], span)
             self._unsaved_spans.append((station, span))
             self._touch(station)
@@ -105,10 +107,14 @@ class Ledger:
         self._unsaved_readings, self._unsaved_spans = [], []
 
     def forget_before(self, floor_ms: int) -> None:
-        """No window that is open, or that will open, starts before this."""
-        self._floor_ms = max(self._floor_ms, floor_ms)
+        """No open window starts before this. A query that had to wait for the base can move it back."""
+        lowered, self._floor_ms = floor_ms < self._floor_ms, floor_ms
+        if lowered:
+            self._restore()
         for spans, times, values in zip(self._spans, self._times, self._values, strict=True):
             del spans[: bisect_right(spans, floor_ms, key=_end_of)]
+            if spans and spans[0].start_ms < floor_ms:
+                spans[0] = spans[0]._replace(start_ms=floor_ms)
             old = bisect_left(times, floor_ms)
             del times[:old], values[: old * self._width]
 
@@ -117,13 +123,15 @@ class Ledger:
         self.changed_at[station] = self.version
 
     def _restore(self) -> None:
-        for chunk in self._store.readings_since(self._floor_ms, self._width):
-            for station, ts, *values in chunk.tolist():
+        unsaved = list(self._unsaved_readings), list(self._unsaved_spans)
+        chunks = (chunk.tolist() for chunk in self._store.readings_since(self._floor_ms, self._width))
+        for chunk in chain(chunks, unsaved[:1]):
+            for station, ts, *values in chunk:
                 self.add_readings(station, [(ts, tuple(values))])
         for batch in self._store.evidence_since(self._floor_ms):
             for station, (start_ms, end_ms, unseen, lost) in batch:
                 self.narrow(station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), lost))
-        self._unsaved_readings, self._unsaved_spans = [], []
+        self._unsaved_readings, self._unsaved_spans = unsaved
 
 
 def _end_of(span: Span) -> int:

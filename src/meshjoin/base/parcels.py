@@ -7,7 +7,7 @@ from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.downward import order_bits
 from meshjoin.wire.messages import Branch, Dispatch, Order
 
-DISPATCH_BITS = 20
+DISPATCH_BITS = 21
 
 Dispatches = list[tuple[int, Dispatch]]
 """Each with the node that it goes to first."""
@@ -27,7 +27,12 @@ class Packer:
         )
 
     def pack(
-        self, issued_ms: int, orders: Mapping[int, Order], routes: Mapping[int, list[int]], packet_bits: int
+        self,
+        issued_ms: int,
+        orders: Mapping[int, Order],
+        routes: Mapping[int, list[int]],
+        packet_bits: int,
+        hurry: bool,
     ) -> Dispatches:
         """Routes are by station, from the first hop. A packet grows past `packet_bits` only where a
         new one would be mostly route."""
@@ -46,4 +51,8 @@ class Packer:
             for hop in hops[:-1]:
                 branch = branch.onward.setdefault(self._nodes[hop], Branch(None, {}))
             branch.onward[self._nodes[station]], previous = Branch(orders[station], {}), hops
-        return [(node, Dispatch(issued_ms, branch)) for root in roots for node, branch in root.onward.items()]
+        return [
+            (node, Dispatch(issued_ms, branch, hurry))
+            for root in roots
+            for node, branch in root.onward.items()
+        ]

@@ -182,7 +182,7 @@ class Base:
         """If the base was not `listening` when the round ended, nobody's silence means anything."""
         steering, round_ms = self.steering, self.steering.rollout.round_ms
         end_ms = now_ms // round_ms * round_ms
-        due = np.array([band is not None for band in steering.rollout.bands])
+        due = steering.rollout.watching
         queries = [entry.join.query for entry in self._catalogue.owing]
         left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
         self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.depth, left_ms)
@@ -214,7 +214,7 @@ class Base:
                 self._old_needs, self._old_news = reporter.catch_up(now_ms), False
             self._caught_up_ms = now_ms
             needs = {s: needs.get(s, []) + self._old_needs.get(s, []) for s in {*needs, *self._old_needs}}
-        dispatches = courier.next_batch(now_ms, needs, reporter.waiting, self._muster)
+        dispatches = courier.next_batch(now_ms, needs, reporter.next_deadline_ms(), self._muster)
         if dispatches:
             self.steering.rollout.save()
         for node, dispatch in dispatches:

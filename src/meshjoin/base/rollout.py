@@ -44,6 +44,7 @@ class Rollout:
         self.uninstalled: set[int] = set()
         self._places_due = set(saved.get("places_due", ()))
         self._watches_due = set(saved.get("watches_due", ()))
+        self._waking: set[int] = set()  # silent until their watch is sent
         self._next_part: dict[int, int] = {}
         reassembly_bytes = Budget.of(deployment.settings.hardware.ram_bytes).reassembly_bytes
         self._part_bytes = min(DUTY_PART_BYTES, reassembly_bytes // 2)
@@ -57,6 +58,13 @@ class Rollout:
     def owed(self) -> set[int]:
         """The stations that have something to be told."""
         return self._places_due | self._watches_due | self._next_part.keys()
+
+    @property
+    def watching(self) -> np.ndarray:
+        """The sources that have been told to speak each round."""
+        watching = np.array([band is not None for band in self.bands])
+        watching[list(self._waking)] = False
+        return watching
 
     def next_serial(self) -> int:
         self.serial, self._unsaved = self.serial + 1, True
@@ -83,6 +91,8 @@ class Rollout:
     def set_bands(self, now_ms: int, bands: Bands, round_ms: int) -> None:
         for station, band in enumerate(bands):
             if band != self.bands[station] or (band is not None and round_ms != self.round_ms):
+                if self.bands[station] is None:
+                    self._waking.add(station)
                 self.bands[station] = None if band is None else self.watches[station].give(now_ms, band)
                 self._watches_due.add(station)
                 self._unsaved = True
@@ -131,6 +141,7 @@ class Rollout:
             duty = self._take_part(station)
         self._places_due.discard(station)
         self._watches_due.discard(station)
+        self._waking.discard(station)
         self._unsaved |= bool(place or watch)
         return Order(place, watch, duty=duty)
 

@@ -67,6 +67,9 @@ class Link:
         fits = len(data) <= MAX_FRAMES * self.room_bytes
         return fits and self._queue(now_ms, _Packet(dst, data, now_ms + PACKET_LIFE_MS), first=False)
 
+    def is_sending_to(self, dst: int) -> bool:
+        return dst in self._flows
+
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> list[bytes]:
         """Returns the packets for `dst`, if it has to be given up."""
         flow = self._flows.get(dst)

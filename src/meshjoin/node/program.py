@@ -201,16 +201,18 @@ class Node:
             self._enrol_at_ms = min(self._enrol_at_ms, NEVER if self._enrolled_with is not None else now_ms)
 
     def _on_dispatch(self, now_ms: int, src: int, dispatch: Dispatch) -> None:
-        issued_ms, branch = dispatch
+        issued_ms, branch, hurry = dispatch
         if now_ms - issued_ms > PACKET_LIFE_MS:
             return
         self._relay.way_back = src
         for neighbour, onward in branch.onward.items():
             self._link.send(
-                now_ms, neighbour, packet.encode(Dispatch(issued_ms, onward), now_ms, self._cadence)
+                now_ms, neighbour, packet.encode(dispatch._replace(branch=onward), now_ms, self._cadence)
             )
         facts = self._obey(now_ms, issued_ms, branch.order) if branch.order else []
-        if facts or branch.wants_reply:
+        if hurry:
+            self._relay.hurry_replies(now_ms, facts)
+        elif facts or branch.wants_reply:
             repliers = [neighbour for neighbour, onward in branch.onward.items() if onward.wants_reply]
             self._relay.expect_replies(now_ms, repliers, branch.height, facts)
 

@@ -94,6 +94,15 @@ class Relay:
             waiting.due_ms = max(waiting.due_ms, now_ms + self._cadence.patience_ms(height))
         self._rearm()
 
+    def hurry_replies(self, now_ms: int, facts: list[Fact]) -> None:
+        """Adds this node's own answer, and stops waiting for anyone's."""
+        self._repliers.clear()
+        if facts or (Lane.REPLY, None) in self._waiting:
+            self._add(now_ms, (Lane.REPLY, None), facts, 0, HOLD_MS)
+        if waiting := self._waiting.get((Lane.REPLY, None)):
+            waiting.due_ms = min(waiting.due_ms, now_ms + HOLD_MS)
+        self._rearm()
+
     def add_reply(self, now_ms: int, src: int, facts: list[Fact], height: int, last: bool) -> None:
         waiting = self._add(now_ms, (Lane.REPLY, None), facts, height, HOLD_MS)
         if waiting and self._repliers - {src} and any(isinstance(fact, Broken) for fact in facts):
@@ -168,6 +177,9 @@ class Relay:
         dst = self._next_hop(now_ms, key, waiting)
         if dst is None and lane == Lane.DETOUR and now_ms - waiting.since_ms < NO_ROUTE_HOLD_MS:
             waiting.due_ms = now_ms + HELLO_HOLD_MS
+            return
+        if dst is not None and self._link.is_sending_to(dst):
+            waiting.due_ms = now_ms + HOLD_MS // 3  # it could only queue, so it may as well gather more
             return
         del self._waiting[key]
         self._memory.queue.give_back(waiting.size_bytes + _WAITING_BYTES)

@@ -16,6 +16,7 @@ MAX_DEPTH = 200
 
 def write_dispatch(out: BitWriter, dispatch: Dispatch, cadence: Cadence) -> None:
     out.put(dispatch.issued_ms // ISSUE_STEP_MS % (1 << ISSUE_BITS), ISSUE_BITS)
+    out.flag(dispatch.hurry)
     id_bits = max(1, _largest_id(dispatch.branch).bit_length())
     out.put(id_bits - 1, 4)
     _write_branch(out, dispatch.branch, id_bits, dispatch.issued_ms // cadence.tick_ms, cadence)
@@ -24,8 +25,8 @@ def write_dispatch(out: BitWriter, dispatch: Dispatch, cadence: Cadence) -> None
 def read_dispatch(source: BitReader, now_ms: int, cadence: Cadence) -> Dispatch:
     latest = (now_ms + CLOCK_SKEW_MS) // ISSUE_STEP_MS
     issued_ms = unwrap(source.take(ISSUE_BITS), ISSUE_BITS, latest) * ISSUE_STEP_MS
-    id_bits = source.take(4) + 1
-    return Dispatch(issued_ms, _read_branch(source, id_bits, issued_ms // cadence.tick_ms, cadence, 0))
+    hurry, id_bits = source.flag(), source.take(4) + 1
+    return Dispatch(issued_ms, _read_branch(source, id_bits, issued_ms // cadence.tick_ms, cadence, 0), hurry)
 
 
 def order_bits(order: Order, id_bits: int, tick: int, cadence: Cadence) -> int:

@@ -209,6 +209,7 @@ class Branch(NamedTuple):
 class Dispatch(NamedTuple):
     issued_ms: int  # a multiple of ISSUE_STEP_MS
     branch: Branch
+    hurry: bool = False  # answers are not to wait for each other on the way back
 
 
 ISSUE_STEP_MS = 100
