@@ -1,0 +1,90 @@
+"""The ledger against a model that keeps one entry for every millisecond."""
+
+from pathlib import Path
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from meshjoin.base.ledger import Ledger, Span
+from meshjoin.base.store import Store
+from meshjoin.wire.band import NOTHING, everything, meet
+from tests.stories.mesh import deployment_of
+
+DEPLOYMENT = deployment_of("base", "rain")
+GAUGE, END_MS = 1, 24
+ANYTHING = everything(1)
+
+times = st.integers(0, END_MS)
+stretches = st.lists(times, min_size=2, max_size=2, unique=True).map(sorted)
+bands = st.just(NOTHING) | st.lists(st.integers(0, 5), min_size=2, max_size=2).map(
+    lambda e: (tuple(sorted(e)),)
+)
+spans = st.builds(lambda stretch, band: Span(*stretch, band), stretches, bands) | stretches.map(
+    lambda stretch: Span(*stretch, ANYTHING, lost=True)
+)
+
+
+def new_store():
+    return Store(Path(":memory:"), durable=False)
+
+
+def by_moment(ledger, start_ms=0, end_ms=END_MS):
+    found = ledger.unseen(GAUGE, start_ms, end_ms)
+    moments = {ms: (s.unseen, s.lost) for s in found for ms in range(s.start_ms, s.end_ms)}
+    assert list(moments) == sorted(moments) and len(moments) == sum(s.end_ms - s.start_ms for s in found)
+    return moments
+
+
+def truth(start_ms, end_ms):
+    return [(ts, (ts * 7 % 5,)) for ts in range(start_ms, end_ms)]
+
+
+@given(st.lists(spans, max_size=12), stretches)
+def test_each_moment_is_bounded_by_all_that_was_said_of_it_before_and_after_a_restart(said, asked):
+    store, model = new_store(), dict.fromkeys(range(*asked), (ANYTHING, False))
+    ledger = Ledger(DEPLOYMENT, store, 0)
+    for span in said:
+        ledger.narrow(GAUGE, span)
+        for ms in model.keys() & range(span.start_ms, span.end_ms):
+            model[ms] = meet(model[ms][0], span.unseen), model[ms][1] or span.lost
+    ledger.save()
+    expected = {ms: entry for ms, entry in model.items() if entry[0]}
+    assert by_moment(ledger, *asked) == by_moment(Ledger(DEPLOYMENT, store, 0), *asked) == expected
+
+
+steps = st.one_of(
+    st.tuples(st.just("answer"), stretches),
+    st.tuples(st.just("forget"), times),
+    st.tuples(st.just("restart"), times),
+    st.just(("save", None)),
+)
+
+
+@given(st.lists(steps, max_size=14))
+def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and_stores_each_once(story):
+    store = new_store()
+    ledger = Ledger(DEPLOYMENT, store, 0)
+    for step, argument in story:
+        if step == "answer":
+            ledger.add_readings(GAUGE, truth(*argument))
+            ledger.narrow(GAUGE, Span(*argument, NOTHING))
+        elif step == "forget":
+            ledger.forget_before(argument)
+        elif step == "restart":
+            ledger = Ledger(DEPLOYMENT, store, argument)
+        else:
+            ledger.save()
+        held, lacking = ledger.readings_of(GAUGE, 0, END_MS), by_moment(ledger)
+        assert held == sorted(set(held) & set(truth(0, END_MS)))
+        assert {ts for ts, _ in held} | lacking.keys() == set(range(END_MS))
+    ledger.save()
+    stored = [ts for chunk in store.readings_since(0, 1) for ts in chunk[:, 1].tolist()]
+    assert len(stored) == len(set(stored))
+
+
+def test_a_floor_that_moves_back_lets_older_answers_in():
+    ledger = Ledger(DEPLOYMENT, new_store(), 10)
+    ledger.forget_before(0)
+    ledger.add_readings(GAUGE, truth(0, END_MS))
+    ledger.narrow(GAUGE, Span(0, END_MS, NOTHING))
+    assert (ledger.readings_of(GAUGE, 0, END_MS), by_moment(ledger)) == (truth(0, END_MS), {})

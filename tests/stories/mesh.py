@@ -1,0 +1,192 @@
+"""A small mesh that a test can run, water, harm and look into. Times here are in seconds."""
+
+from dataclasses import replace
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import numpy as np
+
+from meshjoin.base.archive import Archive
+from meshjoin.base.store import Report
+from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
+from meshjoin.emulator.virtual import Simulation
+from meshjoin.node.link import Link
+from meshjoin.node.pools import Memory
+from meshjoin.query.statements import statement_name
+from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
+from meshjoin.verify.verdict import Verdict, verify
+from meshjoin.wire import packet
+from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.messages import Bundle, Claim
+
+WARMUP_S = 240
+PERIOD_MS = 10_000
+DRY = {"rain": 0.0, "soil": 40.0}
+STORM = {"rain": 9.0, "soil": 97.0}
+RADIO, HARDWARE = Radio(), Hardware()
+
+
+def query(name="flash_flood", select=None, where="r.mm > 8 AND s.saturation >= 95", within_m=200, size_s=30):
+    return f"""CREATE QUERY {name} AS
+    SELECT {select or "r.node AS gauge, r.ts AS rain_ts, r.mm, s.node AS probe, s.ts AS soil_ts"}
+    FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, {within_m}) WHERE {where}
+    WINDOW TUMBLING (SIZE {size_s} SECONDS)"""
+
+
+FLASH_FLOOD = query()
+
+
+def line_of(*kinds: str, **options) -> "Mesh":
+    """Each node hears only the next in line."""
+    return columns_of(*kinds, **options)
+
+
+def columns_of(*columns: str, **options) -> "Mesh":
+    """Nodes are numbered as they are written. Each hears its own column and the next, so with
+    `columns_of("base", "relay relay", "rain soil")` there is a way around either relay."""
+    return Mesh(deployment_of(*columns, **options))
+
+
+def deployment_of(*columns: str, seconds=480, burst=1, radio=RADIO, hardware=HARDWARE, batteries_j=None):
+    """Windows are owed for `seconds` after the warm-up."""
+    places = [
+        (kind, 180 * x, 10 * y) for x, kinds in enumerate(columns) for y, kind in enumerate(kinds.split())
+    ]
+    stations = tuple(
+        Station(node, *place, {"battery_j": batteries_j.get(node, 21_600)} if batteries_j else {})
+        for node, place in enumerate(places)
+    )
+    tables = {
+        "rain": Table("rain", PERIOD_MS, burst, (Column("mm", 5, 1),)),
+        "soil": Table("soil", PERIOD_MS, 1, (Column("saturation", 5, 1),)),
+    }
+    times_ms = WARMUP_S * 1000, (WARMUP_S + seconds) * 1000
+    return Deployment(Settings("story", tables, *times_ms, hardware=hardware, radio=radio), stations)
+
+
+class Mesh:
+    def __init__(self, deployment: Deployment) -> None:
+        self.deployment = deployment
+        self._scratch = TemporaryDirectory(prefix="meshjoin-story-")
+        self.folder = Path(self._scratch.name) / "run"
+        self._times = {
+            s.node: np.arange(s.node * 701 % PERIOD_MS + 1, deployment.settings.finish_ms, PERIOD_MS)
+            for s in deployment.stations
+            if s.kind in DRY
+        }
+        self._noise = 0
+
+    def bursting(self, from_s: float, until_s: float) -> "Mesh":
+        """In that span the gauges sample at their declared burst."""
+        step_ms = PERIOD_MS // self.deployment.settings.tables["rain"].burst
+        for node in self.nodes_of("rain"):
+            self._times[node] = np.union1d(
+                self._times[node], np.arange(from_s * 1000, until_s * 1000, step_ms)
+            )
+        return self
+
+    def noisy(self, tenths: int) -> "Mesh":
+        """Each reading is up to this much above what `measure` says."""
+        self._noise = tenths
+        return self
+
+    def running(self, *queries: str | ScheduledQuery, strategy="auto", seed=1, until_s=WARMUP_S) -> "Mesh":
+        """In dry weather, up to the start of the first window."""
+        scheduled = tuple(ScheduledQuery(statement_name(q), q) if isinstance(q, str) else q for q in queries)
+        traces = {node: Trace(ts, np.zeros((len(ts), 1), np.int16)) for node, ts in self._times.items()}
+        self.scenario = Scenario(self.folder, self.deployment, seed, frozenset(), scheduled, (), None, traces)
+        self.simulation = Simulation(self.scenario, self.folder, strategy, seed)
+        self.archive = Archive(self.simulation.store_path, self.deployment)
+        self.measure(**DRY)
+        return self.run_to(until_s)
+
+    @property
+    def now_s(self) -> float:
+        return self.simulation.now_ms / 1000
+
+    @property
+    def base(self):
+        return self.simulation.base
+
+    def node(self, node: int):
+        return self.simulation.nodes[node]
+
+    def nodes_of(self, kind: str) -> list[int]:
+        return [station.node for station in self.deployment.stations if station.kind == kind]
+
+    def site(self) -> tuple[int, ...]:
+        """The holders of the cell that stores the most sources."""
+        return max(self.base.steering.siting.cells.values(), key=lambda cell: len(cell.sources[0])).holders
+
+    def parent_of(self, node: int) -> int:
+        return self.base.steering.rollout.parent[node]
+
+    def radio_mj(self, node: int) -> float:
+        return self.simulation.world.medium.transceivers[node].spent_mj
+
+    def measure(self, at: list[int] | None = None, **levels: float) -> None:
+        """From now on the sensors of each table, or only those `at`, measure this."""
+        for kind, level in levels.items():
+            for node in (node for node in self.nodes_of(kind) if at is None or node in at):
+                sensor = self.simulation.world.motes[node].sensor
+                ts, values = sensor.trace.ts, sensor.trace.values.copy()
+                later = ts >= sensor.due_ms
+                noise = np.random.default_rng(node).integers(0, self._noise + 1, len(ts))
+                values[later, 0] = round(10 * level) + noise[later]
+                sensor.trace = Trace(ts, values)
+
+    def run_to(self, time_s: float) -> "Mesh":
+        self.simulation.run_until(round(time_s * 1000))
+        return self
+
+    def run_until(self, condition, within_s=120) -> None:
+        assert self.simulation.run_until(self.simulation.now_ms + within_s * 1000, condition), (
+            "it never happened"
+        )
+
+    def fault(self, kind: str, *nodes: int, for_s: float | None = None, when=None) -> None:
+        if when:
+            self.run_until(when)
+        now_ms = self.simulation.now_ms
+        self.simulation.inject(Fault(now_ms, for_s and now_ms + round(for_s * 1000), kind, nodes))
+
+    def overhear(self) -> list[tuple[int, int, Claim]]:
+        """A list that fills with (sender, addressee, claim) for every claim that is sent from now on."""
+        claims, links, settings = [], {}, self.deployment.settings
+
+        def on_frame(frame):
+            now_ms, ear = self.simulation.now_ms, frame.src if frame.dst == BROADCAST else frame.dst
+            if ear not in links:
+                links[ear] = Link(ear, self.simulation.key, settings.radio, Memory(1 << 20), 0)
+            for data in links[ear].on_frame(now_ms, frame):
+                message = packet.decode(data, now_ms, Cadence.of(settings))
+                facts = message.facts if isinstance(message, Bundle) else []
+                claims.extend((frame.src, frame.dst, fact) for fact in facts if isinstance(fact, Claim))
+
+        self.simulation.eavesdrop(on_frame)
+        return claims
+
+    def reports(self, window_s: float | None = None) -> list[Report]:
+        """All so far, or the revisions of the window that starts then."""
+        reports = self.archive.reports(limit=1 << 30)
+        return [r for r in reports if window_s is None or r.window_start == window_s * 1000]
+
+    def story_of(self, window_s: float) -> list[tuple[int, dict[int, str]]]:
+        """For each revision of that window: the rows that it adds, and whom it names and why."""
+        return [(r.rows, dict(zip(r.missing, r.causes, strict=True))) for r in self.reports(window_s)]
+
+    def verdict(self) -> Verdict:
+        """Runs to the end, and checks the whole run against every promise."""
+        simulation, motes = self.simulation, self.simulation.world.motes
+        simulation.run_until(self.deployment.settings.finish_ms)
+        simulation.finish()
+        measured = replace(self.scenario, readings={node: motes[node].sensor.trace for node in self._times})
+        return verify(measured, self.folder, simulation.world.outages)
+
+    def keeps_every_promise(self) -> None:
+        assert [str(violation) for violation in self.verdict().violations] == []
+
+
+def complete(rows: int) -> tuple[int, dict[int, str]]:
+    return rows, {}
