@@ -20,12 +20,11 @@ from meshjoin.node.relay import PACKET_FRAMES
 from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.energy import Traffic, frame_bits, full_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route
-from meshjoin.planner.rounds import air_bits_per_s
+from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
 from meshjoin.wire.band import contains
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
-TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each frame of a train
 STRAGGLER_MS = 1_000  # while answers keep coming, the rest are probably queued behind them...
 LONGEST_EXTRA_WAIT_MS = 6_000  # ...but not for longer than this
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice

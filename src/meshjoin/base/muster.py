@@ -6,13 +6,20 @@ from meshjoin.node.roll import Roll
 from meshjoin.wire.cadence import Cadence
 
 QUIET_MS = 700  # with no frame for this long, the air has emptied
-FEW_SILENT = 0.1  # of those due. With more, a whole branch may still be on its way
+SLOW_ROUND = 1.4  # times what was expected
+FEW_HOPS = 2  # more, for a detour
 LONGEST_SHARE = 0.6  # of the time to the deadline. The rest is for repair
 
 
 class Muster:
     def __init__(
-        self, end_ms: int, round_ms: int, due: np.ndarray, cadence: Cadence, depth: int, time_left_ms: int
+        self,
+        end_ms: int,
+        round_ms: int,
+        due: np.ndarray,
+        cadence: Cadence,
+        expected_ms: int,
+        time_left_ms: int,
     ) -> None:
         self.end_ms, self.round_ms = end_ms, round_ms
         self.due = due
@@ -23,7 +30,7 @@ class Muster:
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
         self._cadence = cadence
-        self._depth = depth
+        self._expected_ms = int(SLOW_ROUND * expected_ms) + cadence.patience_ms(FEW_HOPS)
         self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)
 
     @property
@@ -36,9 +43,7 @@ class Muster:
         silent = (self.due & ~self.spoke & ~doubted).sum()
         if now_ms >= self._latest_ms or not (silent or sites_close_ms):
             return True
-        hops = self._depth if silent > FEW_SILENT * self.due.sum() else self._depth // 2
         wait_ms = max(
-            sites_close_ms + self._cadence.patience_ms(hops),
-            self._cadence.patience_ms(roll.height) * bool(roll.awaited),
+            sites_close_ms + self._expected_ms, self._cadence.patience_ms(roll.height) * bool(roll.awaited)
         )
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)

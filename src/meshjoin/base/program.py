@@ -185,7 +185,7 @@ class Base:
         due = steering.rollout.watching
         queries = [entry.join.query for entry in self._catalogue.owing]
         left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
-        self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.depth, left_ms)
+        self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.collect_ms, left_ms)
         self._muster.collecting = listening
         self._roll.begin(end_ms)
         steering.reach.begin_round(end_ms)

@@ -32,6 +32,7 @@ BURST_BAN_MS = 3_000
 FIRST_RECHECK_MS = 240_000  # a node that is down and that nothing waits for is tried ever more rarely
 SILENT_HOPS = 2.5  # what it costs a route to pass through a node that has missed its round
 UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
+DOUBTED_HOPS = 60.0  # or through one that has just failed someone: only if there is no other way
 FENCE_FROM_NODES = 12
 FENCE_LIFE_MS = 150_000
 FENCE_OPENS_HOPS = 3
@@ -129,7 +130,7 @@ class Reach:
         }
 
     def routes(self, now_ms: int, cost: np.ndarray, parent: list[int], silent: np.ndarray) -> np.ndarray:
-        """A tree down from the base that may end at a doubted or fenced node, but passes through none.
+        """A tree down from the base that may end at a node that is down or fenced, but passes through none.
 
         It prefers nodes that have been heard in this round to those that should have been and were not.
         """
@@ -139,7 +140,9 @@ class Reach:
             below = wider
         risk = (SILENT_HOPS * silent + UNHEARD_HOPS * below) * (self.heard_ms < self._round_end_ms)
         cost = cost + risk[mesh.src] * mesh.tries
-        no_transit = self.doubted | self.fenced(now_ms)
+        cost += DOUBTED_HOPS * self.doubted[mesh.src]
+        no_transit = self.fenced(now_ms)
+        no_transit[self.down] = True
         cost[no_transit[mesh.src] | self._proved_down()[mesh.dst] | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]
 

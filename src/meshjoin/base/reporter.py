@@ -153,7 +153,8 @@ class Reporter:
                     window.latest = report
 
     def _report(self, now_ms: int, window: Window) -> Report | None:
-        """None if a revision would say nothing new."""
+        """None if a revision would say nothing new. That nothing more will come is news, also to a base
+        that restarts: it would otherwise reopen the window, long after its evidence was let go."""
         join, view, before = window.entry.join, self._view(window), window.latest
         causes = self._name_missing(now_ms, window, view)
         i, j = join.matches(view.readings, view.readings)
@@ -164,7 +165,7 @@ class Reporter:
         )
         if before is None:
             self._usage.note_window(join, view.readings.station[np.union1d(i, j)])
-        elif (before.missing, before.total_rows) == (sorted(causes), total_rows):
+        elif len(window.wanted) and (before.missing, before.total_rows) == (sorted(causes), total_rows):
             return None
         return Report(
             report=self._store.last_report + 1,

@@ -22,7 +22,7 @@ from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
 from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import place
-from meshjoin.planner.rounds import air_bits_per_s, longest_round_ms
+from meshjoin.planner.rounds import collect_ms, longest_round_ms
 from meshjoin.planner.routes import Tree, number_slots
 from meshjoin.planner.season import choose_leads
 from meshjoin.planner.strategy import Strategy
@@ -34,7 +34,7 @@ from meshjoin.wire.messages import Hello
 REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
 CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
 ROOM_TO_LENGTHEN = 1.5
-ROUND_FRAMES_PER_HOP = 6  # to collect a round and ask once, however little there is to send
+REPAIR_FRAMES_PER_HOP = 5  # to ask, find a relay dead, and ask again
 SITE_FAILURES = 3
 SITE_FAILURES_FORGIVEN = 0.5  # by each round without one
 RETREAT_ROUNDS = 30
@@ -54,6 +54,7 @@ class Steering:
         self.usage = Usage(deployment)
         self.outlook = Outlook(catalogue.season.typical, catalogue.season.has_typical)
         self.price = np.ones(self.mesh.size)
+        self.collect_ms = 0  # that the next round is expected to take
         self.sent_bits = np.zeros(self.mesh.size)  # by station, in the latest round that it spoke in
         self._deployment = deployment
         self._catalogue = catalogue
@@ -67,10 +68,6 @@ class Steering:
         self._site_failures = 0.0
         self._retreats = self._no_sites_until = 0
         self._was_silent = np.zeros(self.mesh.size, bool)
-
-    @property
-    def depth(self) -> int:
-        return int(depths(np.array(self.rollout.parent)).max())
 
     def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
         rollout = self.rollout
@@ -98,6 +95,7 @@ class Steering:
         )
         tree.grow()
         self.rollout.commission(number_slots(self.mesh, tree.parent))
+        self.collect_ms = collect_ms(self.mesh, np.array(tree.parent), full_bits(self._deployment, round_ms))
         self.rollout.set_parents(tree.parent)
         self.rollout.set_bands(now_ms, ship_all(self._deployment, joins), round_ms)
         self._joins = None
@@ -181,11 +179,12 @@ class Steering:
 
     def _choose_round_ms(self, muster: Muster) -> int:
         settings, queries = self._deployment.settings, [join.query for join in self._joins or ()]
-        share = muster.bits.sum() / air_bits_per_s(settings.radio) * 1000 / muster.round_ms
+        share = collect_ms(self.mesh, np.array(self.rollout.parent), muster.bits) / muster.round_ms
         sites_ms = max(
             (cell.timing.close_ms + SITE_TO_BASE_MS for cell in self.siting.cells.values()), default=0
         )
-        sites_ms += ROUND_FRAMES_PER_HOP * Cadence.of(settings).frame_ms * self.depth
+        hops = depths(self.mesh.tree(BASE, self.mesh.tries)[1]).max()
+        sites_ms += REPAIR_FRAMES_PER_HOP * Cadence.of(settings).frame_ms * hops
         present_ms = self.rollout.round_ms
         fitting_ms = longest_round_ms(settings, queries, share, sites_ms)
         self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0
@@ -238,6 +237,7 @@ class Steering:
         tree = Tree(self.mesh, rollout.parent, bits, self.batteries.spent_mj(now_ms), shunned)
         tree.adjust(rollout.owed)
         self.price = tree.price
+        self.collect_ms = collect_ms(self.mesh, np.array(tree.parent), bits)
         rollout.set_parents(
             [old if new == NO_PARENT else new for old, new in zip(rollout.parent, tree.parent, strict=True)]
         )

@@ -144,7 +144,7 @@ class Link:
         for packet in (*(flow.packets if flow else ()), *(packet for _, packet in self._kept)):
             if packet.dst == dst and packet.counter is not None and packet.counter & 0xFFFF == counter_bits:
                 again = [number for number in numbers if number * self.room_bytes < len(packet.data)]
-                if again:
+                if again and not packet.is_gap_list:  # under another header, it would reuse its nonce
                     copy = _Packet(dst, packet.data, packet.expires_ms, False, packet.counter, again)
                     self._queue(now_ms, copy, first=True)
                 return

@@ -88,13 +88,18 @@ def route(parent: np.ndarray | list[int], station: int) -> list[int]:
     return hops
 
 
+def sums_to_root(parent: np.ndarray, own: np.ndarray) -> np.ndarray:
+    """By station: the sum of `own` along its route, itself and the root included."""
+    total, above = own.copy(), parent
+    while (more := above != NO_PARENT).any():
+        total += more * own[above]
+        above = np.where(more, parent[above], NO_PARENT)
+    return total
+
+
 def depths(parent: np.ndarray) -> np.ndarray:
     """By station: hops to the root of its tree."""
-    depth, above = np.zeros(len(parent), int), parent
-    while (more := above != NO_PARENT).any():
-        depth += more
-        above = np.where(more, parent[above], NO_PARENT)
-    return depth
+    return sums_to_root(parent, np.ones(len(parent), int)) - 1
 
 
 def _shrink(heard: np.ndarray, length_m: np.ndarray) -> np.ndarray:

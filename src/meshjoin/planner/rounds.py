@@ -3,12 +3,17 @@
 import math
 from collections.abc import Iterable
 
+import numpy as np
+
 from meshjoin.deployment import Radio, Settings
-from meshjoin.planner.energy import frame_bits
+from meshjoin.node.relay import PACKET_FRAMES
+from meshjoin.planner.energy import carried_by, frame_bits
+from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.query.model import Query
-from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence
+from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms
 
 COLLECT_AND_REPAIR_MS = 30_000
+TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each further frame of a train
 HOPS_SHARING_AIR = 2.2  # near the base, a frame takes the same air on its last hops
 
 
@@ -27,10 +32,24 @@ def time_left_ms(settings: Settings, queries: Iterable[Query], round_ms: int) ->
     return settings.deadline_ms - max(waits)
 
 
+def collect_ms(mesh: Mesh, parent: np.ndarray, bits: np.ndarray) -> int:
+    """How long a round takes when nothing fails: its slowest branch, or the air at the base."""
+    radio = mesh.deployment.settings.radio
+    frames = np.ceil(carried_by(parent, bits) / frame_bits(radio))
+    senders = np.flatnonzero((frames > 0) & (parent != NO_PARENT))
+    tries = 1 / mesh.quality[senders, parent[senders]] / mesh.quality[parent[senders], senders]
+    hop_ms = np.zeros(mesh.size)
+    hop_ms[senders] = 1 + TRAIN_FRAME_SHARE * (np.minimum(frames[senders], PACKET_FRAMES) - 1)
+    hop_ms[senders] *= frame_ms(radio) * np.maximum(1, tries * (1 - radio.loss) ** 2)
+    branch_ms = sums_to_root(parent, hop_ms).max()
+    tail_ms = max(0, frames[senders].max(initial=0) - PACKET_FRAMES) * TRAIN_FRAME_SHARE * frame_ms(radio)
+    return int(max(branch_ms + tail_ms, bits.sum() / air_bits_per_s(radio) * 1000))
+
+
 def longest_round_ms(
     settings: Settings, queries: list[Query], busy_share: float = 0, busy_ms: float = 0
 ) -> int:
-    """Collecting takes `busy_ms`, plus `busy_share` of the round. A third of the time is kept for repair."""
+    """A round and its repair take `busy_ms` plus `busy_share` of its length. Half as much is kept spare."""
     tick_ms = Cadence.of(settings).tick_ms
     for round_ms in range(MAX_ROUND_TICKS * tick_ms, tick_ms, -tick_ms):
         needed_ms = max(min(COLLECT_AND_REPAIR_MS, tick_ms), 1.5 * (busy_ms + busy_share * round_ms))

@@ -119,6 +119,8 @@ def _read_section(source: BitReader, into: list[Fact], now_ms: int, cadence: Cad
     if source.flag():
         topic = topic._replace(cell=source.golomb(3) + 1, side=source.take(1), leg=Leg(source.take(2)))
     slots = _read_slots(source)
+    if len(into) + len(slots) > MAX_NODE_ID:
+        raise Malformed("more claims than a mesh has nodes")
     series = {i: series_code.read(source, topic.round_ms, cadence) for i in _read_subset(source, len(slots))}
     marks, confirms = {}, {}
     if topic.leg in _CARRIES_MARKS:
