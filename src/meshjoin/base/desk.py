@@ -16,6 +16,7 @@ from meshjoin.planner.demand import expected_demands
 from meshjoin.planner.energy import spread_mj
 from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.planner.placement import place
+from meshjoin.planner.rounds import longest_round_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name
@@ -63,6 +64,8 @@ class Desk:
             if entry and running:
                 catalogue.update(running._replace(dropped_ms=entry.next_start_ms))
             catalogue.add(record, entry)
+            if entry and record.submitted_ms < now_ms:
+                self._shorten_rounds(now_ms)
         return Decision(record.name, record.admitted, record.reason, record.warning)
 
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None, paused: bool = False) -> None:
@@ -158,6 +161,13 @@ class Desk:
             }
             for i, station in enumerate(stations) if i
         ]  # fmt: skip
+
+    def _shorten_rounds(self, now_ms: int) -> None:
+        """A query that had to wait for the base may owe a window before the round under way would end."""
+        rollout, queries = self._steering.rollout, [entry.join.query for entry in self._catalogue.owing]
+        round_ms = min(rollout.round_ms, longest_round_ms(self._deployment.settings, queries))
+        rollout.set_bands(now_ms, rollout.bands, round_ms)
+        rollout.save()
 
     def _record(self, sql: str, submitted_ms: int) -> QueryRecord:
         number = len(self._catalogue.records) + 1
