@@ -1,0 +1,140 @@
+"""However the flash is treated, a span that the log covers has exactly the readings that were taken."""
+
+from contextlib import suppress
+from random import Random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshjoin.deployment import Column, Hardware, Table
+from meshjoin.emulator.flash import Chip, PowerCut
+from meshjoin.node.log import Log, horizon_ms, record_bytes, saved_times
+
+PERIOD_MS = 10_000
+TABLE = Table("stream", PERIOD_MS, 1, (Column("depth", 5, 2), Column("flow", 5, 0)))
+
+
+class Logger:
+    """A log, and beside it the truth."""
+
+    def __init__(self, records=200):
+        self.flash_bytes = records * record_bytes(TABLE) + 5
+        self.chip, self.now_ms, self.taken = Chip.in_memory(self.flash_bytes), 0, []
+        self.boot()
+
+    def boot(self, after_ms=1):
+        self.wait(after_ms)
+        self.log = Log(self.chip, TABLE, self.flash_bytes, self.now_ms)
+
+    def wait(self, for_ms):
+        self.now_ms = self.chip.now_ms = self.now_ms + for_ms
+
+    def sample(self, count=1, gap_ms=PERIOD_MS):
+        for _ in range(count):
+            self.wait(gap_ms)
+            self.taken.append((self.now_ms, (self.now_ms % 30_011, -len(self.taken))))
+            self.log.append(*self.taken[-1])
+        return self
+
+    def skip(self):
+        self.wait(PERIOD_MS)
+        self.log.append(self.now_ms, None)
+
+    def tear(self, random):
+        self.chip.fail_during_next_sync(random)
+        with suppress(PowerCut):
+            self.sample()
+        self.chip.cut_power()
+        self.boot()
+
+    def scribble(self, random):
+        offset = random.randrange(self.flash_bytes)
+        length = min(random.choice([1, 1, 20, 400]), self.flash_bytes - offset)
+        self.chip.write(offset, random.choice([random.randbytes(length), bytes(length), b"\xff" * length]))
+        self.chip.sync()
+
+    def lose(self, spoil):
+        spoil(self.now_ms)
+        self.boot()
+
+    def covered(self, start_ms=0, end_ms=None):
+        """The spans that the log vouches for, each checked against the truth."""
+        stretches = self.log.read(start_ms, end_ms or self.now_ms + 1, self.now_ms + 1)
+        for from_ms, until_ms, readings in stretches:
+            assert readings == [reading for reading in self.taken if from_ms <= reading[0] < until_ms]
+        return [stretch[:2] for stretch in stretches]
+
+
+def test_skipped_samples_and_bursts_leave_no_hole():
+    logger = Logger().sample(3)
+    logger.skip()
+    logger.sample(20, gap_ms=500)
+    assert logger.covered() == [(1, 50_002)]
+    assert logger.covered(15_000, 45_000) == [(15_000, 45_000)]
+
+
+@pytest.mark.parametrize("outage", [lambda log: log.boot(after_ms=100), lambda log: log.wait(15_000)])
+def test_a_reboot_however_quick_or_a_pause_is_a_hole(outage):
+    logger = Logger().sample(3)
+    outage(logger)
+    first, second = logger.sample(3).covered()
+    assert first == (1, 30_002) and second[0] > first[1]
+
+
+def test_a_ring_that_has_wrapped_covers_its_newest_records_even_after_a_reboot():
+    logger = Logger(records=20).sample(73)
+    assert logger.covered() == [(540_001, 730_002)]
+    logger.boot(after_ms=500)
+    assert logger.sample(2).covered() == [(570_001, 730_002), (730_501, 750_502)]
+    assert saved_times(logger.chip, TABLE, logger.flash_bytes) == [ts for ts, _ in logger.taken[-19:]]
+
+
+def test_any_flipped_bit_costs_only_the_span_around_its_record():
+    for bit in range(8 * record_bytes(TABLE)):
+        logger, offset = Logger().sample(6), 3 * record_bytes(TABLE) + bit // 8
+        logger.chip.write(offset, bytes([logger.chip.read(offset, 1)[0] ^ 1 << bit % 8]))
+        assert logger.covered() == [(1, 20_002), (40_001, 60_002)]
+
+
+def test_a_wiped_log_covers_nothing_of_the_past():
+    logger = Logger().sample(10)
+    logger.lose(logger.chip.wipe)
+    assert logger.sample(2).covered() == [(100_002, 120_003)]
+
+
+def test_a_log_that_was_rolled_back_does_not_cover_what_it_lost():
+    logger = Logger().sample(100)
+    logger.lose(logger.chip.roll_back)
+    assert logger.sample(2).covered() == [(1, 400_002), (1_000_002, 1_020_003)]
+
+
+HARMS = {
+    "sample": lambda logger, random: logger.sample(
+        random.randint(1, 30), random.choice([500, 9_999, PERIOD_MS])
+    ),
+    "skip": lambda logger, random: logger.skip(),
+    "pause": lambda logger, random: logger.wait(random.randint(1, 30_000)),
+    "reboot": lambda logger, random: logger.boot(random.randint(1, 30_000)),
+    "wipe": lambda logger, random: logger.lose(logger.chip.wipe),
+    "rollback": lambda logger, random: logger.lose(logger.chip.roll_back),
+    "tear": Logger.tear,
+    "scribble": Logger.scribble,
+}
+
+
+@settings(max_examples=200, deadline=None)
+@given(st.integers(2, 90), st.lists(st.sampled_from([*HARMS, "sample"]), max_size=25), st.integers())
+def test_no_history_of_harm_yields_a_false_reading_or_covers_a_lost_one(records, harms, seed):
+    logger, random = Logger(records), Random(seed)
+    for harm in harms:
+        HARMS[harm](logger, random)
+        logger.covered()
+        logger.covered(*sorted(random.randint(1, logger.now_ms) for _ in range(2)))
+    assert logger.sample(2).covered()[-1][1] == logger.now_ms + 1
+
+
+def test_a_reading_stays_for_more_than_a_day_at_the_usual_rate():
+    assert horizon_ms(TABLE, Hardware().flash_bytes) >= 24 * 3_600_000
+    logger = Logger(records=Hardware().flash_bytes // record_bytes(TABLE)).sample(8_641)
+    assert logger.covered(1, 30_000) == [(1, 30_000)]
