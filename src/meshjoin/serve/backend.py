@@ -24,24 +24,29 @@ T = TypeVar("T")
 FOLLOW_EVERY_S = 0.1
 STATUS_KEPT_S = 1.0
 PLAN_KEPT_S = 10.0
+PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of the base's time
 STALLED_AFTER_S = 30.0  # the base's clock also stands still while it plans, but never this long
 
 
 class Recent:
-    """Answers that are kept for a time. One is computed at once, however many are asking."""
+    """Answers that are kept for a time. One is computed at once, however many are asking.
 
-    def __init__(self, kept_s: float) -> None:
-        self._kept_s = kept_s
+    After each, none is computed a second time until `rest` times as long as it took has passed.
+    """
+
+    def __init__(self, kept_s: float, rest: float = 0) -> None:
+        self._kept_s, self._rest = kept_s, rest
+        self._rested_s = 0.0
         self._lock = threading.Lock()
         self._answers: dict[Hashable, tuple[float, Any]] = {}
 
     def get(self, key: Hashable, compute: Callable[[], T]) -> T:
         with self._lock:
-            now_s = time.monotonic()
-            self._answers = {k: kept for k, kept in self._answers.items() if now_s - kept[0] < self._kept_s}
-            if key not in self._answers:
-                answer = compute()
-                self._answers[key] = time.monotonic(), answer
+            began_s = time.monotonic()
+            if key not in self._answers or began_s >= max(self._answers[key][0], self._rested_s):
+                answer, ended_s = compute(), time.monotonic()
+                self._answers[key] = ended_s + self._kept_s, answer
+                self._rested_s = ended_s + self._rest * (ended_s - began_s)
             return self._answers[key][1]
 
 
@@ -51,7 +56,7 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment)
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
-        self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S)
+        self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:

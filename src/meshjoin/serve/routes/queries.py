@@ -51,7 +51,10 @@ def get_query(query: Named) -> Query:
 
 @router.get("/queries/{name}/plan", responses=WRONG_STATE)
 def explain_query(backend: Served, query: Named) -> Explanation:
-    """The plan that is running, what the other places would cost, and what has been measured."""
+    """The plan that is running, what the other places would cost, and what has been measured.
+
+    It may be a little old: readers together get only a small share of the base's time.
+    """
     _require(query, "running", "paused", "dropped")
     return backend.explain(query)
 

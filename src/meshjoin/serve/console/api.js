@@ -1,0 +1,50 @@
+// The public API, which is all that the console uses. The token is kept for this tab alone.
+
+const ROOT = "/api/v1";
+const SILENT_STREAM_MS = 20_000; // several keep-alives
+
+export class ApiError extends Error {
+  constructor(status, reason) {
+    super(reason);
+    this.status = status;
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set: (value) => sessionStorage.setItem("token", value),
+};
+
+async function request(method, path, { body, signal } = {}) {
+  const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" };
+  const response = await fetch(ROOT + path, { method, headers, signal, body: JSON.stringify(body) });
+  if (!response.ok) throw new ApiError(response.status, (await response.json()).reason);
+  return response;
+}
+
+export const get = async (path, signal) => (await request("GET", path, { signal })).json();
+export const send = async (method, path, body) => (await request(method, path, { body })).json();
+
+export async function download(report, format) {
+  const response = await request("GET", `/reports/${report}/download?format=${format}`);
+  const link = document.createElement("a");
+  link.download = response.headers.get("Content-Disposition").match(/filename="(.*)"/)[1];
+  link.href = URL.createObjectURL(await response.blob());
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+// EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
+export async function* reportsAfter(number) {
+  const silence = new AbortController();
+  const response = await request("GET", `/stream?after=${number}`, { signal: silence.signal });
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unread = ""; ;) {
+    const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
+    const { value, done } = await reader.read().finally(() => clearTimeout(alarm));
+    if (done) return;
+    const lines = (unread + value).split("\n");
+    unread = lines.pop();
+    yield* lines.filter((line) => line.startsWith("data: ")).map((line) => JSON.parse(line.slice(6)));
+  }
+}

@@ -1,0 +1,62 @@
+// Signs in, and ties each view to its place on the page.
+
+import { token } from "./api.js";
+import { patch } from "./dom.js";
+import { connect } from "./live.js";
+import { startMap } from "./map/canvas.js";
+import { overlay } from "./map/overlay.js";
+import { buildScene } from "./map/scene.js";
+import { editorPanel } from "./panels/editor.js";
+import { emulatorBar } from "./panels/emulator.js";
+import { banner, header } from "./panels/header.js";
+import { healthPanel } from "./panels/health.js";
+import { queryPanel } from "./panels/query.js";
+import { queryList } from "./panels/query-list.js";
+import { onUpdate, selectedQuery, state, update } from "./state.js";
+
+const byId = (id) => document.getElementById(id);
+
+function sidePanel() {
+  if (state.editor) return editorPanel(state.editor);
+  return selectedQuery() ? queryPanel(selectedQuery()) : healthPanel();
+}
+
+async function start() {
+  try {
+    await connect();
+  } catch (error) {
+    byId("sign-in").hidden = false;
+    byId("sign-in-problem").textContent = error.status
+      ? "That token is not valid."
+      : "The base did not answer.";
+    return;
+  }
+  byId("sign-in").hidden = true;
+  byId("console").hidden = false;
+  document.title = `${state.deployment.name} · meshjoin`;
+  const drawMap = startMap(document.querySelector("canvas"));
+  const views = { header, banner, queries: queryList, emulator: emulatorBar, panel: sidePanel };
+  onUpdate((onlyMap) => {
+    const scene = buildScene();
+    drawMap(scene);
+    patch(byId("map-overlay"), overlay(scene));
+    if (onlyMap) return;
+    byId("console").classList.toggle("offline", !state.connected);
+    for (const [id, view] of Object.entries(views)) patch(byId(id), view());
+  });
+  update();
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  token.set(byId("token").value.trim());
+  start();
+};
+
+const given = new URLSearchParams(location.hash.slice(1)).get("token");
+if (given) {
+  token.set(given);
+  history.replaceState(null, "", "/"); // keeps it out of the address bar, and of screenshots
+}
+if (token.get()) start();
+else byId("sign-in").hidden = false;

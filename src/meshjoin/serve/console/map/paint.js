@@ -1,0 +1,164 @@
+// Paints a scene, from the ground up. Shapes of one colour share one path, which keeps it quick.
+
+import { aimedArea } from "../panels/emulator.js";
+import { state } from "../state.js";
+import { COLOURS } from "./palette.js";
+import { view } from "./view.js";
+
+const BASE = 0;
+const HALO_RANGES = 0.4; // of the radio's range: about the ground that one node speaks for
+
+const at = (node) => view.pixelOf(state.stations.get(node));
+const haloPx = () => HALO_RANGES * state.deployment.range_m * view.scale;
+const nodePx = () => Math.max(2.2, Math.min(6, haloPx() / 5));
+
+export function paint(context, scene) {
+  context.lineJoin = context.lineCap = "round";
+  paintGround(context);
+  if (state.layer === "battery") paintHeat(context, scene);
+  if (state.layer === "matches") paintMatches(context, scene);
+  fill(context, discs(scene.missing, haloPx()), hatching(context), 0.5);
+  if (state.showRoutes) paintRoutes(context);
+  if (state.showSites) paintSites(context, scene);
+  paintNodes(context, scene);
+  paintMarks(context, scene);
+}
+
+function fill(context, path, fillStyle, globalAlpha = 1) {
+  Object.assign(context, { fillStyle, globalAlpha }).fill(path);
+}
+
+function stroke(context, path, strokeStyle, lineWidth, globalAlpha = 1) {
+  Object.assign(context, { strokeStyle, lineWidth, globalAlpha }).stroke(path);
+}
+
+function addDisc(path, [x, y], radiusPx) {
+  path.moveTo(x + radiusPx, y);
+  path.arc(x, y, radiusPx, 0, 2 * Math.PI);
+  return path;
+}
+
+function addLine(path, from, to) {
+  path.moveTo(...from);
+  path.lineTo(...to);
+  return path;
+}
+
+const discs = (nodes, radiusPx) =>
+  [...nodes].reduce((path, node) => addDisc(path, at(node), radiusPx), new Path2D());
+
+function hatching(context) {
+  const tile = new OffscreenCanvas(6, 6);
+  stroke(tile.getContext("2d"), addLine(new Path2D(), [0, 6], [6, 0]), COLOURS.missing, 1.2);
+  return context.createPattern(tile, "repeat");
+}
+
+function paintGround(context) {
+  Object.assign(context, { fillStyle: COLOURS.ground, globalAlpha: 1 }).fillRect(
+    0,
+    0,
+    view.width,
+    view.height,
+  );
+  const grid = new Path2D();
+  const stepPx = view.stepM * view.scale;
+  const [originX, originY] = view.pixelOf({ x: 0, y: 0 });
+  for (let x = originX % stepPx; x < view.width; x += stepPx) addLine(grid, [x, 0], [x, view.height]);
+  for (let y = originY % stepPx; y < view.height; y += stepPx) addLine(grid, [0, y], [view.width, y]);
+  stroke(context, grid, COLOURS.grid, 1);
+}
+
+// Deeper where more queries match.
+function paintMatches(context, { matches }) {
+  const most = Math.max(...matches.values());
+  for (const share of [0, 1 / 3, 2 / 3]) {
+    const nodes = [...matches].filter(([, queries]) => queries > share * most).map(([node]) => node);
+    fill(context, discs(nodes, haloPx() * (1 - share / 2)), COLOURS.match, 0.17);
+  }
+}
+
+function paintHeat(context, { colourOf }) {
+  for (const node of state.status.nodes.toSorted((a, b) => b.days_left - a.days_left)) {
+    fill(context, discs([node.node], haloPx() * 0.8), colourOf(node), 0.25);
+  }
+}
+
+// Thicker where more nodes depend on the link.
+function paintRoutes(context) {
+  const behind = new Map();
+  for (let node of state.nodes.values()) {
+    for (let hops = 0; node && node.parent !== null && hops < state.nodes.size; hops++) {
+      behind.set(node, (behind.get(node) ?? 0) + 1);
+      node = state.nodes.get(node.parent);
+    }
+  }
+  for (const [weight, links] of Map.groupBy(behind, ([, nodes]) =>
+    Math.floor(Math.log(nodes) / Math.log(4)),
+  )) {
+    const path = links.reduce(
+      (path, [{ node, parent }]) => addLine(path, at(node), at(parent)),
+      new Path2D(),
+    );
+    stroke(context, path, COLOURS.route, 0.7 + 0.45 * weight, 0.24 + 0.1 * weight);
+  }
+}
+
+// A path is drawn from node to node, and a region outward from its hub.
+function paintSites(context, { cells, plan }) {
+  const [sites, feeds] = [new Path2D(), new Path2D()];
+  for (const { shape, site, stored, routed } of cells) {
+    site.slice(1).forEach((node, index) => addLine(sites, at(site[shape === "path" ? index : 0]), at(node)));
+    for (const node of plan ? [...stored, ...routed] : []) addLine(feeds, at(node), at(site[0]));
+  }
+  stroke(context, feeds, COLOURS.site, 0.6, 0.22);
+  stroke(context, sites, COLOURS.site, 3, 0.9);
+  stroke(
+    context,
+    discs(
+      cells.flatMap(({ site }) => site),
+      nodePx() + 2.5,
+    ),
+    COLOURS.site,
+    1.8,
+  );
+}
+
+// The first table's nodes are triangles, and all others are discs.
+function paintNodes(context, { colourOf }) {
+  const [firstTable] = Object.keys(state.deployment.tables);
+  const size = nodePx();
+  for (const [colour, nodes] of Map.groupBy(state.nodes.values(), colourOf)) {
+    const path = new Path2D();
+    for (const { node } of nodes) {
+      const [x, y] = at(node);
+      if (state.stations.get(node).kind !== firstTable) addDisc(path, [x, y], size * 0.85);
+      else addLine(path, [x, y - size * 1.3], [x + size * 1.2, y + size]).lineTo(x - size * 1.2, y + size);
+    }
+    fill(context, path, colour);
+  }
+}
+
+function paintMarks(context, { missing }) {
+  const [crosses, arm] = [new Path2D(), nodePx() + 0.5];
+  for (const [x, y] of [...missing].map(at)) {
+    addLine(addLine(crosses, [x - arm, y - arm], [x + arm, y + arm]), [x - arm, y + arm], [x + arm, y - arm]);
+  }
+  stroke(context, crosses, COLOURS.ground, 4.5);
+  stroke(context, crosses, COLOURS.missing, 1.8);
+  fill(context, discs([BASE], 9), COLOURS.ground);
+  fill(context, discs([BASE], 4), COLOURS.base);
+  stroke(context, discs([BASE], 8), COLOURS.base, 1.8);
+  const pointed = [state.hovered, state.picked].filter((node) => state.stations.has(node));
+  stroke(context, discs(pointed, nodePx() + 5), COLOURS.base, 1.5);
+  const aim = aimedArea();
+  if (aim) {
+    context.setLineDash([6, 6]);
+    stroke(
+      context,
+      addDisc(new Path2D(), view.pixelOf(aim), Math.max(aim.radiusM * view.scale, 14)),
+      COLOURS.emulator,
+      2,
+    );
+    context.setLineDash([]);
+  }
+}

@@ -1,0 +1,36 @@
+// What each colour on the map means. Red is always a match, and amber always something missing.
+
+export const COLOURS = {
+  ground: "#0a1017",
+  grid: "#ffffff0a",
+  route: "#6f93b8",
+  idle: "#5b7189",
+  bystander: "#2b3948",
+  match: "#ff5468",
+  missing: "#ffb224",
+  site: "#3ddbc4",
+  sources: ["#4aa8ff", "#a5d46a"], // of a plan's two operands
+  base: "#ffffff",
+  emulator: "#b79bff",
+};
+
+export const NODE_STATES = {
+  sending: { colour: "#8fe3ff", meaning: "sends its readings" },
+  quiet: { colour: "#3484d6", meaning: "says only that it is within its band" },
+  dormant: { colour: "#4a5b6e", meaning: "silent: its partners prove it cannot match" },
+  doubted: { colour: "#d8cfae", meaning: "missed its turn, and is being asked" },
+  unreachable: { colour: COLOURS.missing, meaning: "no route to it works" },
+};
+
+// From the shortest life to the longest. Brightness falls steadily, so it reads without colour vision.
+export const HEAT = ["#fff3b0", "#ffb86b", "#e8708a", "#9a4fb5", "#3f4a9e"];
+
+export function heatColour(share) {
+  const place = Math.max(0, Math.min(0.999, share)) * (HEAT.length - 1);
+  const [from, to] = HEAT.slice(Math.floor(place));
+  const channel = (hex, at) => parseInt(hex.slice(at, at + 2), 16);
+  const mixed = [1, 3, 5].map(
+    (at) => channel(from, at) + (channel(to, at) - channel(from, at)) * (place % 1),
+  );
+  return `rgb(${mixed.map(Math.round)})`;
+}

@@ -1,0 +1,69 @@
+// Decides what the map shows, from the state alone. Painting it is another module's business.
+
+import { clock, span } from "../format.js";
+import { runningQueries, state } from "../state.js";
+import { presentOf } from "../windows.js";
+import { COLOURS, NODE_STATES, heatColour } from "./palette.js";
+
+const currentQueries = () => runningQueries().filter((query) => presentOf(query).report);
+
+// How many queries each node matches, in their newest windows.
+export function matchesByNode() {
+  const current = new Set(currentQueries().map(({ name }) => name));
+  const counts = new Map();
+  for (const { report, nodes } of state.matches) {
+    if (current.has(report.query)) for (const node of nodes) counts.set(node, (counts.get(node) ?? 0) + 1);
+  }
+  return counts;
+}
+
+export function daysRange() {
+  const days = state.status.nodes.map((node) => node.days_left);
+  return [Math.min(...days), Math.max(...days)];
+}
+
+// `matches` and `missing` are of one window, or of the present. `plan` is there if a plan is on show.
+export function buildScene() {
+  const subject = chooseSubject();
+  return { matches: new Map(), missing: new Set(), cells: [], ...subject, colourOf: nodeColours(subject) };
+}
+
+function chooseSubject() {
+  const { editor, selected, opened, explanation, status } = state;
+  const unreachable = status.nodes
+    .filter((node) => status.commissioned && node.state === "unreachable")
+    .map(({ node }) => node);
+  const planned = (title, plan) => ({ title, plan, cells: plan?.cells ?? [], missing: new Set(unreachable) });
+  const nodesOf = (report) => report.missing.map(({ node }) => node);
+  if (editor) return planned("Plan of the query being written", editor.explanation?.plan);
+  if (selected && state.tab === "plan") return planned(`Plan of ${selected}`, explanation?.plan);
+  if (selected && !opened) return { title: `${selected} · no data` };
+  if (selected) {
+    return {
+      title: `${selected} · ${span(opened.report)}`,
+      matches: new Map(opened.nodes.map((node) => [node, 1])),
+      missing: new Set(nodesOf(opened.report)),
+      cells: status.cells.filter(({ queries }) => queries.includes(selected)),
+    };
+  }
+  return {
+    title: `All queries · as the base knew it at ${clock(status.now_ms)}`,
+    matches: matchesByNode(),
+    missing: new Set([...unreachable, ...currentQueries().flatMap((q) => nodesOf(presentOf(q).report))]),
+    cells: status.cells,
+  };
+}
+
+function nodeColours({ plan, matches }) {
+  if (state.layer === "battery") {
+    const [least, most] = daysRange();
+    return (node) => heatColour((node.days_left - least) / (most - least || 1));
+  }
+  if (state.layer === "activity") return (node) => NODE_STATES[node.state]?.colour ?? COLOURS.idle;
+  if (plan) {
+    const operands = plan.operands.map(({ sources }) => new Set(sources));
+    return ({ node }) =>
+      COLOURS.sources[operands.findIndex((sources) => sources.has(node))] ?? COLOURS.bystander;
+  }
+  return ({ node }) => (matches?.has(node) ? COLOURS.match : COLOURS.idle);
+}

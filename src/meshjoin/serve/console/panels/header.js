@@ -1,0 +1,108 @@
+// The three things to know at a glance: is it flooding, is the picture whole, and will the batteries last.
+
+import { h } from "../dom.js";
+import { clock, count, nodeName, number } from "../format.js";
+import { matchesByNode } from "../map/scene.js";
+import { runningQueries, state, update } from "../state.js";
+import { presentOf } from "../windows.js";
+
+const tile = (label, kind, value, detail) =>
+  h(
+    `.tile.${kind}`,
+    { role: "status", "aria-label": label },
+    h("small", label),
+    h("b", value),
+    h("span", detail),
+  );
+
+export function header() {
+  const { deployment, status } = state;
+  const present = runningQueries().map(presentOf);
+  return [
+    h(
+      ".brand",
+      h("img", { src: "/console/icon.svg", alt: "" }),
+      h("div", h("h1", deployment.name), h("span", `${count(status.nodes.length, "node")} · ${state.role}`)),
+    ),
+    h(".tiles", matchesTile(present), pictureTile(present), batteryTile()),
+    h(".clock", h("b", clock(status.now_ms)), h("span", phase())),
+  ];
+}
+
+export function banner() {
+  const away = `No contact with the base station since ${clock(state.status.now_ms)}.`;
+  return [
+    !state.connected && h(".alarm", h("b", away), " What you see is old. Reconnecting…"),
+    state.problem &&
+      h(".alarm", state.problem, h("button", { onclick: () => update({ problem: null }) }, "Dismiss")),
+    state.status.warnings.map((warning) => h(".warning", warning)),
+  ];
+}
+
+function phase() {
+  const { deployment, status } = state;
+  if (!state.connected) return "last contact";
+  if (status.now_ms < deployment.warmup_ms) return `mesh forming until ${clock(deployment.warmup_ms)}`;
+  if (status.now_ms > deployment.duration_ms) return "the last window has ended";
+  return deployment.start
+    ? `${new Date(Date.parse(deployment.start) + status.now_ms).toISOString().slice(0, 10)} UTC`
+    : "mesh time";
+}
+
+function matchesTile(present) {
+  const matching = present.filter(({ report }) => report?.total_rows).length;
+  if (matching) {
+    const nodes = matchesByNode().size; // which the next poll brings, a moment after the reports
+    const where = nodes ? `at ${count(nodes, "node")} ` : "";
+    return tile(
+      "Matches",
+      "matches",
+      `${matching} of ${count(present.length, "query", "queries")}`,
+      `${where}in the newest windows`,
+    );
+  }
+  if (present.length && present.every(({ kind }) => kind === "clear")) {
+    return tile("Matches", "clear", "None", "proved, in every query's newest window");
+  }
+  return tile("Matches", "nodata", "Unknown", "none seen, but the picture is not complete");
+}
+
+function pictureTile(present) {
+  const missing = new Set(present.flatMap(({ report }) => report?.missing.map(({ node }) => node) ?? []));
+  const silent = present.filter(({ kind }) => kind === "nodata").length;
+  const waiting = state.status.incomplete_windows;
+  if (missing.size) {
+    const lacking = present.filter(({ kind }) => kind === "incomplete").length;
+    return tile(
+      "Picture",
+      "incomplete",
+      "Incomplete",
+      `${count(missing.size, "node")} missing from ${count(lacking, "query", "queries")}`,
+    );
+  }
+  if (!present.length) return tile("Picture", "nodata", "No data", "no query is running");
+  if (silent) {
+    const value = silent < present.length ? "Partly no data" : "No data";
+    return tile("Picture", "nodata", value, `no recent window for ${count(silent, "query", "queries")}`);
+  }
+  return tile(
+    "Picture",
+    "clear",
+    "Complete",
+    waiting ? `${count(waiting, "earlier window")} still incomplete` : "no source is missing",
+  );
+}
+
+function batteryTile() {
+  const { status, deployment } = state;
+  if (status.now_ms < deployment.warmup_ms)
+    return tile("Batteries", "nodata", "Measuring", "no forecast until the mesh has formed");
+  const isShort = status.days_left + status.now_ms / 86_400_000 < deployment.season_days;
+  const detail = `node ${nodeName(status.weakest_node)} goes first · season is ${number(deployment.season_days)}`;
+  return tile(
+    "Batteries",
+    isShort ? "incomplete" : "clear",
+    count(Math.floor(status.days_left), "day"),
+    detail,
+  );
+}

@@ -1,0 +1,102 @@
+// The health of the mesh: batteries, silent nodes, delay and memory.
+
+import { h } from "../dom.js";
+import { clock, count, days, number, percent, seconds } from "../format.js";
+import { NODE_STATES } from "../map/palette.js";
+import { state } from "../state.js";
+import { bar, figure, nodeChip, section, table } from "./parts.js";
+
+const HOTTEST_SHOWN = 6;
+const SILENT_SHOWN = 60;
+
+export function healthPanel() {
+  return h(
+    ".panel",
+    { "data-key": "health" },
+    h(".heading", h("h2", "Mesh health"), h("span.faint", `strategy ${state.status.strategy}`)),
+    h(".body", delivery(), silent(), activity(), hottest(), memory()),
+  );
+}
+
+function delivery() {
+  const { windows, complete_at_first, incomplete_windows, delay } = state.status;
+  if (!delay) return section("Windows", h("p.faint", "None has been reported yet."));
+  return section(
+    `${count(windows, "window")} reported`,
+    h(
+      ".figures",
+      figure(percent(complete_at_first / windows), "complete at once"),
+      figure(number(incomplete_windows), "awaiting a source"),
+      figure(seconds(delay.p50_ms), "median delay"),
+      figure(seconds(delay.max_ms), `worst; ${seconds(state.deployment.deadline_ms)} allowed`),
+    ),
+  );
+}
+
+function silent() {
+  const { nodes, commissioned } = state.status;
+  const group = (nodeState, kind) => {
+    const found = nodes.filter((node) => node.state === nodeState);
+    const heardMs = Math.max(-1, ...found.map((node) => node.heard_ms ?? -1));
+    const more = found.length - SILENT_SHOWN;
+    return (
+      found.length > 0 && [
+        h(
+          "p.faint",
+          `${number(found.length)} ${nodeState}, ${heardMs < 0 ? "never heard" : `none heard since ${clock(heardMs)}`}`,
+        ),
+        h(
+          ".chips",
+          found.slice(0, SILENT_SHOWN).map(({ node }) => nodeChip(node, kind)),
+          more > 0 && `and ${more} more`,
+        ),
+      ]
+    );
+  };
+  const groups = [group("unreachable", "incomplete"), group("doubted")].filter(Boolean);
+  const none = commissioned
+    ? "None: every node that was due to speak has done so."
+    : "The mesh is still surveying its links.";
+  return section("Silent nodes", commissioned && groups.length ? groups : h("p.faint", none));
+}
+
+function activity() {
+  const { nodes, round_ms } = state.status;
+  const row = ([name, { colour, meaning }]) => [
+    [h("i.dot", { style: { background: colour } }), name],
+    number(nodes.filter((node) => node.state === name).length),
+    h("span.faint", meaning),
+  ];
+  return section(
+    `What nodes do, each round of ${seconds(round_ms)}`,
+    h(".legend-table", table([], Object.entries(NODE_STATES).map(row))),
+  );
+}
+
+function hottest() {
+  const nodes = state.status.nodes.toSorted((a, b) => b.radio_mw - a.radio_mw).slice(0, HOTTEST_SHOWN);
+  const row = (node) => [
+    nodeChip(node.node),
+    days(node.days_left),
+    percent(node.battery_j / state.stations.get(node.node).battery_j),
+    node.radio_mw.toFixed(3),
+    bar(node.radio_mw / (nodes[0].radio_mw || 1)),
+  ];
+  return section("Hottest nodes", table(["node", "days left", "battery", "radio mW", ""], nodes.map(row)));
+}
+
+function memory() {
+  const { ram_bytes } = state.deployment;
+  const fullest = state.emulated.memory.reduce((a, b) => (b.peak_ram_bytes > a.peak_ram_bytes ? b : a));
+  return h(
+    "section.emulated",
+    h("h3", "Memory · from the emulator"),
+    h(
+      "p",
+      `At most ${number(fullest.peak_ram_bytes)} of ${number(ram_bytes)} bytes, at node `,
+      nodeChip(fullest.node),
+    ),
+    bar(fullest.peak_ram_bytes / ram_bytes),
+    h("p.faint", "Nodes do not report this: a real base would not know it."),
+  );
+}

@@ -1,0 +1,48 @@
+// Every query, with what it says now and its recent windows. The order never changes under the pointer.
+
+import { h } from "../dom.js";
+import { number } from "../format.js";
+import { select } from "../selection.js";
+import { state } from "../state.js";
+import { presentOf, windowsOf } from "../windows.js";
+import { openEditor } from "./editor.js";
+import { operatorButton, timeline } from "./parts.js";
+
+const WINDOWS_SHOWN = 30;
+const STATES = ["running", "paused", "dropped", "refused"];
+
+export function queryList() {
+  const queries = state.queries.toSorted((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state));
+  return [
+    h(
+      ".heading",
+      h("h2", "Queries"),
+      operatorButton(".primary", "New query", () => openEditor()),
+    ),
+    h(".list", queries.length ? queries.map(entry) : h("p.faint", "There are no queries yet.")),
+    h(
+      ".key",
+      [
+        ["clear", "no matches"],
+        ["matches", "matches"],
+        ["incomplete", "incomplete"],
+        ["clear.revised", "revised"],
+        ["nodata", "no data"],
+      ].map(([kind, label]) => h("span", h(`i.window.${kind}`), label)),
+    ),
+  ];
+}
+
+function entry(query) {
+  const { kind, text, report } = presentOf(query);
+  const partial = report?.total_rows ? `≥ ${number(report.total_rows)} · incomplete` : "Incomplete";
+  const isSelected = query.name === state.selected;
+  const onclick = () => select(isSelected ? null : query.name);
+  return h(
+    "button.query",
+    { "data-key": query.name, "aria-pressed": isSelected, onclick },
+    h("span.name", { title: query.name }, query.name),
+    h(`span.verdict.${kind}`, { title: text }, kind === "incomplete" ? partial : text),
+    h(".timeline", timeline(windowsOf(query.name).slice(-WINDOWS_SHOWN))),
+  );
+}

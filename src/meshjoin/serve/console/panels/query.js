@@ -1,0 +1,89 @@
+// One query: its controls, its timeline of windows, its plan and its text.
+
+import { send } from "../api.js";
+import { h } from "../dom.js";
+import { clock, seconds } from "../format.js";
+import { refresh } from "../live.js";
+import { pin, select, showTab } from "../selection.js";
+import { attempt, state } from "../state.js";
+import { presentOf, windowsOf } from "../windows.js";
+import { openEditor } from "./editor.js";
+import { choices, notice, operatorButton, timeline } from "./parts.js";
+import { planView } from "./plan.js";
+import { windowView } from "./window.js";
+
+const TABS = { windows: "Windows", plan: "Plan", sql: "SQL" };
+
+export function queryPanel(query) {
+  const heading = h(
+    ".heading",
+    h("h2", query.name),
+    h(`span.state.${query.state}`, query.state),
+    h("button.close", { "aria-label": "Close", onclick: () => select(null) }, "×"),
+  );
+  return h(
+    ".panel",
+    { "data-key": `query ${query.name}` },
+    heading,
+    h(
+      ".body",
+      query.state === "refused"
+        ? [notice("problem", h("b", "Refused"), query.reason), sqlView(query), h(".row", controls(query))]
+        : [
+            h(".row.spread", choices(TABS, state.tab, showTab), h(".row", controls(query))),
+            { windows: windowsView, plan: runningPlanView, sql: sqlView }[state.tab](query),
+          ],
+    ),
+  );
+}
+
+function controls(query) {
+  const change = (method, suffix) => () =>
+    attempt(() => send(method, `/queries/${query.name}${suffix}`).then(refresh));
+  if (["dropped", "refused"].includes(query.state))
+    return operatorButton("", "Edit and submit", () => openEditor(query.sql));
+  const drop = () => confirm(`Drop ${query.name}? It will watch no more windows.`) && change("DELETE", "")();
+  return [
+    query.state === "running"
+      ? operatorButton("", "Pause", change("POST", "/pause"))
+      : operatorButton("", "Resume", change("POST", "/resume")),
+    operatorButton("", "Replace", () => openEditor(query.sql, query.name)),
+    operatorButton(".danger", "Drop", drop),
+  ];
+}
+
+function windowsView(query) {
+  const windows = windowsOf(query.name);
+  const { kind, text } = presentOf(query);
+  const explained =
+    query.state === "running" && !windows.length
+      ? "The first window begins once the mesh has formed, and two minutes after the query was submitted."
+      : "Nothing is known about the present.";
+  return [
+    kind === "nodata" &&
+      notice("nodata", h("b", text), `${explained} This does not mean that nothing matches.`),
+    windows.length > 0 &&
+      h(
+        "section",
+        h(
+          ".row.spread",
+          h("h3", `Windows of ${seconds(query.size_ms)} since ${clock(windows[0].window_start_ms)}`),
+          state.pinned
+            ? h("button.link", { onclick: () => pin(null) }, "Follow the newest")
+            : h("span.faint", "following the newest"),
+        ),
+        h(".timeline.large", timeline(windows, { chosen: state.opened?.report, choose: pin })),
+      ),
+    state.opened && windowView(state.opened),
+  ];
+}
+
+function runningPlanView(query) {
+  if (!state.explanation) return h("p.faint", "Asking the planner…");
+  return [
+    query.warning && notice("incomplete", h("b", "Warning"), query.warning),
+    planView(state.explanation.plan),
+  ];
+}
+
+const sqlView = (query) => h("pre.sql", query.sql);

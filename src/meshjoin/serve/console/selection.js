@@ -1,0 +1,59 @@
+// Fetches the details of what the operator is looking at: a query's plan, and one window's rows.
+// An answer that comes after they have moved on is thrown away.
+
+import { get } from "./api.js";
+import { attempt, selectedQuery, state, update } from "./state.js";
+import { keyOf, windowsOf } from "./windows.js";
+
+export const PAGE_ROWS = 50;
+const PLAN_FRESH_MS = 15_000;
+
+let explainedAtMs = 0;
+
+export function select(name) {
+  update({ selected: name, explanation: null, opened: null, pinned: null, editor: null, tab: "windows" });
+  attempt(followSelection);
+}
+
+export function showTab(tab) {
+  update({ tab });
+  attempt(followSelection);
+}
+
+// With no report, goes back to following the newest window.
+export function pin(report, offset = 0) {
+  update({ pinned: report && { key: keyOf(report), offset } });
+  attempt(followSelection);
+}
+
+export async function followSelection() {
+  const query = selectedQuery();
+  if (!query || query.state === "refused") return;
+  await (state.tab === "plan" ? fetchPlan(query) : fetchWindow());
+}
+
+function wanted() {
+  const windows = windowsOf(state.selected);
+  const pinned = windows.find((report) => keyOf(report) === state.pinned?.key);
+  return { number: (pinned ?? windows.at(-1))?.report, offset: pinned ? state.pinned.offset : 0 };
+}
+
+async function fetchWindow() {
+  const { number, offset } = wanted();
+  const isSame = (other) => other?.number === number && other?.offset === offset;
+  if (!number || isSame(state.opened)) return;
+  const [page, revisions, { nodes }] = await Promise.all(
+    [`rows?offset=${offset}&limit=${PAGE_ROWS}`, "revisions", "matches"].map((part) =>
+      get(`/reports/${number}/${part}`),
+    ),
+  );
+  const isStillWanted = state.pinned ? isSame(wanted()) : page.report.query === state.selected;
+  if (isStillWanted) update({ opened: { number, offset, report: page.report, page, revisions, nodes } });
+}
+
+async function fetchPlan({ name, sql }) {
+  if (state.explanation?.plan.sql === sql && Date.now() - explainedAtMs < PLAN_FRESH_MS) return;
+  explainedAtMs = Date.now();
+  const explanation = await get(`/queries/${name}/plan`);
+  if (state.selected === name) update({ explanation });
+}

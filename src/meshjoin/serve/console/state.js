@@ -1,0 +1,67 @@
+// Everything that the console shows. Whoever changes it calls `update`, and all views are redrawn
+// together in the next frame.
+
+export const state = {
+  // As the API last gave it.
+  role: null,
+  deployment: null,
+  stations: new Map(),
+  status: null,
+  nodes: new Map(),
+  queries: [],
+  matches: [],
+  emulated: null,
+  connected: true,
+
+  // As the operator has chosen.
+  layer: "matches",
+  showRoutes: true,
+  showSites: true,
+  selected: null, // a query's name
+  tab: "windows",
+  explanation: null, // of the selected query
+  pinned: null, // one of its windows: { key, offset }. Otherwise the newest is followed.
+  opened: null, // that window: { number, offset, report, page, revisions, nodes }
+  editor: null, // { sql, replacing, explanation, busy }
+  hovered: null, // a node's id
+  picked: null,
+  problem: null, // why the last action failed
+};
+
+let redraw = () => {};
+let frame = null;
+let onlyMap = true;
+
+export const onUpdate = (draw) => (redraw = draw);
+
+export function update(changes = {}) {
+  onlyMap = false;
+  updateMap(changes);
+}
+
+// For dragging, zooming and pointing, which happen in every frame and change no panel.
+export function updateMap(changes = {}) {
+  Object.assign(state, changes);
+  frame ??= requestAnimationFrame(() => {
+    const wasOnlyMap = onlyMap;
+    [frame, onlyMap] = [null, true];
+    redraw(wasOnlyMap);
+  });
+}
+
+export const isOperator = () => state.role === "operator";
+export const selectedQuery = () => state.queries.find((query) => query.name === state.selected);
+export const runningQueries = () => state.queries.filter((query) => query.state === "running");
+
+// Does something on the operator's behalf. If it fails, the banner says why.
+export async function attempt(action) {
+  update({ problem: null });
+  try {
+    await action();
+  } catch (error) {
+    update({
+      problem: error.status ? error.message : "The base station did not answer. Check what took effect.",
+    });
+  }
+  update();
+}

@@ -1,0 +1,51 @@
+// Each query's recent windows, and the one place that decides what may be said of a result.
+//
+// Only a complete window with no rows is ever called "no matches". Anything less sure is
+// "incomplete" or "no data", in other words and other colours.
+
+import { count } from "./format.js";
+import { state } from "./state.js";
+
+export const KEPT_WINDOWS = 120;
+
+const byQuery = new Map();
+
+export const keyOf = (report) => `${report.query_id}/${report.window_start_ms}`;
+
+// A revision of a window that is older than any held would leave a false gap, so it is ignored.
+export function remember(report, isNewest = false) {
+  if (!byQuery.has(report.query)) byQuery.set(report.query, new Map());
+  const windows = byQuery.get(report.query);
+  const known = windows.get(keyOf(report));
+  if (known ? report.revision > known.revision : report.revision === 0 || isNewest) {
+    windows.set(keyOf(report), report);
+  }
+  if (windows.size > KEPT_WINDOWS) windows.delete(keyOf(windowsOf(report.query)[0]));
+}
+
+// The last word on each, oldest first.
+export function windowsOf(name) {
+  return [...(byQuery.get(name)?.values() ?? [])].sort((a, b) => a.window_start_ms - b.window_start_ms);
+}
+
+export function verdictOf(report) {
+  if (report.status !== "complete") {
+    const rows = report.total_rows ? `at least ${count(report.total_rows, "row")}` : "matches unknown";
+    return { kind: "incomplete", text: `Incomplete · ${rows}` };
+  }
+  return report.total_rows
+    ? { kind: "matches", text: count(report.total_rows, "row") }
+    : { kind: "clear", text: "No matches" };
+}
+
+// What is known of a query now, which is nothing unless its newest window is recent.
+export function presentOf(query) {
+  const unknown = (text) => ({ kind: "nodata", text });
+  if (query.state !== "running") return unknown(query.state[0].toUpperCase() + query.state.slice(1));
+  if (!state.connected) return unknown("No data");
+  const report = windowsOf(query.name).at(-1);
+  const isFresh =
+    report && state.status.now_ms <= report.window_end_ms + query.advance_ms + state.deployment.deadline_ms;
+  if (isFresh) return { ...verdictOf(report), report };
+  return unknown(report?.query_id === query.query_id ? "No recent data" : "No data yet");
+}
