@@ -4,12 +4,14 @@ check are open; everything else needs a token, and every failure has the same bo
 
 from importlib.metadata import version
 from pathlib import Path
+from typing import Any
 
 from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.responses import FileResponse, PlainTextResponse
 from fastapi.staticfiles import StaticFiles
 from starlette.exceptions import HTTPException
+from starlette.routing import compile_path
 
 from meshjoin.base.desk import NoSuchQuery
 from meshjoin.serve.backend import Backend
@@ -63,7 +65,9 @@ def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
         response.status_code = 200 if health.status == "ok" else 503
         return health
 
-    @router.get("/metrics", dependencies=[ANY_TOKEN], response_class=PlainTextResponse, responses=NO_TOKEN)
+    text: dict[int | str, dict[str, Any]] = {200: {"content": {"text/plain": {}}}}
+
+    @router.get("/metrics", dependencies=[ANY_TOKEN], response_class=Response, responses=text | NO_TOKEN)
     def get_metrics() -> Response:
         """In Prometheus's text format."""
         return PlainTextResponse(metrics.render())
@@ -71,7 +75,10 @@ def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
     return router
 
 
-async def _explain_failure(_: Request, error: Exception) -> Response:
+async def _explain_failure(request: Request, error: Exception) -> Response:
+    if isinstance(error, HTTPException) and error.status_code == 405:
+        allowed = _methods_at(request)
+        return problem(405, f"this path takes only {allowed}", {"Allow": allowed})
     if isinstance(error, HTTPException):
         return problem(error.status_code, error.detail, dict(error.headers or {}))
     if isinstance(error, RequestValidationError):
@@ -80,3 +87,10 @@ async def _explain_failure(_: Request, error: Exception) -> Response:
     if isinstance(error, NoSuchQuery):  # another operator got there first
         return problem(409, str(error))
     return problem(500, "the service failed: its log has the details")
+
+
+def _methods_at(request: Request) -> str:
+    """The framework would name only those of the first endpoint that has this path."""
+    paths = request.app.openapi()["paths"]
+    found = (methods for path, methods in paths.items() if compile_path(path)[0].match(request.url.path))
+    return ", ".join(next(found, ["get"])).upper()

@@ -34,8 +34,9 @@ export async function followSelection() {
 
 function wanted() {
   const windows = windowsOf(state.selected);
-  const pinned = windows.find((report) => keyOf(report) === state.pinned?.key);
-  return { number: (pinned ?? windows.at(-1))?.report, offset: pinned ? state.pinned.offset : 0 };
+  if (!state.pinned) return { number: windows.at(-1)?.report, offset: 0 };
+  const pinned = windows.find((report) => keyOf(report) === state.pinned.key); // unless it has scrolled away
+  return { number: pinned?.report ?? state.opened?.number, offset: state.pinned.offset };
 }
 
 async function fetchWindow() {

@@ -47,7 +47,6 @@ export function emulatorBar() {
     form.action &&
       h(
         ".row.fields",
-        { "data-key": form.action },
         fields(),
         operatorButton(".strike", "Apply", () => attempt(apply), !aimedArea()),
         h("span.faint", form.outcome),
@@ -55,6 +54,7 @@ export function emulatorBar() {
   ];
 }
 
+// A field keeps its place whatever the action, so that a change of action never loses what is being typed.
 function fields() {
   const field = (label, value, set, placeholder) => {
     const oninput = (event) => {
@@ -80,7 +80,11 @@ function fields() {
       (text) => (state.picked = text === "" ? null : Number(text)),
       "click map",
     ),
-    form.action !== "crash" && field("Radius, m", form.radiusM, (text) => (form.radiusM = text)),
+    h(
+      "div",
+      { hidden: form.action === "crash" },
+      field("Radius, m", form.radiusM, (text) => (form.radiusM = text)),
+    ),
     field(
       "For, s",
       form.durationS,

@@ -1,0 +1,35 @@
+import re
+import shutil
+
+import pytest
+
+from meshjoin.review import joules
+from meshjoin.review.played import as_played
+from meshjoin.review.wiretap import Wiretap, frame_log
+from meshjoin.verify.verdict import measure_energy
+from tests.cli.test_scenario import meshjoin
+
+
+def test_both_accounts_of_the_joules_add_up_to_the_total(run):
+    played = as_played(run, None)
+    energy = measure_energy(played, run)
+    kinds = joules.by_kind(played, run, Wiretap(run, played.deployment.settings).read(frame_log(run)))
+    assert sum(sum(parts.values()) for parts in kinds.values()) == pytest.approx(energy.radio_j)
+    assert sum(ring.radio_j for ring in joules.by_hops(played, energy)) == pytest.approx(energy.radio_j)
+    assert next(iter(kinds)) == "round bundle"
+
+
+def test_the_page_stands_alone_and_judges_the_run_as_it_was_played(run, tmp_path):
+    assert meshjoin("report", run, "--out", tmp_path / "page.html").returncode == 0
+    page = (tmp_path / "page.html").read_text()
+    assert (page.count('class="holds"'), page.count("<svg"), "<creek>" in page) == (8, 5, False)
+    assert not re.findall(r'(?:src|href)="(?!#|data:)', page)
+
+
+def test_a_broken_promise_is_on_the_page_and_in_the_exit_code(run, tmp_path):
+    """Without the record of the storm, the run's rows are false."""
+    moved = shutil.copytree(run, tmp_path / "moved", ignore=shutil.ignore_patterns("readings"))
+    assert "--scenario" in meshjoin("report", moved).stderr
+    reported = meshjoin("report", moved, "--scenario", run.parent / "scenario")
+    assert (reported.returncode, "Broken: exact" in reported.stdout) == (1, True)
+    assert 'class="broken"' in (moved / "report.html").read_text()

@@ -1,0 +1,155 @@
+"""Small meshes with the real service beside their base: one in virtual time, and one of real processes."""
+
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from datetime import UTC, datetime
+
+import httpx
+
+from meshjoin.emulator.virtual import Simulation
+from meshjoin.scenario.generate.build import build_scenario
+from meshjoin.scenario.generate.recipe import Recipe, Weather
+from meshjoin.scenario.model import Fault, Origin, ScheduledQuery
+from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
+from meshjoin.serve.client import Client
+from meshjoin.serve.service import serve
+
+PATIENCE_S = 120  # only a failing test waits this long
+WARMUP_S = 180
+SPEED = 30
+ORIGIN = Origin(51.5, -2.5, datetime(2026, 3, 1, 22, tzinfo=UTC))
+DOWNPOUR = {"rain": {"mm": 25}, "soil": {"saturation": 99}}
+
+
+def flood(name="flood", mm=8):
+    return f"""CREATE QUERY {name} AS
+SELECT r.node AS gauge, r.ts AS rain_ts, r.mm, s.node AS probe, s.ts AS soil_ts
+FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 250)
+WHERE r.mm > {mm} AND s.saturation >= 95
+WINDOW TUMBLING (SIZE 30 SECONDS)"""
+
+
+def dry_basin(folder):
+    """It runs for longer than any test, with one query, and nothing matches until a storm is started."""
+    recipe = Recipe("basin", nodes=20, weather=Weather.DRY, warmup_s=WARMUP_S, duration_s=6 * 3600)
+    return replace(build_scenario(recipe, folder), queries=(ScheduledQuery("flood", flood()),), origin=ORIGIN)
+
+
+def eventually(find):
+    """What `find` returns, once that is true."""
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not (found := find()):
+        assert time.monotonic() < deadline_s, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+class Served:
+    access: Access
+
+    def client(self):
+        return Client(self.access.url, self.access.operator_token)
+
+    def http(self, method, path, token=None, headers=(), **options):
+        headers = {
+            "Authorization": f"Bearer {self.access.operator_token if token is None else token}".strip(),
+            **dict(headers),
+        }
+        url = self.access.url + path
+        return httpx.request(method, url, headers=headers, trust_env=False, timeout=PATIENCE_S, **options)
+
+    def is_up(self):
+        with suppress(httpx.TransportError):
+            return self.http("GET", "/healthz").is_success
+        return False
+
+
+class VirtualMesh(Served):
+    """The service's host. Time passes only when a test says so, on one thread that is the base's loop."""
+
+    def __init__(self, folder, broker=None):
+        self.folder, self._broker = folder, broker
+        self._loop = ThreadPoolExecutor(1)
+        scenario = dry_basin(folder)
+        self._simulation = self._loop.submit(Simulation, scenario, folder).result()
+        self.deployment, self.store_path = scenario.deployment, self._simulation.store_path
+        self.calls = 0
+        self._port = reserve_port(LOOPBACK, 0)
+        self.access = Access.new(*self._port.getsockname())
+        self.advance(1)
+        self.start_service()
+
+    @property
+    def now_ms(self):
+        return self._simulation.now_ms
+
+    def call(self, function):
+        self.calls += 1
+        return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
+
+    def advance(self, seconds):
+        self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
+
+    def rain(self):
+        self._simulation.world.storm(0, 0, 1e6, 10**9, {"rain": {0: 250}, "soil": {0: 990}})
+
+    def cut_off(self, node, for_s):
+        self._simulation.inject(Fault(self.now_ms, self.now_ms + for_s * 1000, "partition", (node,)))
+
+    def start_service(self):
+        self._stop = threading.Event()
+        self._service = threading.Thread(
+            target=serve, args=[self, self.access, ORIGIN, self._broker, self._stop]
+        )
+        self._service.start()
+        eventually(self.is_up)
+
+    def stop_service(self):
+        self._stop.set()
+        self._service.join()
+
+    def close(self):
+        self.stop_service()
+        self._loop.submit(self._simulation.finish).result()
+        self._loop.shutdown()
+        self._port.close()
+
+
+class LiveMesh(Served):
+    def __init__(self, run):
+        self.run, self.access = run, Access.load(run)
+
+
+@contextmanager
+def live_mesh(folder, *options):
+    """`meshjoin run`, as a user starts it."""
+    scenario, run = dry_basin(folder / "scenario"), folder / "run"
+    write_scenario(scenario)
+    command = [
+        sys.executable,
+        "-m",
+        "meshjoin.cli.main",
+        "run",
+        scenario.folder,
+        "--out",
+        run,
+        f"--speed={SPEED}",
+    ]
+    with (
+        (folder / "output").open("w") as output,
+        subprocess.Popen([*command, *options], stdout=output) as process,
+    ):
+        try:
+            eventually((run / ACCESS_NAME).exists)
+            mesh = LiveMesh(run)
+            eventually(lambda: mesh.is_up() and mesh.http("GET", "/api/v1/queries").json())
+            yield mesh
+        finally:
+            process.send_signal(signal.SIGINT)

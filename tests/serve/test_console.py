@@ -1,0 +1,129 @@
+"""The console in headless Chromium, against a mesh of real processes."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from tests.serve.meshes import PATIENCE_S, flood
+from tests.serve.programs import program
+
+OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+MATCH, MISSING = (255, 84, 104), (255, 178, 36)
+HAS_PIXEL = """(colour) => {
+  const canvas = document.querySelector("canvas");
+  const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+  return data.some((_, at) => at % 4 === 0 && colour.every((channel, i) => data[at + i] === channel));
+}"""
+
+
+@pytest.fixture
+def page(live):
+    """Fails the test on any script error, and on any request to another host."""
+    expect.set_options(timeout=PATIENCE_S * 1000)
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=program("chromium"), args=OFFLINE)
+        page, problems = browser.new_page(viewport={"width": 1500, "height": 950}), []
+        page.set_default_timeout(PATIENCE_S * 1000)
+        page.on("pageerror", lambda error: problems.append(error))
+        page.on("request", lambda request: live.access.url in request.url or problems.append(request))
+        yield page
+        browser.close()
+    assert not problems
+
+
+def press(page, name):
+    page.get_by_role("button", name=name, exact=True).click()
+
+
+def tile(page, name):
+    return page.get_by_role("status", name=name).locator("b")
+
+
+def map_shows(page, colour):
+    page.wait_for_function(HAS_PIXEL, arg=list(colour), polling=200)
+
+
+def strike(page, action, node, radius_m, for_s=""):
+    press(page, action)
+    page.get_by_label("At node").fill(str(node))
+    page.get_by_label("Radius").fill(str(radius_m))
+    page.get_by_label("For, s").fill(str(for_s))
+    press(page, "Apply")
+
+
+def test_a_storm_night(live, page):
+    page.goto(live.access.console_url)
+    expect(tile(page, "Matches")).to_have_text("None")
+    assert "token" not in page.url
+    assert not page.evaluate(HAS_PIXEL, list(MATCH))
+
+    press(page, "New query")
+    page.get_by_label("SQL").fill(flood("tonight").replace("r.mm >", "r.inches >"))
+    expect(page.locator("mark")).to_have_text("r.inches")
+    expect(page.get_by_role("button", name="Submit")).to_be_disabled()
+    page.get_by_label("SQL").fill(flood("tonight"))
+    expect(page.get_by_text("days of battery it costs")).to_be_visible()
+    press(page, "Submit")
+    expect(page.locator("#panel h2")).to_have_text("tonight")
+
+    strike(page, "Start a storm", node=0, radius_m=10_000, for_s=20_000)
+    window = page.get_by_role("region", name="Window")
+    expect(window).to_contain_text(re.compile(r"Complete · [\d,]+ rows"))
+    expect(tile(page, "Matches")).to_have_text("2 of 2 queries")
+    map_shows(page, MATCH)
+
+    gauge = window.locator(".rows td").first.inner_text()
+    strike(page, "Cut off an area", node=gauge, radius_m=100)
+    expect(tile(page, "Picture")).to_have_text("Incomplete")
+    page.locator("#panel button.window.incomplete").first.click()
+    expect(window).to_contain_text("Incomplete")
+    expect(window.get_by_role("button", name=gauge, exact=True)).to_be_visible()
+    map_shows(page, MISSING)
+
+    press(page, "Heal")
+    expect(window).to_contain_text(re.compile(r"Complete · [\d,]+ rows.*first.*missing.*complete"))
+    expect(page.locator("#panel .window.revised[aria-pressed=true]")).to_be_visible()
+    expect(tile(page, "Picture")).to_have_text("Complete")
+    with page.expect_download() as download:
+        press(page, "CSV")
+    assert re.fullmatch(r"tonight-.*-r[1-9]\d*-complete.csv", download.value.suggested_filename)
+
+
+def test_a_query_is_paused_resumed_replaced_and_dropped(live, page):
+    page.goto(live.access.console_url)
+    page.locator("button.query").click()
+    press(page, "Plan")
+    expect(page.locator("#panel")).to_contain_text("filter-only")
+    for action, state in (("Pause", "paused"), ("Resume", "running")):
+        press(page, action)
+        expect(page.locator("#panel .state")).to_have_text(state)
+    press(page, "Replace")
+    page.get_by_label("SQL").fill(flood(mm=12))
+    press(page, "Replace")
+    press(page, "SQL")
+    expect(page.locator("pre")).to_contain_text("r.mm > 12")
+    page.once("dialog", lambda dialog: dialog.accept())
+    press(page, "Drop")
+    expect(page.locator("#panel .state")).to_have_text("dropped")
+    expect(tile(page, "Matches")).to_have_text("Unknown")
+
+
+def test_a_viewer_cannot_act_and_never_takes_a_dead_base_for_a_dry_night(live, page):
+    page.goto(live.access.url)
+    page.get_by_label("Token").fill("guess")
+    press(page, "Sign in")
+    expect(page.get_by_text("That token is not valid")).to_be_visible()
+    page.get_by_label("Token").fill(live.access.viewer_token)
+    press(page, "Sign in")
+    expect(page.get_by_role("button", name="New query")).to_be_disabled()
+    expect(tile(page, "Matches")).to_have_text("None")
+
+    with live.client() as client:
+        client.inject("crash", [0], duration_s=300)
+        expect(page.get_by_text("No contact with the base station")).to_be_visible()
+        expect(tile(page, "Matches")).to_have_text("Unknown")
+        expect(tile(page, "Matches")).to_have_text("None")
+        page.locator("button.query").click()
+        expect(page.locator("#panel .window").nth(client.latest()[0].report)).to_be_visible()
+        expect(page.locator("#panel .window.nodata")).to_have_count(0)

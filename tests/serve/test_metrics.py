@@ -1,0 +1,30 @@
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.serve.meshes import eventually
+
+
+def scrape(mesh):
+    families = text_string_to_metric_families(mesh.http("GET", "/metrics", mesh.access.viewer_token).text)
+    return {
+        (s.name.removeprefix("meshjoin_"), *s.labels.values()): s.value for f in families for s in f.samples
+    }
+
+
+def test_counters_agree_with_the_reports_even_after_a_restart(revised, flooded, client):
+    flooded.stop_service()
+    flooded.start_service()
+    figures, reports = scrape(flooded), list(client.reports())
+    assert figures["rows_total", "flood"] == sum(report.rows for report in reports)
+    assert figures["reports_total", "flood", "true", "complete"] == sum(
+        report.revision > 0 and not report.missing for report in reports
+    )
+    assert figures["window_end_seconds", "flood"] == max(report.window_end_ms for report in reports) / 1000
+    assert 0 < figures["report_delay_seconds", "1"] <= 60
+
+
+def test_a_lost_gauge_can_be_alerted_on(flooded, client):
+    assert scrape(flooded)["nodes", "unreachable"] == 0
+    flooded.cut_off(next(client.rows(1))["gauge"], for_s=1_000)
+    flooded.advance(200)
+    eventually(lambda: scrape(flooded)["nodes", "unreachable"] >= 1)
+    assert scrape(flooded)["window_missing_nodes", "flood"] >= 1

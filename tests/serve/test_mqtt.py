@@ -1,0 +1,95 @@
+"""Publishing through a real mosquitto, from a mesh of real processes."""
+
+import getpass
+import json
+import os
+import signal
+import subprocess
+from contextlib import closing
+
+from paho.mqtt.client import Client
+from paho.mqtt.enums import CallbackAPIVersion
+
+from meshjoin.serve.access import LOOPBACK, reserve_port
+from meshjoin.serve.mqtt import CURSOR_NAME
+from tests.emulator.processes.test_driver import pid_of
+from tests.serve.meshes import eventually, live_mesh
+from tests.serve.programs import program
+
+
+class Mosquitto:
+    """It keeps its subscribers' sessions on disk, as a broker must if they are to lose nothing."""
+
+    def __init__(self, folder):
+        self._reserved = reserve_port(LOOPBACK, 0)
+        self.port = self._reserved.getsockname()[1]
+        self._command = [program("mosquitto"), "-c", folder / "mosquitto.conf"]
+        self._command[-1].write_text(
+            f"listener {self.port} {LOOPBACK}\nallow_anonymous true\nuser {getpass.getuser()}\n"
+            f"log_dest none\npersistence true\npersistence_location {folder}/\n"
+        )
+        self.start()
+
+    def start(self):
+        self._process = subprocess.Popen(self._command)
+
+    def stop(self):
+        self._process.terminate()
+        self._process.wait()
+
+    def close(self):
+        self.stop()
+        self._reserved.close()
+
+
+class Consumer:
+    def __init__(self, port):
+        self.messages, subscribed = [], []
+        self._client = client = Client(CallbackAPIVersion.VERSION2, "consumer", clean_session=False)
+        client.on_connect = lambda *_: client.subscribe("basin/reports/#", qos=1)
+        client.on_subscribe = lambda *_: subscribed.append(True)
+        client.on_message = lambda _client, _data, message: self.messages.append(message)
+        client.reconnect_delay_set(1, 1)
+        client.connect_async(LOOPBACK, port)
+        client.loop_start()
+        eventually(lambda: subscribed)
+
+    def reports(self):
+        """With repeats dropped by their id."""
+        return list(
+            {report["id"]: report for report in (json.loads(m.payload) for m in self.messages[:])}.values()
+        )
+
+    def close(self):
+        self._client.disconnect()
+        self._client.loop_stop()
+
+
+def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwhile(tmp_path):
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(Consumer(broker.port)) as consumer,
+        live_mesh(tmp_path, f"--mqtt=mqtt://{LOOPBACK}:{broker.port}/basin") as mesh,
+        mesh.client() as client,
+    ):
+
+        def wait_for_more_reports():
+            last = client.latest()[0].report
+            return next(r for r in client.watch(after=last) if r.report >= last + 3)
+
+        eventually(lambda: consumer.messages and (mesh.run / CURSOR_NAME).exists())
+        for kill_base in (False, True):
+            broker.stop()
+            wait_for_more_reports()
+            assert "meshjoin_mqtt_connected 0" in mesh.http("GET", "/metrics").text
+            if kill_base:
+                last = client.latest()[0].report
+                os.kill(pid_of(mesh.run, 0), signal.SIGKILL)
+                next(r for r in client.watch(after=last) if r.report > last + 3)
+            broker.start()
+            newest = wait_for_more_reports().report
+            eventually(lambda newest=newest: len(consumer.reports()) >= newest)
+
+        published = [report.model_dump(mode="json") for report in client.reports()]
+        assert consumer.reports()[:newest] == published[:newest]
+        assert {message.topic for message in consumer.messages} == {"basin/reports/flood"}
