@@ -22,7 +22,7 @@ from meshjoin.planner.energy import Traffic, frame_bits, full_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
 from meshjoin.wire.band import contains
-from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.cadence import Cadence, next_multiple
 from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
 STRAGGLER_MS = 1_000  # while answers keep coming, the rest are probably queued behind them...
@@ -30,6 +30,7 @@ LONGEST_EXTRA_WAIT_MS = 6_000  # ...but not for longer than this
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
 BACKGROUND_AIR_MS = 5_000
+ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
 HURRIED_FRAMES = 2
 LONGEST_ASK_MS = 1_200_000
 NOTE_BITS = 60
@@ -108,12 +109,13 @@ class Courier:
             muster.collecting or (muster.silent | muster.asked | reach.doubted)[list(needs)].any()
         )
         owed = set[int]()
-        if now_ms >= self._air_free_ms and not hurry and (asked or not live):
+        round_near = next_multiple(now_ms, muster.round_ms) - now_ms < ORDERS_BY_MS and not muster.collecting
+        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asked or not live))):
             owed = self._rollout.owed - awaited - reach.in_the_way(now_ms)
         if issued_ms <= self._issued_ms or not (asked or pings or owed):
             return []
         many = len(asked) + len(owed) > MANY_ORDERS
-        parent, fenced = self._routes(now_ms, many, muster.silent), reach.fenced(now_ms)
+        parent, fenced = self._routes(now_ms, many, muster), reach.fenced(now_ms)
         if stranded := [station for station in asked if parent[station] == NO_PARENT]:
             pings |= reach.in_the_way(now_ms) - awaited
             reach.fence(now_ms, (station for station in stranded if fenced[station]))
@@ -215,13 +217,13 @@ class Courier:
         )
         return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
-    def _routes(self, now_ms: int, many: bool, silent: np.ndarray) -> np.ndarray:
-        mesh, parent = self._steering.mesh, self._rollout.parent
+    def _routes(self, now_ms: int, many: bool, muster: Muster) -> np.ndarray:
+        mesh, parent = self._steering.mesh, np.array(self._rollout.parent)
         if many:
-            cost = mesh.tries * np.where(np.array(parent)[mesh.dst] == mesh.src, 0.6, 1.0)
+            cost = mesh.tries * np.where(parent[mesh.dst] == mesh.src, 0.6, 1.0)
         else:
             cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE))
-        return self._reach.routes(now_ms, cost, parent, silent)
+        return self._reach.routes(now_ms, cost, parent, muster)
 
     def _charge(self, now_ms: int, parent: np.ndarray, orders: dict[int, Order], bits: np.ndarray) -> None:
         mesh = self._steering.mesh

@@ -1,5 +1,7 @@
 """Takes each fact that reaches the base to the part that keeps it."""
 
+from collections.abc import Sequence
+
 from meshjoin.base.courier import Courier
 from meshjoin.base.ledger import Ledger, Span
 from meshjoin.base.muster import Muster
@@ -7,7 +9,8 @@ from meshjoin.base.steering import Steering
 from meshjoin.deployment import Deployment
 from meshjoin.planner.energy import QUIET_BITS
 from meshjoin.wire import series
-from meshjoin.wire.band import NOTHING
+from meshjoin.wire.band import NOTHING, Band, around, contains
+from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import (
     Battery,
@@ -22,7 +25,7 @@ from meshjoin.wire.messages import (
     Leg,
     Logged,
 )
-from meshjoin.wire.series import Reading
+from meshjoin.wire.series import Reading, Series
 
 NAMING_BITS = 2
 
@@ -50,6 +53,7 @@ class Intake:
                 self._take_sifted(station, fact)
             case Claim():
                 self._take_claim(now_ms, station, fact, muster)
+                muster.by_tree[station] |= lane == Lane.ROUND
             case Logged() | Bounded() | Hole():
                 self._take_answer(station, fact, muster)
             case Hello():
@@ -85,18 +89,21 @@ class Intake:
             anchor = (topic.start_ms - topic.round_ms, topic.start_ms)
             before = self._ledger.readings_of(station, *anchor)
             if not before or self._ledger.unseen(station, *anchor):
-                return  # the round before never arrived. If this one is needed, it will be asked for
-        readings = series.decode(claim.series, topic.start_ms, topic.end_ms, self._cadence, before)
+                # The round before never arrived. Repeating the watch makes the source start afresh.
+                self._rollout.repeat_watch(station)
+                return
+        readings = self._decode(station, claim.series, topic.start_ms, topic.end_ms, before)
         self._take_readings(station, topic.start_ms, topic.end_ms, readings, muster)
 
     def _take_answer(self, station: int, note: Logged | Bounded | Hole, muster: Muster) -> None:
         if note.start_ms < muster.end_ms <= note.end_ms:
             muster.spoke[station] = True
         if isinstance(note, Logged):
-            readings = series.decode(note.series, note.start_ms, note.end_ms, self._cadence)
+            readings = self._decode(station, note.series, note.start_ms, note.end_ms)
             muster.bits[station] += muster.collecting * note.series.length
             self._take_readings(station, note.start_ms, note.end_ms, readings, muster)
         elif isinstance(note, Bounded):
+            self._check_band(station, note.band)
             self._ledger.narrow(station, Span(note.start_ms, note.end_ms, note.band))
         else:
             self._ledger.narrow(
@@ -106,9 +113,21 @@ class Intake:
     def _take_sifted(self, station: int, claim: Claim) -> None:
         span = self._steering.siting.record(claim, station) if claim.topic.leg == Leg.SIFTED else None
         if span:
-            self._ledger.add_readings(
-                station, series.decode(claim.series, *span, self._cadence) if claim.series else []
-            )
+            self._ledger.add_readings(station, self._decode(station, claim.series, *span) if claim.series else [])
+
+    def _decode(
+        self, station: int, coded: Series, start_ms: int, end_ms: int, before: Sequence[Reading] = ()
+    ) -> list[Reading]:
+        readings = series.decode(coded, start_ms, end_ms, self._cadence, before)
+        if not all(start_ms <= ts < end_ms for ts, _ in readings):
+            raise Malformed("a reading lies outside its span")
+        self._check_band(station, around(values for _, values in readings))
+        return readings
+
+    def _check_band(self, station: int, band: Band) -> None:
+        anything = self._ledger.anything[station]
+        if band and not (len(band) == len(anything) and contains(anything, band)):
+            raise Malformed("values that this source's table cannot hold")
 
     def _take_readings(
         self, station: int, start_ms: int, end_ms: int, readings: list[Reading], muster: Muster

@@ -26,10 +26,10 @@ class Muster:
         self.collecting = True
         self.spoke = np.zeros(len(due), bool)
         self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
+        self.by_tree = np.zeros(len(due), bool)  # its claim came up the planned tree
         self.asked = np.zeros(len(due), bool)
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
-        self._cadence = cadence
         self._expected_ms = int(SLOW_ROUND * expected_ms) + cadence.patience_ms(FEW_HOPS)
         self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)
 
@@ -43,7 +43,5 @@ class Muster:
         silent = (self.due & ~self.spoke & ~doubted).sum()
         if now_ms >= self._latest_ms or not (silent or sites_close_ms):
             return True
-        wait_ms = max(
-            sites_close_ms + self._expected_ms, self._cadence.patience_ms(roll.height) * bool(roll.awaited)
-        )
+        wait_ms = max(sites_close_ms + self._expected_ms, roll.patience_ms * bool(roll.awaited))
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)

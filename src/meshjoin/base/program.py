@@ -40,6 +40,7 @@ SURVEY_QUIET_MS = 6_000
 GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
 LONGEST_GATHER_MS = 1_500
 STARVED_MS = 75_000  # catching up waits for the live windows, but no longer than this
+MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
 
@@ -60,7 +61,7 @@ class Base:
         self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms)
         self.outbox = self._link.outbox
         self._neighbours = Neighbours(BASE, memory.neighbours, cadence, Random(f"{seed}/{now_ms}"), now_ms)
-        self._roll = Roll(memory.neighbours)
+        self._roll = Roll(memory.neighbours, cadence)
         self._store = store = Store(store_path, durable)
         self._catalogue = Catalogue(deployment, store)
         self.steering = steering = Steering(deployment, store, self._catalogue, Strategy(strategy))
@@ -138,7 +139,7 @@ class Base:
 
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
-            self._roll.heard(src, bundle.height, bundle.last)
+            self._roll.heard(src, bundle.height, bundle.last, now_ms - bundle.topic.end_ms)
         for fact in bundle.facts:
             self._intake.take(now_ms, fact, self._muster, bundle.lane)
         self._live_news = self._old_news = True
@@ -209,6 +210,8 @@ class Base:
         if not reporter.waiting and (round_near or self._muster.collecting):
             return
         needs = self._live_needs if reporter.waiting else {}
+        if not reporter.waiting or next_multiple(now_ms, self._muster.round_ms) - now_ms < MEND_BY_MS:
+            self.steering.mend_tree(now_ms)
         if not (reporter.waiting or courier.is_asking(now_ms)) or now_ms - self._caught_up_ms > STARVED_MS:
             if self._old_news:
                 self._old_needs, self._old_news = reporter.catch_up(now_ms), False

@@ -16,9 +16,11 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from meshjoin.base.muster import Muster
 from meshjoin.deployment import BASE
 from meshjoin.node.link import TRIES
-from meshjoin.planner.mesh import NO_PARENT, Mesh
+from meshjoin.planner.energy import carried_by
+from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 
 # Evidence is in powers of ten: 5 means that a living node fails so once in 100,000 times.
 PROOF = 5.0
@@ -32,6 +34,8 @@ BURST_BAN_MS = 3_000
 FIRST_RECHECK_MS = 240_000  # a node that is down and that nothing waits for is tried ever more rarely
 SILENT_HOPS = 2.5  # what it costs a route to pass through a node that has missed its round
 UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
+BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
+UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
 DOUBTED_HOPS = 60.0  # or through one that has just failed someone: only if there is no other way
 FENCE_FROM_NODES = 12
 FENCE_LIFE_MS = 150_000
@@ -129,16 +133,21 @@ class Reach:
             if since_ms is None or now_ms - tried_ms > max(FIRST_RECHECK_MS, tried_ms - since_ms)
         }
 
-    def routes(self, now_ms: int, cost: np.ndarray, parent: list[int], silent: np.ndarray) -> np.ndarray:
+    def routes(self, now_ms: int, cost: np.ndarray, parent: np.ndarray, muster: Muster) -> np.ndarray:
         """A tree down from the base that may end at a node that is down or fenced, but passes through none.
 
-        It prefers nodes that have been heard in this round to those that should have been and were not.
+        It prefers nodes that have shown life in this round. Failures come in patches, so of the others it
+        keeps off those that missed the round, those below them, and those beside a node that has failed.
         """
-        mesh = self._mesh
-        up, below = np.maximum(parent, BASE), silent
-        while (wider := below | below[up]).sum() > below.sum():
-            below = wider
-        risk = (SILENT_HOPS * silent + UNHEARD_HOPS * below) * (self.heard_ms < self._round_end_ms)
+        mesh, silent = self._mesh, muster.silent
+        alive = (self.heard_ms >= self._round_end_ms) | (carried_by(parent, muster.by_tree) > 0)
+        failed_nearby = np.bincount(
+            mesh.src, self.doubted[mesh.dst] * mesh.quality[mesh.src, mesh.dst], mesh.size
+        )
+        risk = SILENT_HOPS * silent + UNHEARD_HOPS * (sums_to_root(parent, silent.astype(int)) > 0)
+        risk = (
+            risk + BESIDE_FAILURE_HOPS * np.maximum(failed_nearby - 0.5, 0) + UNSEEN_HOPS * silent.any()
+        ) * ~alive
         cost = cost + risk[mesh.src] * mesh.tries
         cost += DOUBTED_HOPS * self.doubted[mesh.src]
         no_transit = self.fenced(now_ms)

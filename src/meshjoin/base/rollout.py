@@ -83,7 +83,9 @@ class Rollout:
 
     def set_parents(self, parent: list[int]) -> None:
         moved = {
-            station for station, (old, new) in enumerate(zip(self.parent, parent, strict=True)) if old != new
+            station
+            for station, (old, new) in enumerate(zip(self.parent, parent, strict=True))
+            if new not in (old, NO_PARENT)
         }
         self._places_due |= moved
         self.parent, self._unsaved = parent, self._unsaved or bool(moved)

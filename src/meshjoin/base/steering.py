@@ -19,7 +19,7 @@ from meshjoin.planner import boxes as box
 from meshjoin.planner.bounds import Bands, Bounds, filter_only, ship_all
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
-from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths, route
+from meshjoin.planner.mesh import DOUBTFUL, Mesh, depths, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import place
 from meshjoin.planner.rounds import collect_ms, longest_round_ms
@@ -67,6 +67,8 @@ class Steering:
         self._crowded_rounds = 0
         self._site_failures = 0.0
         self._retreats = self._no_sites_until = 0
+        self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
+        self._shunned = np.zeros(self.mesh.size, bool)
         self._was_silent = np.zeros(self.mesh.size, bool)
 
     def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
@@ -233,11 +235,19 @@ class Steering:
             muster.bits > QUIET_BITS, muster.bits, full_bits(self._deployment, rollout.round_ms)
         )
         bits = speaks * np.where(sends, series_bits, QUIET_BITS)
-        shunned = np.flatnonzero(self.reach.doubted).tolist()
-        tree = Tree(self.mesh, rollout.parent, bits, self.batteries.spent_mj(now_ms), shunned)
+        self._bits = bits
+        tree = self._mended_tree(now_ms)
         tree.adjust(rollout.owed)
         self.price = tree.price
         self.collect_ms = collect_ms(self.mesh, np.array(tree.parent), bits)
-        rollout.set_parents(
-            [old if new == NO_PARENT else new for old, new in zip(rollout.parent, tree.parent, strict=True)]
-        )
+        rollout.set_parents(tree.parent)
+
+    def mend_tree(self, now_ms: int) -> None:
+        """Finds new parents for the children of nodes that have failed since the tree was planned."""
+        if (self.reach.doubted & ~self._shunned).any():
+            self.rollout.set_parents(self._mended_tree(now_ms).parent)
+
+    def _mended_tree(self, now_ms: int) -> Tree:
+        self._shunned = self.reach.doubted.copy()
+        shunned = np.flatnonzero(self._shunned).tolist()
+        return Tree(self.mesh, self.rollout.parent, self._bits, self.batteries.spent_mj(now_ms), shunned)

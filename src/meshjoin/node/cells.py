@@ -43,12 +43,12 @@ class Cells:
             self._install(now_ms, [])
             pool.give_back(pool.used_bytes)
             self._arriving_version, self._parts = part.version, {}
-        if part.number not in self._parts and pool.take(len(part.data)):
+        if part.data and part.number not in self._parts and pool.take(len(part.data)):
             self._parts[part.number] = part.data
         if len(self._parts) != part.total:
             return False
         roles = decode_duty(b"".join(data for _, data in sorted(self._parts.items())))
-        if not pool.take(len(roles) * ROLE_BYTES):
+        if not all(map(_can_run, roles)) or not pool.take(len(roles) * ROLE_BYTES):
             return False
         self._version, self._parts = part.version, {}
         self._install(now_ms, roles)
@@ -103,10 +103,11 @@ class Cells:
         stretches = self._log.read(*span, now_ms)
         if [stretch[:2] for stretch in stretches] != [span]:
             return
-        holds = Predicate(feed.code).holds
-        passing = [
-            (ts, values) for ts, values in stretches[0].readings if holds((ts, *feed.statics, *values), ())
-        ]
+        holds, readings = Predicate(feed.code).holds, stretches[0].readings
+        try:
+            passing = [(ts, values) for ts, values in readings if holds((ts, *feed.statics, *values), ())]
+        except IndexError:
+            return  # the code is for another table
         coded = series.encode(passing, *span, self._cadence) if passing else None
         if len(passing) <= series.MAX_READINGS and (coded is None or coded.length <= LARGEST_BATCH_BITS):
             topic = Topic(end_ms, timing.round_ms, role.cell, feed.side)
@@ -134,3 +135,13 @@ class Cells:
     def _rearm(self) -> None:
         times = [*self._feed_at_ms.values(), *(share.wake_at_ms for share in self._shares.values())]
         self.wake_at_ms = min(times, default=NEVER)
+
+
+def _can_run(role: Role) -> bool:
+    matches = role.hold.matches if role.hold else ()
+    try:
+        for code in (*(feed.code for feed in role.feeds), *(match.code for match in matches)):
+            Predicate(code)
+    except ValueError:
+        return False
+    return all((role.cell, role.timing.round_ms, role.timing.advance_ms, *(m.advance_ms for m in matches)))

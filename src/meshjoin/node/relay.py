@@ -22,7 +22,7 @@ HOLD_MS = 150  # for company, when nobody in particular is expected
 HELLO_HOLD_MS = 1_000
 NO_ROUTE_HOLD_MS = 4_000  # long enough for a node that has just booted to hear a beacon
 MAX_HEIGHT = 100  # ends a loop
-MAX_CLIMBS = 2
+MAX_CLIMBS = 5
 ROLL_CHILDREN = 16
 _WAITING_BYTES = 16
 
@@ -52,7 +52,7 @@ class Relay:
         self._memory = memory
         self._cadence = cadence
         self._waiting: dict[Key, _Waiting] = {}
-        self.roll = Roll(memory.neighbours)
+        self.roll = Roll(memory.neighbours, cadence)
         self._rolls = {(0, 0): self.roll}  # by cell and side
         self._toward_site: dict[int, int] = {}
         self._repliers: set[int] = set()
@@ -60,7 +60,9 @@ class Relay:
     def route_cells(self, toward_site: dict[int, int]) -> None:
         self._toward_site = toward_site
         self._rolls = {(0, 0): self.roll}
-        self._rolls |= {(cell, side): Roll(ROLL_CHILDREN) for cell in toward_site for side in (0, 1)}
+        self._rolls |= {
+            (cell, side): Roll(ROLL_CHILDREN, self._cadence) for cell in toward_site for side in (0, 1)
+        }
 
     def post(self, now_ms: int, lane: Lane, facts: list[Fact], height: int = 0, climbs: int = 0) -> None:
         """Sends facts in a lane that waits for nobody."""
@@ -78,11 +80,11 @@ class Relay:
         late = topic.end_ms <= roll.end_ms and (bundle.lane, topic) not in self._waiting
         roll.begin(topic.end_ms)
         if src is not None and topic.end_ms == roll.end_ms:
-            roll.heard(src, bundle.height, bundle.last)
+            roll.heard(src, bundle.height, bundle.last, now_ms - topic.end_ms - delay_ms)
         height = 0 if src is None else bundle.height + 1
         waiting = self._add(now_ms, (bundle.lane, topic), bundle.facts, height, HOLD_MS)
         if waiting and not late:
-            limit_ms = topic.end_ms + delay_ms + self._cadence.patience_ms(roll.height)
+            limit_ms = topic.end_ms + delay_ms + roll.patience_ms
             waiting.due_ms = max(limit_ms, waiting.since_ms + HOLD_MS) if roll.awaited else now_ms
         self._rearm()
 

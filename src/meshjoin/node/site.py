@@ -36,7 +36,7 @@ def batch_bytes(readings: int, columns: int) -> int:
 
 @dataclass(slots=True)
 class _Batch:
-    claim: Claim
+    claim: Claim  # without its series, so that the readings are held only once
     readings: list[series.Reading]
     marks: int = 0
     unheard: set[int] = field(default_factory=set)  # members of the region that have yet to probe it
@@ -75,14 +75,18 @@ class Share:
         in_time = now_ms < self._probe_ms if claim.topic.side == STORED else self._probe_ms <= now_ms
         if not in_time or claim.slot not in self._hold.statics:
             return []
-        batch = _Batch(claim, series.decode(claim.series, *self._span, self._cadence), claim.marks)
-        return self._store(batch) if claim.topic.side == STORED else self._route(now_ms, batch)
+        readings = series.decode(claim.series, *self._span, self._cadence)
+        batch = _Batch(Claim(claim.topic, claim.slot), readings, claim.marks)
+        try:
+            return self._store(batch) if claim.topic.side == STORED else self._route(now_ms, batch)
+        except IndexError:
+            return []  # it is empty, or lacks a column that the code reads, so it is left unclaimed
 
     def remind(self, now_ms: int) -> Outgoing:
         """Sends each member of the region the batches whose broadcast it seems to have missed."""
         self._remind_ms = now_ms + 2 * MARKS_WAIT_MS if self._probing else NEVER
         return [
-            (member, _on_leg(batch.claim, Leg.ALONG))
+            (member, self._whole(batch, Leg.ALONG))
             for batch in self._probing.values()
             for member in sorted(batch.unheard)
         ]
@@ -100,13 +104,13 @@ class Share:
             self._stored_bytes += size_bytes
             return []
         if hold.successor is not None:
-            return [(hold.successor, _on_leg(batch.claim, Leg.ALONG))]
+            return [(hold.successor, self._whole(batch, Leg.ALONG))]
         for member in hold.members:
             if self._dealt_bytes.get(member, 0) + size_bytes <= hold.share_bytes:
                 self._dealt_bytes[member] = self._dealt_bytes.get(member, 0) + size_bytes
-                return [(member, _on_leg(batch.claim, Leg.ALONG))]
+                return [(member, self._whole(batch, Leg.ALONG))]
         self._spilled = True
-        return [(TO_BASE, _on_leg(batch.claim, Leg.SIFTED))]
+        return [(TO_BASE, self._whole(batch, Leg.SIFTED))]
 
     def _route(self, now_ms: int, batch: _Batch) -> Outgoing:
         hold = self._hold
@@ -115,9 +119,9 @@ class Share:
         if self._spilled:
             batch.marks = (1 << len(batch.readings)) - 1
         if hold.hub is not None:
-            return [(hold.hub, _on_leg(batch.claim, Leg.MARKED)._replace(series=None, marks=batch.marks))]
+            return [(hold.hub, _on_leg(batch.claim, Leg.MARKED)._replace(marks=batch.marks))]
         if hold.successor is not None:
-            return [(hold.successor, _on_leg(batch.claim, Leg.ALONG)._replace(marks=batch.marks))]
+            return [(hold.successor, self._whole(batch, Leg.ALONG)._replace(marks=batch.marks))]
         if not self._dealt_bytes:
             return [self._sift(batch)]
         if batch.claim.slot in self._probing or not self._pool.take(batch.size_bytes):
@@ -125,7 +129,7 @@ class Share:
         batch.unheard = set(self._dealt_bytes)
         self._probing[batch.claim.slot] = batch
         self._remind_ms = min(self._remind_ms, now_ms + MARKS_WAIT_MS)
-        return [(BROADCAST, _on_leg(batch.claim, Leg.ALONG))]
+        return [(BROADCAST, self._whole(batch, Leg.ALONG))]
 
     def _on_marks(self, member: int, claim: Claim) -> Outgoing:
         batch = self._probing.get(claim.slot)
@@ -159,10 +163,15 @@ class Share:
 
     def _sift(self, batch: _Batch) -> tuple[int, Claim]:
         matched = [reading for i, reading in enumerate(batch.readings) if batch.marks >> i & 1]
-        coded = series.encode(matched, *self._span, self._cadence) if matched else None
-        if coded and batch.claim.series and coded.length >= batch.claim.series.length:
-            coded = batch.claim.series  # gaps in the timestamps would cost more than the extra readings
-        return TO_BASE, _on_leg(batch.claim, Leg.SIFTED)._replace(series=coded)
+        if not matched:
+            return TO_BASE, _on_leg(batch.claim, Leg.SIFTED)
+        # Gaps in the timestamps may cost more than the extra readings.
+        choices = (series.encode(kept, *self._span, self._cadence) for kept in (batch.readings, matched))
+        return TO_BASE, _on_leg(batch.claim, Leg.SIFTED)._replace(series=min(choices, key=lambda s: s.length))
+
+    def _whole(self, batch: _Batch, leg: Leg) -> Claim:
+        coded = series.encode(batch.readings, *self._span, self._cadence)
+        return _on_leg(batch.claim, leg)._replace(series=coded)
 
 
 def _on_leg(claim: Claim, leg: Leg) -> Claim:

@@ -29,6 +29,8 @@ class Source:
 
     def take_up(self, now_ms: int, watch: Watch) -> None:
         """The watch also applies to the round that is under way, as the log holds all of it."""
+        if watch == self._watch:
+            self._sent = (0, 0)  # the base repeats itself when it has lost track
         self._watch, self._unconfirmed = watch, True
         self.wake_at_ms = NEVER if watch.band is None else next_multiple(now_ms, watch.round_ms)
 

@@ -7,6 +7,7 @@ has to be sent to a node, so a change is made only if it repays that.
 """
 
 import math
+import sys
 from collections.abc import Collection
 from itertools import pairwise
 
@@ -171,10 +172,9 @@ class Tree:
         for move in best or ():
             self._move(*move)
         for node in self._before:
-            self._heat_sum -= self._heat[node]
             self._heat[node] = self._heat_of(node)
-            self._heat_sum += self._heat[node]
         if best:
+            self._heat_sum = max(sum(self._heat), sys.float_info.min)  # a running sum would cancel to zero
             self._measure_heights()
         return best is not None
 
