@@ -87,6 +87,13 @@ class Relay:
             self.outbox.append(Frame(self.node, self.parent, 0, self.queue[0], b""))
 
 
+class FragileRelay(Relay):
+    def on_sample(self, now_ms, values):
+        super().on_sample(now_ms, values)
+        if now_ms == 22_000:
+            raise ValueError("unlucky")
+
+
 class Sink:
     rejected_frames = 0
     wake_at_ms = NEVER

@@ -17,10 +17,16 @@ from meshjoin.serve.access import LOOPBACK, Access, reserve_port
 from meshjoin.serve.broker import Broker
 
 if TYPE_CHECKING:
+    from meshjoin.emulator.processes.driver import LiveRun
+    from meshjoin.emulator.processes.host import Machines
     from meshjoin.scenario.model import Scenario
 
 INTERRUPTED = 130
-KEPT_UP = 0.95  # of the speed that was asked for
+BOTTLENECKS = {
+    "medium": "the medium's own work, on one core",
+    "base": "waiting for the base",
+    "nodes": "waiting for nodes: their cores, disks or network",
+}
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 ScenarioFolder = Annotated[Path, Argument(help="The scenario folder.")]
@@ -38,6 +44,12 @@ Mqtt = Annotated[
         metavar="URL",
         help="Publish reports to mqtt://user:password@host:port/prefix.",
     ),
+]
+Cluster = Annotated[
+    str | None, Option(metavar="HOST:PORT", help="Use the machines of the Ray cluster with this head.")
+]
+MediumPort = Annotated[
+    int, Option(min=0, max=65_535, help="With --cluster: the medium's UDP port.", show_default="any free one")
 ]
 
 
@@ -76,34 +88,63 @@ def run(
     host: Annotated[str, Option(help="Serve the console and the API on this IPv4 address.")] = LOOPBACK,
     port: Annotated[int, Option(min=0, max=65_535, help="On this port.", show_default="any free one")] = 0,
     mqtt: Mqtt = None,
+    cluster: Cluster = None,
+    medium_port: MediumPort = 0,
 ) -> None:
     """Run a scenario with one process for each node. Serves the console, and shows results as they come."""
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
     from meshjoin.emulator.processes.service import Service
 
-    broker, reserved = _broker(mqtt), reserve_port(host, port)
-    loaded = _prepare(scenario, out, force)
-    access = Access.new(*reserved.getsockname())
-    service = Service(
-        "meshjoin.serve.service:serve", {"access": access, "origin": loaded.origin, "broker": broker}
-    )
-    nodes = len(loaded.deployment.stations)
-    options = Options(speed or default_speed(nodes), strategy, loaded.seed if seed is None else seed, service)
-    live = LiveRun(loaded, out, options)
-    access.save(out)
-    print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
-    print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
-    with reserved, _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
-        summary = live.run(display.show_time_and_results)
-    display.show_summary(summary, live.achieved_speed)
-    if 0 < live.achieved_speed < KEPT_UP * options.speed:
-        print(
-            f"This machine could not keep up with --speed {options.speed:g}, so the mesh's clock was "
-            "slowed. To the nodes, that looked like no more than a slow CPU."
+    broker = _broker(mqtt)
+    with reserve_port(host, port) as reserved, _machines(cluster, medium_port) as machines:
+        loaded = _prepare(scenario, out, force)
+        access = Access.new(*reserved.getsockname())
+        service = Service(
+            "meshjoin.serve.service:serve", {"access": access, "origin": loaded.origin, "broker": broker}
         )
+        nodes, seed = len(loaded.deployment.stations), loaded.seed if seed is None else seed
+        options = Options(speed or default_speed(nodes), strategy, seed, service, machines=machines)
+        live = LiveRun(loaded, out, options)
+        access.save(out)
+        print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
+        print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
+        with _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
+            summary = live.run(display.show_time_and_results)
+    display.show_summary(summary, live.pace.achieved_speed)
+    _own_up(live)
     if summary.ended_ms < loaded.deployment.settings.finish_ms:
         raise typer.Exit(INTERRUPTED)
+    raise typer.Exit(1 if live.failures else 0)
+
+
+@contextmanager
+def _machines(cluster: str | None, medium_port: int) -> Iterator[Machines]:
+    from meshjoin.emulator.cluster.session import joined
+    from meshjoin.emulator.processes.host import ThisMachine
+
+    if cluster is None:
+        yield ThisMachine()
+        return
+    with joined(cluster):
+        from meshjoin.emulator.cluster.fleet import Fleet
+
+        fleet = Fleet(medium_port)
+        print(f"Joined the cluster at {cluster}. Machines: {len(fleet)}.")
+        yield fleet
+
+
+def _own_up(live: LiveRun) -> None:
+    from meshjoin.emulator.run_folder import FAILURES_NAME
+
+    if not live.pace.kept_up:
+        print(
+            f"The run could not keep up with --speed {live.pace.speed:g}, so the mesh's clock was slowed. "
+            f"Most of the time went on {BOTTLENECKS[live.pace.bottleneck]}. "
+            "To the nodes, that looked like no more than a slow CPU."
+        )
+    if live.failures:
+        print(f"Programs failed, which is a bug. Restarts: {live.failures}. See {FAILURES_NAME} in the run.")
 
 
 def _broker(url: str | None) -> Broker | None:

@@ -11,6 +11,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Option
 
+from meshjoin.cli.run import Cluster
+
 if TYPE_CHECKING:
     from meshjoin.lab.swarm import Outcome
 
@@ -24,15 +26,18 @@ def swarm(
     keep: Annotated[Path | None, Option(help="With --seed: a new folder for its scenario and run.")] = None,
     full_size: Annotated[bool, Option("--full-size", help="900 nodes, instead of 8 to 80.")] = False,
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
+    cluster: Cluster = None,
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each seed.")] = False,
 ) -> None:
     """Draw a map, queries, weather and faults from each seed; simulate; verify. Exits 1 if any fails."""
     from meshjoin.lab import swarm as lab
+    from meshjoin.lab.spread import on_cluster
 
     if keep and (seed is None or keep.exists()):
         raise typer.BadParameter("needs --seed, and a folder that does not exist yet", param_hint="--keep")
     if seed is None:
-        outcomes = lab.swarm(range(first, first + count), lab.on_local_cores(workers), full_size)
+        mapper = on_cluster(cluster) if cluster else lab.on_local_cores(workers)
+        outcomes = lab.swarm(range(first, first + count), mapper, full_size)
     else:
         outcomes, count = (lab.run_seed(each, full_size, keep) for each in [seed]), 1
     raise typer.Exit(0 if follow(outcomes, count, as_json) else 1)

@@ -25,21 +25,24 @@ def verify(
     scenario: Annotated[Path, Argument(help="The scenario folder.")],
     run: Annotated[Path, Argument(help="The run folder that came of it.")],
     also_faults: Annotated[
-        Path | None, Option(help="Faults injected from outside, as in faults.csv.")
+        Path | None, Option(help="Faults that neither the scenario nor outages.csv lists.")
     ] = None,
     as_json: Annotated[bool, Option("--json", help="Print the verdict as JSON.")] = False,
 ) -> None:
     """Check that a run kept every promise. Exits 1 if it did not."""
     from rich.console import Console
 
-    from meshjoin.scenario.read import read_faults, read_scenario
+    from meshjoin.scenario.read import as_it_happened, read_faults, read_scenario
     from meshjoin.verify.verdict import verify as verify_run
 
     with Console(stderr=True).status("Checking the run"):
-        loaded = read_scenario(scenario)
+        planned = read_scenario(scenario)
+        loaded = as_it_happened(planned, run)
         faults = read_faults(also_faults, loaded.deployment.index_of) if also_faults else ()
         verdict = verify_run(loaded, run, faults, threads=min(os.cpu_count() or 1, MOST_THREADS))
     print(_as_json(verdict) if as_json else _as_text(verdict))
+    if not as_json and (outages := len(loaded.faults) - len(planned.faults)):
+        print(f"Outages  {outages} in outages.csv, allowed for as if the scenario had planned them")
     raise typer.Exit(0 if verdict.ok else 1)
 
 

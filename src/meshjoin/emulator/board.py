@@ -78,6 +78,7 @@ class Board:
         seed = firmware.seed_for(self._station.node, now_ms)
         make = resolve_name(firmware.software.node)
         self.program = make(self._station, firmware.settings, firmware.key, self.chip, now_ms, seed)
+        self.chip.drop_cache()
 
     def sample(self, now_ms: int, values: Values | None) -> bool:
         """Tick the sampling timer. True if that saved a reading."""

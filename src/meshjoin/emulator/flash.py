@@ -103,6 +103,12 @@ class Chip:
         recent = [(offset, old) for at_ms, offset, old in changes if at_ms > now_ms - ROLLBACK_MS]
         self._rewrite(now_ms, recent[::-1])
 
+    def drop_cache(self) -> None:
+        """A boot reads the whole flash, which would otherwise stay in memory beside its file."""
+        if self._descriptor is not None:
+            self._cells.madvise(mmap.MADV_DONTNEED)
+            os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
     def close(self) -> None:
         self._cells.close()
         if self._descriptor is not None:

@@ -26,6 +26,7 @@ from meshjoin.scenario.write import write_faults
 
 STORE_NAME = "base.sqlite"
 KEY_NAME = "mesh.key"
+FAILURES_NAME = "failures.log"
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
 FRAMES = pa.schema(
@@ -109,6 +110,11 @@ class RunFolder:
         """For the run's owner alone. With it, the frame log can be read."""
         (self.path / KEY_NAME).touch(mode=0o600)
         (self.path / KEY_NAME).write_text(key.hex() + "\n")
+
+    def log_failure(self, node: int, now_ms: int, traceback: str) -> Path:
+        with (path := self.path / FAILURES_NAME).open("a") as file:
+            print(f"Node {node} at {now_ms / 1000} s:\n{traceback}", file=file)
+        return path
 
     def spill(self) -> None:
         for stream in (self.frames, self.saved):

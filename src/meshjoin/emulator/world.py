@@ -79,6 +79,10 @@ class World:
         self._faults[number] = replace(self._faults[number], end_ms=end_ms)
         self.agenda.at(end_ms * 1000, self._release, number)
 
+    def worsen(self, number: int, kind: str) -> None:
+        """An outage that has no end yet turns out to have been of a graver kind."""
+        self.agenda.at(self.agenda.now_us, self._change_kind, number, kind)
+
     def storm(
         self, x: float, y: float, radius_m: float, until_ms: int, values: Mapping[str, Mapping[int, int]]
     ) -> int:
@@ -132,6 +136,13 @@ class World:
                 self.medium.transceivers[node].partitions &= ~(1 << number)
             else:
                 self.motes[node].release(fault.kind)
+
+    def _change_kind(self, number: int, kind: str) -> None:
+        fault = self._faults[number]
+        self._faults[number] = replace(fault, kind=kind)
+        for node in fault.nodes:
+            self.motes[node].strike(kind, NEVER)
+            self.motes[node].release(fault.kind)
 
     def _check_batteries(self) -> None:
         now_ms = self.agenda.now_ms

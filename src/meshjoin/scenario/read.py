@@ -57,6 +57,17 @@ def read_scenario(folder: Path | str) -> Scenario:
     )
 
 
+def as_it_happened(scenario: Scenario, run: Path) -> Scenario:
+    """With what the emulator recorded beyond it: outages, and readings that a live storm changed."""
+    deployment, readings, outages = scenario.deployment, dict(scenario.readings), run / "outages.csv"
+    for name, table in deployment.settings.tables.items():
+        sensors = [station.node for station in deployment.stations if station.kind == name]
+        if (path := run / "readings" / f"{name}.parquet").exists():
+            readings.update(read_measurements(path, table, sensors, earliest_ms=0).traces(sensors))
+    unplanned = read_faults(outages, deployment.index_of) if outages.exists() else ()
+    return replace(scenario, readings=readings, faults=(*scenario.faults, *unplanned))
+
+
 def as_history(rows: Measurements) -> History:
     node, ts, *columns = (
         array("q", c.astype("int64").tobytes()) for c in (rows.node, rows.ts, *rows.values.T)

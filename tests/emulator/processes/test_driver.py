@@ -14,6 +14,7 @@ from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.scenario.read import as_it_happened
 from tests.emulator.meshes import fault, frames, line, saved_s, table
 from tests.emulator.programs import RELAYS, noted
 
@@ -121,22 +122,35 @@ def test_a_slow_base_slows_the_clock_and_not_the_mesh(run):
     slow = replace(RELAYS, base="tests.emulator.programs:SlowSink")
     scenario = line(seconds=10, queries=[ScheduledQuery("a", "A", 1_000)])
     LiveRun(scenario, run, replace(FAST, software=slow)).run()
-    assert json.loads((run / "run.json").read_text())["achieved_speed"] < 15
+    facts = json.loads((run / "run.json").read_text())
+    assert facts["achieved_speed"] < 15
+    assert min(facts["most_behind_s"], facts["real_s"]["base"]) >= 0.7
     assert [at_ms // 1000 for at_ms, *_ in noted(run, "reading")] == [1, 2]
     assert max(frame["start_us"] - frame["queued_us"] for frame in frames(run)) < 1_000_000
     assert table(run / "outages.csv") == []
 
 
-@pytest.mark.parametrize(("node", "blamed"), [("builtins:int", "program of node"), ("no.such:Node", "forks")])
-def test_a_bug_in_a_program_fails_the_run_instead_of_passing_for_an_outage(run, node, blamed):
+@pytest.mark.parametrize(("node", "blamed"), [("builtins:int", "keeps failing"), ("no.such:Node", "forks")])
+def test_a_program_that_cannot_run_at_all_fails_the_run(run, node, blamed):
     with pytest.raises(ChildProcessError, match=blamed):
         LiveRun(line(), run, replace(FAST, software=replace(RELAYS, node=node))).run()
     assert json.loads((run / "run.json").read_text())["finished"] is False
 
 
+def test_a_program_that_raises_is_logged_and_restarted_and_what_it_had_synced_counts_as_saved(run):
+    fragile = replace(RELAYS, node="tests.emulator.programs:FragileRelay")
+    LiveRun(line(seconds=50), run, replace(FAST, software=fragile)).run()
+    (outage,) = table(run / "outages.csv")
+    assert (outage["kind"], outage["nodes"], int(float(outage["start_s"]))) == ("crash", "2", 22)
+    assert saved_s(run, 2) == [2, 12, 22, 32, 42]
+    assert "ValueError: unlucky" in (run / "failures.log").read_text()
+    assert json.loads((run / "run.json").read_text())["program_failures"] == 1
+
+
 def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
     service = Service("tests.emulator.programs:operator", {"name": "live"})
-    live = LiveRun(line(seconds=3_000), run, replace(FAST, service=service))
+    scenario = line(seconds=3_000)
+    live = LiveRun(scenario, run, replace(FAST, service=service))
 
     def stop_after_a_stormy_reading(now_ms):
         if '["drop"' in (store := (run / "base.sqlite").read_text()) and store.endswith("125]\n"):
@@ -146,6 +160,9 @@ def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
     assert [entry[1] for entry in noted(run, "submit")] == ["live", "ZeroDivisionError", "there is no node 9"]
     assert [entry[1] for entry in noted(run, "drop")] == ["live"]
     assert [(row["kind"], row["nodes"]) for row in table(run / "outages.csv")] == [("crash", "0")]
+    happened = as_it_happened(scenario, run)
+    assert [(fault.kind, fault.nodes) for fault in happened.faults] == [("crash", (0,))]
+    assert (scenario.readings[2].values[-1], happened.readings[2].values[-1]) == (2, 125)
     measured = pq.read_table(run / "readings" / "rain.parquet").to_pylist()
     assert {(row["node"], float(row["mm"])) for row in measured if row["ts"] > 2_900_000} == {
         (1, 0.1),

@@ -23,7 +23,7 @@ def bad_network(wire, medium_address):
 
 
 def test_every_event_is_acted_on_once_and_in_order_across_a_bad_network():
-    switchboard, acted, answers = Switchboard("127.0.0.1", b"secret"), [], []
+    switchboard, acted, answers = Switchboard(("127.0.0.1", 0), b"secret"), [], []
 
     class Subscriber:
         def answered(self, event, answer):

@@ -64,7 +64,7 @@ class Streams:
         self._unsent = bytearray()
         self._received = bytearray()
 
-    def put(self, record: tuple[Any, ...]) -> None:
+    def put(self, record: tuple[Any, ...] | str) -> None:
         data = marshal.dumps(record)
         self._unsent += _LENGTH.pack(len(data)) + data
 

@@ -8,15 +8,28 @@ longer, and says so, but inside the run no event is handled later than that hori
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software
-from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
-from meshjoin.emulator.processes.host import Died, Host, LocalHost, Notice, Share
+from meshjoin.emulator.processes.host import (
+    Died,
+    Health,
+    Host,
+    Machines,
+    Notice,
+    Saved,
+    Share,
+    ThisMachine,
+    Weigh,
+    Weight,
+)
+from meshjoin.emulator.processes.machine import Machine
+from meshjoin.emulator.processes.memory import proportional_bytes
+from meshjoin.emulator.processes.pace import Account, Pace
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.remote_base import BaseHost, RemoteBase
 from meshjoin.emulator.processes.service import Service
@@ -25,7 +38,6 @@ from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.world import World
 from meshjoin.scenario.model import Scenario
 
-LOOPBACK = "127.0.0.1"
 WATCH_HOSTS_EVERY_S = 0.02
 PROGRESS_EVERY_S = 0.25
 SHORTEST_SLEEP_S = 0.001  # events that fall due within it are sent together
@@ -50,26 +62,28 @@ class Options:
     service: Service | None = None
     patience_s: float = 20
     software: Software = MESHJOIN
+    machines: Machines = field(default_factory=ThisMachine)
 
 
 class LiveRun:
     def __init__(self, scenario: Scenario, out: Path, options: Options) -> None:
         self._options = options
+        self._switchboard = Switchboard(options.machines.medium_address, secrets.token_bytes(32))
         facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": options.speed}
         folder = RunFolder(out, scenario.deployment, options.software, **facts)
         self.world = World(scenario, folder, options.seed)
-        self._switchboard = Switchboard(LOOPBACK, secrets.token_bytes(32))
+        self.pace = Pace(options.speed)
         self._context = Context(self.world, self._switchboard, self._wait_until)
-        self._hosts: list[Host] = []
+        self._hosts: dict[Host, Machine] = {}
         self._devices: dict[int, RemoteDevice] = {}
-        self._started_s = self._ended_s = self._watch_at_s = 0.0
+        self._start_up_s = self._watch_at_s = 0.0
+        self._memory_bytes = 0
         self._give_up_at_s: float | None = None
 
     @property
-    def achieved_speed(self) -> float:
-        """Mesh time over real time, since every process had booted."""
-        real_s = self._ended_s - self._started_s
-        return self.world.agenda.now_us / 1e6 / real_s if real_s > 0 else 0.0
+    def failures(self) -> int:
+        """How often a program has raised an exception."""
+        return sum(device.failures for device in self._devices.values())
 
     def stop(self) -> None:
         """End the run early and in good order. Safe to call from a signal handler or another thread."""
@@ -77,84 +91,105 @@ class LiveRun:
 
     def run(self, progress: Callable[[int], None] | None = None) -> Summary:
         """To the scenario's end. However that goes, no process is left and the folder is written."""
+        began_s = time.monotonic()
+        base = self._start_hosts()
         try:
-            self._boot()
-            self._pace(progress)
+            self._boot(base)
+            self._start_up_s = time.monotonic() - began_s
+            self._keep_pace(progress)
             if self.world.motes[BASE].running:
-                self._devices[BASE].call("close", self.world.agenda.now_ms)
+                base.call("close", self.world.agenda.now_ms)
             self._wait_until(self._all_settled)
         finally:
             self._shut_down()
-            summary = self.world.finish(achieved_speed=round(self.achieved_speed, 2))
+            summary = self.world.finish(**self._facts())
         return summary
 
-    def _boot(self) -> None:
-        options, scenario, folder = self._options, self.world.scenario, self.world.folder
-        deployment, medium = scenario.deployment, self._switchboard.rendezvous
-        firmware = Firmware(options.software, deployment.settings, secrets.token_bytes(16), options.seed)
+    def _start_hosts(self) -> RemoteBase:
+        options, folder = self._options, self.world.folder
+        firmware = Firmware(options.software, self.world.settings, secrets.token_bytes(16), options.seed)
         folder.keep_key(firmware.key)
         node_folder = folder.path / "nodes"
         node_folder.mkdir()
-        stations = {station.node: station for station in deployment.stations}
-        node_host = LocalHost(Share(stations, firmware, node_folder, medium))
+        stations = {s.node: s for s in self.world.scenario.deployment.stations if s.node != BASE}
+        share = Share(stations, firmware, node_folder, self._switchboard.rendezvous)
+        for host in options.machines.start(share, options.patience_s):
+            motes = (self.world.motes[node] for node in host.nodes)
+            self._adopt(host, [RemoteDevice(mote, host, self._context, options.patience_s) for mote in motes])
+        return self._add_base(share)
+
+    def _add_base(self, share: Share) -> RemoteBase:
+        options, scenario = self._options, self.world.scenario
         setup = BaseSetup(
-            deployment,
-            firmware,
+            scenario.deployment,
+            share.firmware,
             options.strategy,
-            folder.store_path,
+            self.world.folder.store_path,
             scenario.folder,
             options.service,
-            medium,
+            share.medium,
         )
-        base_host = BaseHost(setup, node_folder / f"{BASE}.pid")
-        self._hosts = [node_host, base_host]
-        base_patience_s = options.patience_s * BASE_PATIENCE_FACTOR
-        base = RemoteBase(self.world.motes[BASE], base_host, self._context, base_patience_s, options.speed)
+        host = BaseHost(setup, share.node_folder / f"{BASE}.pid")
+        patience_s = options.patience_s * BASE_PATIENCE_FACTOR
+        base = RemoteBase(self.world.motes[BASE], host, self._context, patience_s, options.speed)
+        self._adopt(host, [base])
+        return base
 
-        def device_for(mote: Mote) -> RemoteDevice:
-            node = mote.node
-            device = (
-                base if node == BASE else RemoteDevice(mote, node_host, self._context, options.patience_s)
-            )
-            return self._devices.setdefault(node, device)
+    def _adopt(self, host: Host, devices: Sequence[RemoteDevice]) -> None:
+        self._hosts[host] = Machine(self.world, devices)
+        self._devices.update((device.node, device) for device in devices)
 
-        self.world.start(device_for)
-        if options.service:
+    def _boot(self, base: RemoteBase) -> None:
+        """A host none of whose nodes answers at the start is behind a firewall, not in an outage."""
+        self.world.start(lambda mote: self._devices[mote.node])
+        if self._options.service:
             base.keep_polling()
         self._wait_until(self._all_settled)
+        for host in self._hosts:
+            if all(self._devices[node].silent for node in host.nodes):
+                address, port = self._switchboard.rendezvous.address
+                raise ConnectionError(f"node {host.nodes[0]}'s machine cannot reach UDP {address}:{port}")
 
-    def _pace(self, progress: Callable[[int], None] | None) -> None:
+    def _keep_pace(self, progress: Callable[[int], None] | None) -> None:
         agenda, switchboard = self.world.agenda, self._switchboard
-        mesh_us_per_s, finish_us = self._options.speed * 1e6, self.world.settings.finish_ms * 1000
-        self._started_s = progress_at_s = time.monotonic()
+        self.pace = pace = Pace(self._options.speed)  # anew, so that start-up does not count
+        finish_us, progress_at_s = self.world.settings.finish_ms * 1000, 0.0
         while agenda.now_us < finish_us and self._give_up_at_s is None:
-            self._ended_s = now_s = time.monotonic()
-            paced_us = min(finish_us, int((now_s - self._started_s) * mesh_us_per_s))
-            while agenda.step(min(paced_us, switchboard.horizon_us)):
+            due_us = min(finish_us, pace.due_us)
+            while agenda.step(min(due_us, switchboard.horizon_us)):
                 pass
-            if progress and now_s >= progress_at_s:
+            if progress and time.monotonic() >= progress_at_s:
                 progress(agenda.now_ms)
                 progress_at_s = time.monotonic() + PROGRESS_EVERY_S
+            awaited: Account = "idle"
+            timeout_s = WATCH_HOSTS_EVERY_S
             if agenda.now_us >= switchboard.horizon_us:
-                self._attend(WATCH_HOSTS_EVERY_S)
+                awaited = "base" if switchboard.holds_the_clock(BASE) else "nodes"
             else:
-                idle_s = ((agenda.next_us or finish_us) - paced_us) / mesh_us_per_s
-                self._attend(min(max(idle_s, SHORTEST_SLEEP_S), WATCH_HOSTS_EVERY_S))
+                timeout_s = max(((agenda.next_us or finish_us) - due_us) / 1e6 / pace.speed, SHORTEST_SLEEP_S)
+            pace.charge(awaited, self._attend(timeout_s), agenda.now_ms)
 
-    def _attend(self, timeout_s: float) -> None:
-        self._switchboard.listen(timeout_s)
+    def _attend(self, timeout_s: float) -> float:
+        """Returns how long it waited."""
+        waited_s = self._switchboard.listen(timeout_s)
         if (now_s := time.monotonic()) >= self._watch_at_s:
             self._watch_at_s = now_s + WATCH_HOSTS_EVERY_S
-            for host in self._hosts:
-                self._heed(host.notices())
+            for host, machine in self._hosts.items():
+                self._heed(machine, host.notices())
+        return waited_s
 
-    def _heed(self, notices: Iterable[Notice]) -> None:
+    def _heed(self, machine: Machine, notices: Iterable[Notice]) -> None:
         for notice in notices:
-            if isinstance(notice, Died):
-                self._devices[notice.node].died(notice)
-            else:
-                for ts in notice.times:
-                    self.world.motes[notice.node].note_saved(ts)
+            match notice:
+                case Died():
+                    self._devices[notice.node].died(notice)
+                case Saved(node, times):
+                    for ts in times:
+                        self.world.motes[node].note_saved(ts)
+                case Health():
+                    machine.heed(notice)
+                case Weight(memory_bytes):
+                    self._memory_bytes += memory_bytes
 
     def _wait_until(self, done: Callable[[], bool]) -> None:
         while not done() and (self._give_up_at_s is None or time.monotonic() < self._give_up_at_s):
@@ -164,8 +199,20 @@ class LiveRun:
         return all(device.settled for device in self._devices.values())
 
     def _shut_down(self) -> None:
+        self._memory_bytes += proportional_bytes([os.getpid()])
+        for host in self._hosts:
+            host.post(Weigh())
         for device in self._devices.values():
             device.kill()
-        for host in self._hosts:
-            self._heed(host.close())
+        for host, machine in self._hosts.items():
+            self._heed(machine, host.close())
         self._switchboard.close()
+
+    def _facts(self) -> dict[str, object]:
+        return {
+            "machines": sum(BASE not in host.nodes for host in self._hosts),
+            "start_up_s": round(self._start_up_s, 1),
+            "memory_mib": self._memory_bytes >> 20,
+            "program_failures": self.failures,
+            **self.pace.facts(),
+        }

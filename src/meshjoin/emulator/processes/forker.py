@@ -1,7 +1,8 @@
 """The lean parent of a machine's node processes: it forks them, signals them and watches them.
 
-It loads the node's code and nothing heavy, and freezes the garbage collector's view of it, so that
-a thousand children go on sharing those pages.
+A fork shares its parent's pages until either writes to them, and Python writes a lot. So the parent
+loads nothing heavy, does once whatever every node would do first, hides all that from the garbage
+collector, and does as little as it can between one fork and the next.
 """
 
 import gc
@@ -9,19 +10,34 @@ import os
 import signal
 import traceback
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from multiprocessing.connection import Connection
+from pathlib import Path
 from pkgutil import resolve_name
 from typing import NoReturn
 
 from meshjoin.emulator.board import Board
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.children import attach
-from meshjoin.emulator.processes.host import Audit, Command, Died, Freeze, Kill, Saved, Share, Spoil, Start
+from meshjoin.emulator.processes.host import (
+    Audit,
+    Command,
+    Died,
+    Freeze,
+    Kill,
+    Saved,
+    Share,
+    Spoil,
+    Start,
+    Weigh,
+    Weight,
+)
+from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.worker import die_with, respond_as_node, serve
 
 WATCH_EVERY_S = 0.02
+REHEARSED_TIMERS = 50  # enough for a node to have sent a frame, and so to have set up its cipher
 
 
 class Forker:
@@ -34,16 +50,39 @@ class Forker:
         """Until the command None."""
         self._share.node_folder.mkdir(parents=True, exist_ok=True)
         resolve_name(self._share.firmware.software.node)
+        self._rehearse()
         gc.freeze()
-        while True:
+        while self._obey_all(self._waiting()):
             if deaths := list(self._deaths()):
                 self._pipe.send(deaths)
-            if self._pipe.poll(WATCH_EVERY_S):
-                if (command := self._pipe.recv()) is None:
-                    break
-                self._obey(command)
         for node in list(self._pid_of):
             self._kill(node)
+
+    def _rehearse(self) -> None:
+        """A throwaway node, which nobody hears. If its program fails, the real ones will say so."""
+        station, firmware = next(iter(self._share.stations.values())), self._share.firmware
+        board = Board(station, firmware, Chip.in_memory(firmware.settings.hardware.flash_bytes))
+        with suppress(Exception):
+            _, wake_at_ms, *_ = respond_as_node(board, "boot", 0)
+            for _ in range(REHEARSED_TIMERS):
+                _, wake_at_ms, *_ = respond_as_node(board, "on_timer", wake_at_ms, 1.0)
+
+    def _waiting(self) -> list[Command | None]:
+        commands: list[Command | None] = []
+        while self._pipe.poll(0 if commands else WATCH_EVERY_S):
+            commands += self._pipe.recv()
+        return commands
+
+    def _obey_all(self, commands: list[Command | None]) -> bool:
+        """Returns whether to go on."""
+        known = set(self._started)
+        for command in commands:
+            if command is None:
+                return False
+            self._obey(command)
+        for pid in self._started.keys() - known:
+            self._pid_path(self._started[pid].node).write_text(f"{pid}\n")
+        return True
 
     def _obey(self, command: Command) -> None:
         match command:
@@ -59,13 +98,14 @@ class Forker:
             case Audit(node, times):
                 with closing((board := self._board(node)).chip):
                     self._pipe.send([Saved(node, sorted(set(times).intersection(board.saved_times())))])
+            case Weigh():
+                self._pipe.send([Weight(proportional_bytes([os.getpid(), *self._started]))])
 
     def _start(self, start: Start) -> None:
         parent_pid = os.getpid()
         if (pid := os.fork()) == 0:
             self._become_node(start, parent_pid)
         self._pid_of[start.node], self._started[pid] = pid, start
-        self._share.node_folder.joinpath(f"{start.node}.pid").write_text(f"{pid}\n")
 
     def _become_node(self, start: Start, parent_pid: int) -> NoReturn:
         try:
@@ -91,8 +131,11 @@ class Forker:
     def _forget(self, pid: int) -> Start:
         start = self._started.pop(pid)
         del self._pid_of[start.node]
-        self._share.node_folder.joinpath(f"{start.node}.pid").unlink(missing_ok=True)
+        self._pid_path(start.node).unlink(missing_ok=True)
         return start
+
+    def _pid_path(self, node: int) -> Path:
+        return self._share.node_folder / f"{node}.pid"
 
     def _board(self, node: int) -> Board:
         share = self._share

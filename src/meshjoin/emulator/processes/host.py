@@ -6,15 +6,19 @@ after its process is dead, and before the next one starts.
 """
 
 import signal
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from meshjoin.deployment import Station
 from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.processes.children import spawn, tell
+from meshjoin.emulator.processes.datagrams import Address
 from meshjoin.emulator.processes.worker import Rendezvous
+
+LOOPBACK = "127.0.0.1"
 
 
 class Start(NamedTuple):
@@ -44,6 +48,14 @@ class Audit(NamedTuple):
     times: list[int]
 
 
+class Weigh(NamedTuple):
+    """How much memory do this host's processes take?"""
+
+
+class Weight(NamedTuple):
+    memory_bytes: int
+
+
 class Saved(NamedTuple):
     node: int
     times: list[int]
@@ -57,8 +69,21 @@ class Died(NamedTuple):
     exit_code: int
 
 
-Command = Start | Kill | Freeze | Spoil | Audit
-Notice = Saved | Died
+class Trouble(Enum):
+    SILENT = auto()
+    LOST = auto()  # every process has ended
+    EMPTY_DISK = auto()  # and the flash files are gone too
+
+
+class Health(NamedTuple):
+    """Of the whole machine. With no trouble, it is ready for its nodes again."""
+
+    machine: str
+    trouble: Trouble | None
+
+
+Command = Start | Kill | Freeze | Spoil | Audit | Weigh
+Notice = Saved | Died | Weight | Health
 
 
 @dataclass(frozen=True)
@@ -72,7 +97,9 @@ class Share:
 
 
 class Host(Protocol):
-    def post(self, command: Command) -> None: ...
+    nodes: list[int]
+
+    def post(self, *commands: Command) -> None: ...
 
     def notices(self) -> list[Notice]:
         """What has happened since the last call. Does not block."""
@@ -81,18 +108,35 @@ class Host(Protocol):
         """Finish the commands posted, end every process, and return the last notices."""
 
 
+class Machines(Protocol):
+    """Where a run's nodes go."""
+
+    medium_address: Address
+    """Where they can reach the medium. Port 0 stands for any."""
+
+    def start(self, share: Share, patience_s: float) -> Sequence[Host]:
+        """Divide all the nodes among hosts. `patience_s` is what the medium has with one process."""
+
+
+class ThisMachine:
+    medium_address = LOOPBACK, 0
+
+    def start(self, share: Share, patience_s: float) -> Sequence[Host]:
+        return [LocalHost(share)]
+
+
 class LocalHost:
     """The host of this machine: a lean process that forks the nodes. If it is killed, they die too."""
 
     def __init__(self, share: Share) -> None:
+        self.nodes = list(share.stations)
         self._share = share
         self._lives: dict[int, int] = {}
         self._spawn()
 
-    def post(self, command: Command) -> None:
-        if isinstance(command, Start):
-            self._lives[command.node] = command.life
-        tell(self._pipe, command)
+    def post(self, *commands: Command) -> None:
+        self._lives.update(command for command in commands if isinstance(command, Start))
+        tell(self._pipe, commands)
 
     def notices(self) -> list[Notice]:
         notices, gone = self._read(timeout_s=0)
@@ -107,7 +151,7 @@ class LocalHost:
         if self._pipe.closed:
             return []
         self._process.send_signal(signal.SIGCONT)
-        tell(self._pipe, None)
+        tell(self._pipe, [None])
         notices, _ = self._read(timeout_s=None)
         self._reap()
         return notices

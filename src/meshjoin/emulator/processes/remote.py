@@ -1,10 +1,11 @@
 """A program in another process, as a `Device` of the world.
 
 A fault of the scenario first lets the process answer what it was already told, then sends a real
-signal. A mishap goes the other way: a process that is killed or falls silent becomes an outage of
-the world, so that the mesh and the run folder agree with what really happened.
+signal. A mishap goes the other way: a process that is killed, falls silent or raises an exception
+becomes an outage of the world, so that the mesh and the run folder agree with what really happened.
 """
 
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -24,7 +25,10 @@ from meshjoin.wire.frame import Frame
 SLOW_CPU_MS = 30
 SLOW_FLASH_MS = 500
 RESTART_AFTER_MS = 1_000
+MOST_FAILURES = 10  # of one program: by then, restarting it is plainly no cure
 SAMPLES = ("sample", "sample_as_power_fails")
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -38,6 +42,7 @@ class Context:
 
 class RemoteDevice:
     def __init__(self, mote: Mote, host: Host, context: Context, patience_s: float) -> None:
+        self.node, self.failures = mote.node, 0
         self._mote, self._host, self._context, self._patience_s = mote, host, context, patience_s
         self._agenda = context.world.agenda
         self._lookahead_us = (context.world.settings.radio.hop_latency_ms + SLOW_CPU_MS) * 1000
@@ -52,11 +57,22 @@ class RemoteDevice:
         """No answer is worth waiting for."""
         return self._line is None or self._line.silent or not self._line.unanswered
 
+    @property
+    def silent(self) -> bool:
+        """By itself, and not along with its machine."""
+        return self._silence is not None
+
+    def excuse(self, excused: bool) -> None:
+        """While its machine is in trouble, mesh time does not wait for this process."""
+        if self._line and not self.silent:
+            self._line.silent = excused
+            self._line.restart_wait()
+
     def boot(self, now_ms: int) -> None:
-        self._life += 1
-        self._line = Line(self._mote.node, self._life, self, self._patience_s)
+        self._life, self._frozen = self._life + 1, False
+        self._line = Line(self.node, self._life, self, self._patience_s)
         self._context.switchboard.connect(self._line)
-        self._host.post(Start(self._mote.node, self._life))
+        self._host.post(Start(self.node, self._life))
         self.call("boot", now_ms)
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
@@ -72,18 +88,18 @@ class RemoteDevice:
         self.kill()
 
     def kill(self) -> None:
-        self._host.post(Kill(self._mote.node))
+        self._host.post(Kill(self.node))
         self._end_life()
 
     def spoil_flash(self, kind: str, now_ms: int) -> None:
-        self._host.post(Spoil(self._mote.node, kind, now_ms))
+        self._host.post(Spoil(self.node, kind, now_ms))
 
     def freeze(self, frozen: bool) -> None:
         self._context.wait_until(lambda: not frozen or self.settled)
-        frozen = frozen and self._silence is None  # a silent process must stay free to answer
+        frozen = frozen and not self.silent  # a silent process must stay free to answer
         if frozen != self._frozen:
             self._frozen = frozen
-            self._host.post(Freeze(self._mote.node, frozen))
+            self._host.post(Freeze(self.node, frozen))
 
     def usage(self) -> Usage:
         return self._past_lives.followed_by(Usage(*self._since_boot))
@@ -97,7 +113,7 @@ class RemoteDevice:
     def silence_changed(self, silent: bool) -> None:
         world = self._context.world
         if silent:
-            self._silence = world.inject(Fault(self._agenda.now_ms, None, "pause", (self._mote.node,)))
+            self._silence = world.inject(Fault(self._agenda.now_ms, None, "pause", (self.node,)))
         elif self._silence is not None:
             world.end(self._silence)
             self._silence = None
@@ -105,11 +121,24 @@ class RemoteDevice:
     def died(self, death: Died) -> None:
         if self._line is None or death.life != self._life:
             return
-        if death.exit_code >= 0:  # a bug, which an outage would only excuse
-            raise ChildProcessError(f"the program of node {death.node} failed: see the error above")
+        if death.exit_code >= 0:
+            raise ChildProcessError(f"the process of node {self.node} could not run: see the error above")
+        self._crash()
+
+    def failed(self, traceback: str) -> None:
+        """As on a real board, where a watchdog would reset it. The bug itself goes on record."""
+        now_ms, error = self._agenda.now_ms, traceback.strip().splitlines()[-1]
+        path = self._context.world.folder.log_failure(self.node, now_ms, traceback)
+        self.failures += 1
+        if self.failures >= MOST_FAILURES:
+            raise ChildProcessError(f"the program of node {self.node} keeps failing ({error}): see {path}")
+        log.warning("At %.0f s, node %d failed and is restarted: %s", now_ms / 1000, self.node, error)
+        self._crash()
+
+    def _crash(self) -> None:
         self._end_life()
         now_ms = self._agenda.now_ms
-        self._context.world.inject(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (death.node,)))
+        self._context.world.inject(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (self.node,)))
 
     def _send(self, method: str, now_ms: int, args: tuple[Any, ...], lookahead_us: int) -> None:
         if self._line:
@@ -123,7 +152,7 @@ class RemoteDevice:
         if line is None:
             return
         self._context.switchboard.disconnect(line)
-        self._past_lives, self._since_boot, self._frozen = self.usage(), tuple(Usage()), False
+        self._past_lives, self._since_boot = self.usage(), tuple(Usage())
         self.silence_changed(False)
         if in_doubt := [event.now_ms for event in line.unanswered if event.method in SAMPLES]:
             self._host.post(Audit(line.node, in_doubt))

@@ -10,7 +10,8 @@ from meshjoin.deployment import BASE
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.children import spawn, tell
-from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start
+from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start, Weigh, Weight
+from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.switchboard import Event
 from meshjoin.emulator.processes.worker import Answer
@@ -26,11 +27,28 @@ class BaseHost:
     """A `Host` of the base alone. Its store is on a proper disk, which no fault spoils."""
 
     def __init__(self, setup: BaseSetup, pid_path: Path) -> None:
+        self.nodes = [BASE]
         self._setup, self._pid_path = setup, pid_path
         self._process: subprocess.Popen[bytes] | None = None
         self._life = 0
+        self._notices: list[Notice] = []
 
-    def post(self, command: Command) -> None:
+    def post(self, *commands: Command) -> None:
+        for command in commands:
+            self._obey(command)
+
+    def notices(self) -> list[Notice]:
+        if self._process and (exit_code := self._process.poll()) is not None:
+            self._kill()
+            self._notices.append(Died(BASE, self._life, exit_code))
+        notices, self._notices = self._notices, []
+        return notices
+
+    def close(self) -> list[Notice]:
+        self._kill()
+        return self.notices()
+
+    def _obey(self, command: Command) -> None:
         match command:
             case Start(_, life):
                 self._life = life
@@ -39,23 +57,18 @@ class BaseHost:
                 with pipe:
                     tell(pipe, (self._setup, life))
             case Kill():
-                self.close()
+                self._kill()
             case Freeze(_, frozen) if self._process:
                 self._process.send_signal(signal.SIGSTOP if frozen else signal.SIGCONT)
+            case Weigh() if self._process:
+                self._notices.append(Weight(proportional_bytes([self._process.pid])))
 
-    def notices(self) -> list[Notice]:
-        if self._process is None or (exit_code := self._process.poll()) is None:
-            return []
-        self.close()
-        return [Died(BASE, self._life, exit_code)]
-
-    def close(self) -> list[Notice]:
+    def _kill(self) -> None:
         if self._process:
             self._process.kill()
             self._process.wait()
             self._process = None
             self._pid_path.unlink(missing_ok=True)
-        return []
 
 
 class RemoteBase(RemoteDevice):

@@ -128,7 +128,7 @@ class BaseHandle:
         threading.Thread(target=self._serve, args=[service], daemon=True).start()
 
     def run_calls(self, base: Any) -> None:
-        """On the base's loop. A service that has failed takes the run down with it."""
+        """On the base's loop. A service that has failed takes the base down with it."""
         if self._failure:
             raise self._failure
         for _ in range(self._calls.qsize()):

@@ -16,7 +16,9 @@ from meshjoin.emulator.processes.datagrams import DATAGRAM_BYTES, Address, Datag
 from meshjoin.emulator.processes.worker import Answer, Rendezvous
 from meshjoin.node.ports import NEVER
 
-RESEND_AFTER_S = 0.1
+# The whole mesh waits for a lost datagram, so the first repeat comes soon. Later ones back off.
+FIRST_RESEND_S = 0.01
+LONGEST_RESEND_S = 0.25
 RECEIVE_BUFFER_BYTES = 4 << 20  # every node may answer at once
 
 
@@ -31,6 +33,8 @@ class Event(NamedTuple):
 class Subscriber(Protocol):
     def answered(self, event: Event, answer: Answer) -> None: ...
 
+    def failed(self, traceback: str) -> None: ...
+
     def silence_changed(self, silent: bool) -> None: ...
 
 
@@ -44,15 +48,18 @@ class Line:
         self.address: Address | None = None
         self.exchange = 0
         self.in_flight: bytes | None = b""  # exchange 0 is the process's to open
-        self.rounds_waited = 0
         self.silent = False
+        self.restart_wait()
+
+    def restart_wait(self) -> None:
+        self.waited_s, self.resend_after_s = 0.0, FIRST_RESEND_S
 
 
 class Switchboard:
-    def __init__(self, interface: str, secret: bytes) -> None:
+    def __init__(self, address: Address, secret: bytes) -> None:
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-        self._socket.bind((interface, 0))
+        self._socket.bind(address)
         self._socket.setblocking(False)
         self.rendezvous = Rendezvous(self._socket.getsockname(), secret)
         self.horizon_us = NEVER
@@ -60,7 +67,7 @@ class Switchboard:
         self._events, self._answers = Seal.both_ways(secret)
         self._lines: dict[int, Line] = {}
         self._busy: dict[int, Line] = {}
-        self._resend_at_s = 0.0
+        self._resent_at_s = 0.0
 
     def connect(self, line: Line) -> None:
         self._lines[line.node] = line
@@ -78,18 +85,25 @@ class Switchboard:
         if line.in_flight is None:
             self._next_exchange(line)
 
-    def listen(self, timeout_s: float) -> None:
-        """Wait that long at most for answers, and take in all that have come."""
-        select.select([self._socket], [], [], timeout_s)
+    def holds_the_clock(self, node: int) -> bool:
+        line = self._busy.get(node)
+        return line is not None and any(event.answer_by_us == self.horizon_us for event in line.unanswered)
+
+    def listen(self, timeout_s: float) -> float:
+        """Wait that long at most for answers, and take in all that have come. Returns the wait."""
+        began_s = time.monotonic()
+        select.select([self._socket], [], [], min(timeout_s, FIRST_RESEND_S))
+        waited_s = time.monotonic() - began_s
         with suppress(BlockingIOError):
             while True:
                 data, address = self._socket.recvfrom(DATAGRAM_BYTES)
                 if datagram := self._answers.unpack(data):
                     self._accept(datagram, address)
-        if time.monotonic() >= self._resend_at_s:
+        if time.monotonic() >= self._resent_at_s + FIRST_RESEND_S:
             self._resend()
         awaited = (line.unanswered for line in self._busy.values() if not line.silent)
         self.horizon_us = min((event.answer_by_us for events in awaited for event in events), default=NEVER)
+        return waited_s
 
     def close(self) -> None:
         self._socket.close()
@@ -98,11 +112,15 @@ class Switchboard:
         line = self._lines.get(datagram.node)
         if line is None or line.in_flight is None or datagram[1:3] != (line.life, line.exchange):
             return
-        line.address, line.rounds_waited = line.address or address, 0
+        line.address = line.address or address
+        line.restart_wait()
         if line.silent:
             line.silent = False
             line.subscriber.silence_changed(False)
         for answer in line.streams.receive(datagram.chunk):
+            if isinstance(answer, str):
+                line.subscriber.failed(answer)
+                return
             line.subscriber.answered(line.unanswered.popleft(), answer)
         if line.unanswered:
             self._next_exchange(line)
@@ -121,13 +139,15 @@ class Switchboard:
                 self._socket.sendto(line.in_flight, line.address)
 
     def _resend(self) -> None:
-        # Silence is counted in rounds, not by the clock, so that time for which the medium itself
-        # was stalled or suspended is not held against anyone.
-        self._resend_at_s = time.monotonic() + RESEND_AFTER_S
+        # A round counts for only so much, so that time for which the medium itself was stalled or
+        # suspended is not held against anyone.
+        now_s = time.monotonic()
+        round_s, self._resent_at_s = min(now_s - self._resent_at_s, LONGEST_RESEND_S), now_s
         for line in self._busy.values():
-            line.rounds_waited += 1
-            if line.rounds_waited > 1:
+            if line.waited_s >= line.resend_after_s:
+                line.resend_after_s = line.waited_s + min(line.waited_s, LONGEST_RESEND_S)
                 self._transmit(line)
-            if not line.silent and line.rounds_waited * RESEND_AFTER_S > line.patience_s:
+            line.waited_s += round_s
+            if not line.silent and line.waited_s > line.patience_s:
                 line.silent = True
                 line.subscriber.silence_changed(True)

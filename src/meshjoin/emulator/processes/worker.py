@@ -8,6 +8,7 @@ import ctypes
 import os
 import signal
 import socket
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -43,9 +44,12 @@ def die_with(parent_pid: int) -> None:
 
 
 def serve(medium: Rendezvous, node: int, life: int, respond: Callable[..., Answer]) -> None:
-    """Call `respond(method, now_ms, *args)` once for each event, until killed."""
+    """Call `respond(method, now_ms, *args)` once for each event, until killed.
+
+    Once it has raised it is not called again, and its traceback is the answer to everything.
+    """
     events, answers = Seal.both_ways(medium.secret)
-    streams, exchange = Streams(), 0
+    streams, exchange, failure = Streams(), 0, ""
     reply = answers.pack(node, life, exchange, b"")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as line:
         line.connect(medium.address)
@@ -59,7 +63,10 @@ def serve(medium: Rendezvous, node: int, life: int, respond: Callable[..., Answe
                     line.settimeout(None)
                 exchange += 1
                 for event in streams.receive(datagram.chunk):
-                    streams.put(respond(*event))
+                    try:
+                        streams.put(failure or respond(*event))
+                    except Exception:
+                        streams.put(failure := traceback.format_exc())
                 reply = answers.pack(node, life, exchange, streams.next_chunk())
 
 

@@ -1,0 +1,56 @@
+"""Which machine of a Ray cluster runs which nodes.
+
+Nodes are dealt out like cards, so that a storm in one valley loads every machine alike. A share
+belongs to its machine's address, because its logs are on that disk: it waits for the machine to
+return, and moves only to one that has joined at an address that no share has.
+"""
+
+import secrets
+from dataclasses import replace
+from pathlib import Path
+
+import ray
+
+from meshjoin.emulator.cluster.host import Place, RayHost
+from meshjoin.emulator.cluster.session import ClusterError
+from meshjoin.emulator.processes.host import Host, Share
+
+# A whole machine is given up sooner than one process, so that its nodes pause in one outage.
+MACHINE_PATIENCE_FACTOR = 0.25
+
+
+class Fleet:
+    """Implements `Machines`, inside `session.joined`. `port` is the medium's, or 0 for any."""
+
+    def __init__(self, port: int = 0) -> None:
+        self.medium_address = ray.util.get_node_ip_address(), port
+        self._places = list(_places().values())
+        if not self._places:
+            raise ClusterError("no machine of the cluster offers a CPU")
+        self._hosts: list[RayHost] = []
+
+    def __len__(self) -> int:
+        return len(self._places)
+
+    def start(self, share: Share, patience_s: float) -> list[Host]:
+        run, stations = secrets.token_hex(6), list(share.stations.items())
+        for number, place in enumerate(self._places):
+            part = replace(share, stations=dict(stations[number :: len(self)]))
+            if part.stations:
+                folder, wait_s = Path(f"{run}-{number}"), patience_s * MACHINE_PATIENCE_FACTOR
+                self._hosts.append(RayHost(part, folder, place, self._find_place, wait_s))
+        for host in self._hosts:
+            host.await_start()
+        return list(self._hosts)
+
+    def _find_place(self, last_address: str) -> Place | None:
+        places, taken = _places(), {host.address for host in self._hosts}
+        newcomers = (place for address, place in places.items() if address not in taken)
+        return places.get(last_address) or next(newcomers, None)
+
+
+def _places() -> dict[str, Place]:
+    """By address. A machine that was started with no CPUs has asked to be left out."""
+    working = (node for node in ray.nodes() if node["Alive"] and node["Resources"].get("CPU"))
+    places = sorted(Place(node["NodeManagerAddress"], node["NodeID"]) for node in working)
+    return {place.address: place for place in places}

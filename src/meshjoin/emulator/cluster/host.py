@@ -1,0 +1,158 @@
+"""A `Host` on another machine: the medium's end of one actor, and of each actor that succeeds it.
+
+It never waits, except to start and to close. At most one call is out at a time, and when there is
+nothing to say an empty exchange serves as a heartbeat. A command is kept until it is confirmed, so
+what a lost actor left undone, such as the audit of a flash, is done by the next.
+"""
+
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import ray
+from ray.exceptions import ActorUnavailableError, GetTimeoutError, RayError, RayTaskError
+from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+from meshjoin.emulator.cluster.actor import HostActor
+from meshjoin.emulator.cluster.session import ClusterError
+from meshjoin.emulator.processes.host import Command, Health, Notice, Share, Trouble
+
+HEARTBEAT_S = 0.2
+LOOK_FOR_A_MACHINE_EVERY_S = 1.0
+START_WITHIN_S = CLOSE_WITHIN_S = 120
+
+_RemoteActor: Any = ray.remote(num_cpus=0)(HostActor)  # type: ignore[arg-type]
+
+
+class Place(NamedTuple):
+    """A machine keeps its address, but is a new node to Ray each time that Ray is started on it."""
+
+    address: str
+    ray_node: str
+
+
+class RayHost:
+    _actor: Any  # None while the share has no machine
+    _call: Any  # None while no call is out
+
+    def __init__(
+        self,
+        share: Share,
+        folder: Path,
+        place: Place,
+        find_place: Callable[[str], Place | None],
+        patience_s: float,
+    ) -> None:
+        """`folder` is relative to each machine's state folder. `find_place` is given the last address."""
+        self.nodes = list(share.stations)
+        self._share, self._folder, self._find_place, self._patience_s = share, folder, find_place, patience_s
+        self._disk: str | None = None
+        self._trouble: Trouble | None = None
+        self._unconfirmed: list[Command] = []
+        self._notices: list[Notice] = []
+        self._next_call_s = 0.0
+        self._open(place)
+
+    def await_start(self) -> None:
+        try:
+            self._disk = ray.get(self._call, timeout=START_WITHIN_S)
+        except RayError as error:
+            reason = str(error).strip().splitlines()[-1]
+            raise ClusterError(f"machine {self.address} cannot host nodes: {reason}") from None
+        self._call, self._heard_s = None, time.monotonic()
+
+    def post(self, *commands: Command) -> None:
+        self._unconfirmed += commands
+
+    def notices(self) -> list[Notice]:
+        if self._call is not None:
+            self._collect()
+        if self._call is None:
+            self._call_again()
+        notices, self._notices = self._notices, []
+        return notices
+
+    def close(self) -> list[Notice]:
+        """Brings the flash files home. Those of a machine that is out of reach stay on it."""
+        if self._actor is None:
+            return []
+        notices: list[Notice] = []
+        with suppress(RayError):
+            call = self._actor.close.remote(*self._numbered_commands())
+            notices, flashes = ray.get(call, timeout=self._patience_s if self._trouble else CLOSE_WITHIN_S)
+            for name, data in flashes.items():
+                (path := self._share.node_folder / name).write_bytes(data)
+                os.truncate(path, self._share.firmware.settings.hardware.flash_bytes)
+        ray.kill(self._actor)
+        return notices
+
+    def _open(self, place: Place) -> None:
+        self.address = place.address
+        there = NodeAffinitySchedulingStrategy(place.ray_node, soft=False)
+        self._actor = _RemoteActor.options(scheduling_strategy=there).remote()
+        self._call = self._actor.open.remote(replace(self._share, node_folder=self._folder), self._disk)
+        self._confirmed = self._in_call = self._notices_seen = 0
+        self._heard_s = time.monotonic()
+
+    def _collect(self) -> None:
+        try:
+            reply = ray.get(self._call, timeout=0)
+        except GetTimeoutError:
+            self._note_silence()
+            return
+        except ActorUnavailableError:  # the connection broke, but the actor may well be alive
+            self._note_silence()
+        except RayTaskError as error:
+            raise ClusterError(f"the host on machine {self.address} failed: {error}") from None
+        except RayError:
+            self._lose()
+        else:
+            self._take(reply)
+        self._call = None
+
+    def _take(self, reply: str | list[Notice]) -> None:
+        if isinstance(reply, str):
+            if reply != self._disk:
+                self._report(Trouble.EMPTY_DISK)
+            self._disk = reply
+        else:
+            del self._unconfirmed[: self._in_call]
+            self._confirmed += self._in_call
+            self._notices_seen += len(reply)
+            self._notices += reply
+        self._heard_s = time.monotonic()
+        self._report(None)
+
+    def _note_silence(self) -> None:
+        if self._trouble is None and time.monotonic() > self._heard_s + self._patience_s:
+            self._report(Trouble.SILENT)
+
+    def _lose(self) -> None:
+        ray.kill(self._actor)
+        self._actor = None
+        self._report(Trouble.LOST)
+
+    def _call_again(self) -> None:
+        now_s = time.monotonic()
+        if self._actor is None:
+            if now_s >= self._next_call_s:
+                self._next_call_s = now_s + LOOK_FOR_A_MACHINE_EVERY_S
+                if place := self._find_place(self.address):
+                    self._open(place)
+        elif self._trouble is Trouble.LOST:  # the call that should have opened this actor broke off
+            self._lose()
+        elif now_s >= self._next_call_s or (self._unconfirmed and self._trouble is None):
+            self._next_call_s, self._in_call = now_s + HEARTBEAT_S, len(self._unconfirmed)
+            self._call = self._actor.exchange.remote(*self._numbered_commands())
+
+    def _numbered_commands(self) -> tuple[int, list[Command], int]:
+        return self._confirmed, self._unconfirmed, self._notices_seen
+
+    def _report(self, trouble: Trouble | None) -> None:
+        if trouble != self._trouble:
+            self._trouble = trouble
+            self._notices.append(Health(self.address, trouble))
