@@ -113,7 +113,9 @@ class Intake:
     def _take_sifted(self, station: int, claim: Claim) -> None:
         span = self._steering.siting.record(claim, station) if claim.topic.leg == Leg.SIFTED else None
         if span:
-            self._ledger.add_readings(station, self._decode(station, claim.series, *span) if claim.series else [])
+            self._ledger.add_readings(
+                station, self._decode(station, claim.series, *span) if claim.series else []
+            )
 
     def _decode(
         self, station: int, coded: Series, start_ms: int, end_ms: int, before: Sequence[Reading] = ()

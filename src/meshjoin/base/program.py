@@ -156,14 +156,10 @@ class Base:
         round_ms = steering.rollout.round_ms
         if now_ms >= next_multiple(self._muster.end_ms, round_ms):
             self._begin_round(now_ms, listening=reporter.back_ms <= now_ms - now_ms % round_ms)
-        muster, doubted = self._muster, steering.reach.doubted
+        muster = self._muster
         if muster.collecting:
-            sites_ms = steering.siting.awaited_ms(muster.end_ms, doubted)
-            if muster.is_over(now_ms, self._roll, self._last_frame_ms, doubted, sites_ms):
-                muster.collecting = False
-                steering.revise(now_ms, muster)
-                self._open_windows(now_ms)
-            elif not reporter.waiting:
+            self._collect(now_ms)
+            if muster.collecting and not reporter.waiting:
                 return True
         overdue = now_ms >= (reporter.next_deadline_ms() or now_ms + 1)
         gathering = (
@@ -172,6 +168,20 @@ class Base:
         if overdue or not gathering:
             self._repair(now_ms, overdue)
         return muster.collecting or reporter.waiting or self._courier.is_asking(now_ms)
+
+    def _collect(self, now_ms: int) -> None:
+        steering, muster, reach = self.steering, self._muster, self.steering.reach
+        sites_ms = steering.siting.awaited_ms(muster.end_ms, reach.doubted)
+        if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms):
+            return
+        if muster.wants_rally(now_ms, reach.doubted | steering.was_silent):
+            self._neighbours.rally(now_ms)
+            return
+        muster.collecting = False
+        # Whoever a rally has not brought in, in this round or an earlier one, is probably cut off.
+        reach.fence(now_ms, np.flatnonzero(muster.silent & (muster.rallied | reach.fenced(now_ms))))
+        steering.revise(now_ms, muster)
+        self._open_windows(now_ms)
 
     def _survey_is_over(self, now_ms: int) -> bool:
         everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1

@@ -69,7 +69,7 @@ class Steering:
         self._retreats = self._no_sites_until = 0
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
-        self._was_silent = np.zeros(self.mesh.size, bool)
+        self.was_silent = np.zeros(self.mesh.size, bool)
 
     def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
         rollout = self.rollout
@@ -113,7 +113,7 @@ class Steering:
         changed = self._follow_catalogue()
         if self._rounds > 2:
             self.usage.note_round(muster.bits > QUIET_BITS, muster.spoke, self.siting.sited)
-        round_ms = self._choose_round_ms(muster)
+        round_ms = self._choose_round_ms()
         broken_site = self.siting.depends_on(self.reach.down)
         if self._sites_keep_failing(muster):
             self.siting.run([])
@@ -153,7 +153,7 @@ class Steering:
         told = rollout.watch_sent_ms < muster.end_ms
         missing = (
             muster.silent
-            & self._was_silent
+            & self.was_silent
             & ~self.reach.doubted
             & (self.reach.heard_ms >= muster.end_ms - muster.round_ms)
         )
@@ -162,7 +162,7 @@ class Steering:
             for hop in route(rollout.parent, station)[:-1]:
                 if self.reach.heard_ms[hop] < muster.end_ms:
                     rollout.repeat_place(hop)
-        self._was_silent = muster.silent
+        self.was_silent = muster.silent
         for station in np.flatnonzero(muster.claimed & told).tolist():
             if rollout.bands[station] is None or not rollout.watches[station].confirmed:
                 rollout.repeat_watch(station)
@@ -179,9 +179,9 @@ class Steering:
         )
         return True
 
-    def _choose_round_ms(self, muster: Muster) -> int:
+    def _choose_round_ms(self) -> int:
         settings, queries = self._deployment.settings, [join.query for join in self._joins or ()]
-        share = collect_ms(self.mesh, np.array(self.rollout.parent), muster.bits) / muster.round_ms
+        share = self.collect_ms / self.rollout.round_ms
         sites_ms = max(
             (cell.timing.close_ms + SITE_TO_BASE_MS for cell in self.siting.cells.values()), default=0
         )

@@ -4,6 +4,10 @@ In the survey, every node sends the same number of beacons and counts those of t
 costs spread outward from the base. After that nobody sends a beacon unless a node that has just
 booted asks for some, so a stable mesh pays nothing. These routes carry only hellos and detours:
 everyday traffic follows the tree that the base plans.
+
+When a large part of the mesh falls silent, the base calls a *rally*: everyone forgets all costs and
+finds them again from the neighbours that are alive now. That gives every node that can be reached a
+way to the base in a few seconds, whatever shape the damage has.
 """
 
 from dataclasses import dataclass
@@ -39,7 +43,13 @@ class _Neighbour:
 
     @property
     def cost_through(self) -> int:
-        return min(NO_ROUTE, self.cost + PERFECT_LINK_COST * QUALITY_STEPS**2 // max(1, self.heard) ** 2)
+        return (
+            NO_ROUTE
+            if self.cost == NO_ROUTE
+            else min(
+                NO_ROUTE - 100, self.cost + PERFECT_LINK_COST * QUALITY_STEPS**2 // max(1, self.heard) ** 2
+            )
+        )
 
 
 class Neighbours:
@@ -53,6 +63,7 @@ class Neighbours:
         self._survey_beacons = QUALITY_STEPS if self._surveyed else 0
         self._route_beacons = ROUTE_BEACONS + 1 if node == BASE else 0
         self.cost = 0 if node == BASE else NO_ROUTE
+        self._rally_s = now_ms // 1000 if node == BASE else 0
         self.wake_at_ms = NEVER
         self._schedule(now_ms)
 
@@ -63,7 +74,7 @@ class Neighbours:
             beacon = Beacon(True, 0)
         else:
             self._route_beacons -= 1
-            beacon = Beacon(False, self.cost)
+            beacon = Beacon(False, self.cost, self._rally_s)
         self._schedule(now_ms)
         return beacon
 
@@ -74,19 +85,31 @@ class Neighbours:
         if idle:
             self._schedule(now_ms)
 
-    def on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
+    def rally(self, now_ms: int) -> None:
+        """At the base."""
+        self._rally_s = now_ms // 1000
+        self.announce(now_ms)
+
+    def on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> bool:
+        """True if it has given this node a new way to the base."""
         neighbour = self._table.get(src) or self._admit(src)
         if beacon.survey:
             neighbour.surveyed += 1
-            return
+            return False
         neighbour.route_beacons += 1
-        neighbour.cost = beacon.cost
-        if beacon.cost == NO_ROUTE:
-            if self.cost != NO_ROUTE:
-                self.announce(now_ms)
-        elif neighbour.cost_through < self.cost - PERFECT_LINK_COST // 2:
-            self.cost = neighbour.cost_through
+        if beacon.cost != NO_ROUTE and beacon.rally_s > self._rally_s and self._node != BASE:
+            self._rally_s, self.cost = beacon.rally_s, NO_ROUTE
+            for known in self._table.values():
+                known.cost, known.blocked_until_ms = NO_ROUTE, 0
+        neighbour.cost = beacon.cost if beacon.rally_s == self._rally_s else NO_ROUTE
+        if beacon.cost == NO_ROUTE and self.cost != NO_ROUTE:
             self.announce(now_ms)
+        # A rally is in a hurry, so only a much better route is worth more beacons.
+        if neighbour.cost_through >= self.cost - PERFECT_LINK_COST * (3 if self._rally_s else 0.5):
+            return False
+        self.cost = neighbour.cost_through
+        self.announce(now_ms)
+        return True
 
     def block(self, now_ms: int, node: int) -> None:
         (self._table.get(node) or self._admit(node)).blocked_until_ms = now_ms + BLOCK_MS

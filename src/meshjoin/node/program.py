@@ -175,7 +175,8 @@ class Node:
         try:
             message = packet.decode(data, now_ms, self._cadence)
             if isinstance(message, Beacon):
-                self._neighbours.on_beacon(now_ms, src, message)
+                if self._neighbours.on_beacon(now_ms, src, message):
+                    self._relay.on_new_route(now_ms)
             elif isinstance(message, Enrol):
                 self._relay.roll.enrol(src, message.height)
                 self._enrol_at_ms = min(self._enrol_at_ms, now_ms)

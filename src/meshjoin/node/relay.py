@@ -20,9 +20,9 @@ from meshjoin.wire.upward import fact_bits
 PACKET_FRAMES = 8  # longer packets pack better, but each hop holds a packet until it has all of it
 HOLD_MS = 150  # for company, when nobody in particular is expected
 HELLO_HOLD_MS = 1_000
-NO_ROUTE_HOLD_MS = 4_000  # long enough for a node that has just booted to hear a beacon
+NO_ROUTE_HOLD_MS = 25_000  # facts with nowhere to go wait for a rally, or for a failed neighbour to recover
 MAX_HEIGHT = 100  # ends a loop
-MAX_CLIMBS = 5
+MAX_CLIMBS = 3
 ROLL_CHILDREN = 16
 _WAITING_BYTES = 16
 
@@ -124,6 +124,11 @@ class Relay:
                 planned = bundle.lane != Lane.DETOUR
                 self.post(now_ms, Lane.DETOUR, bundle.facts + news * planned, bundle.height, bundle.climbs)
             news = []
+
+    def on_new_route(self, now_ms: int) -> None:
+        if waiting := self._waiting.get((Lane.DETOUR, None)):
+            waiting.climbs, waiting.height, waiting.due_ms = 0, 0, min(waiting.due_ms, now_ms + HOLD_MS)
+            self._rearm()
 
     def on_timer(self, now_ms: int) -> None:
         while due := [key for key, waiting in self._waiting.items() if waiting.due_ms <= now_ms]:

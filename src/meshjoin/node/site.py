@@ -99,7 +99,9 @@ class Share:
         hold, size_bytes = self._hold, batch.size_bytes
         if batch.claim.slot in self._stored:
             return []
-        if self._stored_bytes + size_bytes <= hold.share_bytes and self._pool.take(size_bytes):
+        # A hub keeps half its room for the routed batches that its neighbours are probing.
+        room_bytes = hold.share_bytes // 2 if hold.members else hold.share_bytes
+        if self._stored_bytes + size_bytes <= room_bytes and self._pool.take(size_bytes):
             self._stored[batch.claim.slot] = batch
             self._stored_bytes += size_bytes
             return []

@@ -62,8 +62,7 @@ def _holds(deployment: Deployment, cell: Cell, slots: Sequence[int]) -> dict[int
     hold = Hold(matches, statics, Budget.of(deployment.settings.hardware.ram_bytes).tuples_bytes)
     nodes = [deployment.stations[station].node for station in cell.holders]
     if cell.shape == Shape.REGION:
-        # The hub keeps half its room for the routed batches that its neighbours are probing.
-        hub = hold._replace(members=tuple(nodes[1:]), share_bytes=hold.share_bytes // 2)
+        hub = hold._replace(members=tuple(nodes[1:]))
         return {cell.holders[0]: hub} | {station: hold._replace(hub=nodes[0]) for station in cell.holders[1:]}
     successors = [*nodes[1:], None]
     return {station: hold._replace(successor=s) for station, s in zip(cell.holders, successors, strict=True)}

@@ -185,7 +185,9 @@ class Siter:
         mesh, holders = self._mesh, [head]
         table = mesh.deployment.settings.tables[self._joins[0].query.tables[self._sides[0]]]
         each_bytes = batch_bytes(math.ceil(self._span_ms / table.period_ms) * table.burst, len(table.columns))
-        needed = math.ceil(len(stored) / max(1, self._budget.tuples_bytes // each_bytes))
+        per_node = max(1, self._budget.tuples_bytes // each_bytes)
+        lost_at_hub = math.ceil(per_node / 2) if shape == Shape.REGION else 0  # it keeps room for probing
+        needed = math.ceil((len(stored) + lost_at_hub) / per_node)
         while shape != Shape.CENTROID and len(holders) < min(max(needed, 2), MOST_HOLDERS):
             last = holders[-1] if shape == Shape.PATH else head
             choices = [

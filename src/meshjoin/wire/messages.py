@@ -22,6 +22,7 @@ class Beacon(NamedTuple):
 
     survey: bool
     cost: int
+    rally_s: int = 0  # when the base last had all costs found afresh
 
 
 class Enrol(NamedTuple):

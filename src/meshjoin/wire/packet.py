@@ -18,6 +18,7 @@ def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
         out.put(_BEACON, 3)
         if not out.flag(message.survey):
             out.put(message.cost, 12)
+            out.golomb(message.rally_s, 7)
     elif isinstance(message, Enrol):
         out.put(_ENROL, 3)
         out.golomb(0 if message.height is None else message.height + 1, 2)
@@ -36,6 +37,6 @@ def decode(packet: bytes, now_ms: int, cadence: Cadence) -> Message:
     if kind == _DISPATCH:
         return read_dispatch(source, now_ms, cadence)
     if kind == _BEACON:
-        return Beacon(True, 0) if source.flag() else Beacon(False, source.take(12))
+        return Beacon(True, 0) if source.flag() else Beacon(False, source.take(12), source.golomb(7))
     code = source.golomb(2)
     return Enrol(code - 1 if code else None)
