@@ -26,7 +26,7 @@ HOLD = Hold((Match(EQUAL, True, 30_000, 30_000),), dict.fromkeys(range(20), ()),
 """Each node has room for one source's round."""
 
 PATH = [HOLD._replace(successor=1), HOLD._replace(successor=2), HOLD]
-REGION = [HOLD._replace(members=(1, 2)), HOLD._replace(hub=0), HOLD._replace(hub=0)]
+REGION = [HOLD._replace(members=(1, 2, 3)), *[HOLD._replace(hub=0)] * 3]  # half a hub's room holds none
 CENTROID = [HOLD]
 SHAPES = pytest.mark.parametrize("holds", [PATH, REGION, CENTROID], ids=["path", "region", "centroid"])
 
@@ -69,7 +69,7 @@ def test_each_node_holds_a_share_and_only_matches_leave(holds):
     site = Site(holds)
     for slot in range(3):
         site.feed(STORED, slot, readings(*range(100 * slot, 100 * slot + 6)))
-    assert all(pool.used_bytes for pool in site.pools)
+    assert all(pool.used_bytes for pool in site.pools[-3:])
     site.feed(ROUTED, 10, readings(200, -1, -1, -1, -1, -1))
     site.feed(ROUTED, 11, readings(-1, -1, -1, -1, -1, 100))  # equal, but in the next window
     assert site.close() == {0: [], 1: [], 2: readings(200), 10: readings(200), 11: []}
@@ -77,12 +77,12 @@ def test_each_node_holds_a_share_and_only_matches_leave(holds):
 
 @SHAPES
 def test_what_fits_nowhere_goes_to_the_base_and_takes_the_routed_operand_with_it(holds):
-    site, batch = Site(holds), readings(1, 2, 3, 4, 5, 6)
-    for slot in range(len(holds) + 1):
+    site, batch, room = Site(holds), readings(1, 2, 3, 4, 5, 6), len(holds[-3:])
+    for slot in range(room + 1):
         site.feed(STORED, slot, batch)
     site.feed(ROUTED, 10, readings(-1, -2))
-    assert site.close() == {slot: [] for slot in range(len(holds))} | {
-        len(holds): batch,
+    assert site.close() == {slot: [] for slot in range(room)} | {
+        room: batch,
         10: readings(-1, -2),
     }
 

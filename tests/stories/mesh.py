@@ -35,6 +35,8 @@ def query(name="flash_flood", select=None, where="r.mm > 8 AND s.saturation >= 9
 
 
 FLASH_FLOOD = query()
+WETTER = query(where="r.mm > 8 AND s.saturation > r.mm + 80")
+"""No probe can tell by itself whether it matches, so the gauges are the operand that a site stores."""
 
 
 def line_of(*kinds: str, **options) -> "Mesh":
@@ -151,8 +153,8 @@ class Mesh:
         now_ms = self.simulation.now_ms
         self.simulation.inject(Fault(now_ms, for_s and now_ms + round(for_s * 1000), kind, nodes))
 
-    def overhear(self) -> list[tuple[int, int, Claim]]:
-        """A list that fills with (sender, addressee, claim) for every claim that is sent from now on."""
+    def overhear(self) -> list[Claim]:
+        """A list that fills with every claim that is sent from now on."""
         claims, links, settings = [], {}, self.deployment.settings
 
         def on_frame(frame):
@@ -162,7 +164,7 @@ class Mesh:
             for data in links[ear].on_frame(now_ms, frame):
                 message = packet.decode(data, now_ms, Cadence.of(settings))
                 facts = message.facts if isinstance(message, Bundle) else []
-                claims.extend((frame.src, frame.dst, fact) for fact in facts if isinstance(fact, Claim))
+                claims.extend(fact for fact in facts if isinstance(fact, Claim))
 
         self.simulation.eavesdrop(on_frame)
         return claims
@@ -185,7 +187,8 @@ class Mesh:
         return verify(measured, self.folder, simulation.world.outages)
 
     def keeps_every_promise(self) -> None:
-        assert [str(violation) for violation in self.verdict().violations] == []
+        verdict = self.verdict()
+        assert verdict.ok, "\n".join(map(str, verdict.violations))
 
 
 def complete(rows: int) -> tuple[int, dict[int, str]]:

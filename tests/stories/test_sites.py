@@ -1,0 +1,80 @@
+"""The path join as a whole: a stored operand that no one node can hold, and what becomes of it."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.deployment import Hardware
+from meshjoin.wire.messages import ROUTED, STORED, Leg
+from tests.stories.mesh import WETTER, Mesh, complete, deployment_of
+
+GAUGES, WET_PROBE, DRY_PROBE = range(5, 8), 8, 9
+BURST_S = 300, 420
+
+
+def cluster(strategy, declared_burst=20):
+    """Three gauges that burst to twenty times their rate, among nodes with room for one of them."""
+    columns = "base", "relay relay", "relay relay", "rain " * len(GAUGES) + "soil soil"
+    deployment = deployment_of(*columns, burst=20, hardware=Hardware(ram_bytes=2_900))
+    mesh = Mesh(deployment).bursting(*BURST_S)
+    tables = deployment.settings.tables
+    tables["rain"] = replace(tables["rain"], burst=declared_burst)
+    mesh.running(WETTER, strategy=strategy).measure(rain=9.0)
+    mesh.measure(at=[WET_PROBE], soil=97.0)
+    return mesh
+
+
+def holders_with_tuples(mesh):
+    return [node for node in mesh.site() if mesh.node(node).memory.tuples.used_bytes]
+
+
+def sifted(mesh, claims, side):
+    """By source: whether its site sent any readings on to the base."""
+    slots = mesh.base.steering.rollout.slots
+    sent = [claim for claim in claims if (claim.topic.side, claim.topic.leg) == (side, Leg.SIFTED)]
+    return {slots.index(claim.slot): claim.series is not None for claim in sent}
+
+
+@pytest.mark.parametrize("strategy", ["path", "region"])
+def test_a_large_operand_is_spread_over_the_site_and_what_does_not_match_ends_there(strategy):
+    mesh = cluster(strategy).run_to(359)
+    claims = mesh.overhear()
+    mesh.run_until(lambda: len(holders_with_tuples(mesh)) >= 3, within_s=30)
+    mesh.run_to(389)
+    dry_slot = mesh.base.steering.rollout.slots[DRY_PROBE]
+    assert any(claim.series and claim.topic.leg == Leg.ALONG for claim in claims if claim.slot == dry_slot)
+    assert sifted(mesh, claims, ROUTED) == {WET_PROBE: True, DRY_PROBE: False}
+    assert not mesh.base.reporter.ledger.readings_of(DRY_PROBE, 330_000, 360_000)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
+
+
+def test_a_path_that_overflows_sends_the_excess_and_the_routed_operand_on_unjoined():
+    mesh = cluster("path", declared_burst=1).run_to(359)
+    claims, holders = mesh.overhear(), mesh.site()
+    mesh.run_until(lambda: len(holders_with_tuples(mesh)) == len(holders), within_s=30)
+    mesh.run_until(lambda: sifted(mesh, claims, STORED), within_s=30)
+    assert holders_with_tuples(mesh) == list(holders), "a batch left for the base while the site was open"
+    mesh.run_to(389)
+    assert sifted(mesh, claims, ROUTED) == {WET_PROBE: True, DRY_PROBE: True}
+    mesh.keeps_every_promise()
+    assert mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
+
+
+def test_after_the_storm_the_first_node_of_the_path_holds_everything_again():
+    mesh, used = cluster("path"), {"storm": set(), "after": set()}
+    for phase, from_s in (("storm", 359), ("after", 539)):
+        mesh.run_to(from_s)
+        mesh.simulation.run_until(
+            (from_s + 60) * 1000, lambda p=phase: used[p].update(holders_with_tuples(mesh))
+        )
+    assert len(used["storm"]) >= 3 and used["after"] == {mesh.site()[0]}
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("strategy", ["path", "region", "centroid"])
+def test_a_match_survives_the_crash_of_its_join_site(strategy):
+    mesh = cluster(strategy).run_to(539)
+    mesh.fault("crash", mesh.site()[0], for_s=5, when=lambda: holders_with_tuples(mesh))
+    mesh.keeps_every_promise()
+    assert mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
