@@ -22,7 +22,7 @@ from meshjoin.emulator.sensor import Sensor
 from meshjoin.node.ports import NEVER
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
-BATTERY_CHECK_MS = 5_000  # how long a node can outlive its battery
+BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out
 TIDY_UP_MS = 60_000
 
 

@@ -1,0 +1,47 @@
+"""Where the load goes when batteries differ, and what a wrong first estimate costs."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.emulator.virtual import Simulation
+from meshjoin.scenario.generate.build import build_scenario
+from meshjoin.scenario.generate.recipe import Past, Recipe, Weather
+from tests.stories.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of
+
+DAY_S = 86_400
+RELAYS = (1, 2, 3)
+
+
+def relayed_storm(batteries_j):
+    mesh = columns_of("base", "relay relay relay", "rain soil " * 8, seconds=10_800, batteries_j=batteries_j)
+    mesh.noisy(3_000).running(FLASH_FLOOD).measure(**STORM)
+    return mesh
+
+
+@pytest.mark.parametrize("weak", [1, 3])
+def test_load_moves_off_a_weak_relay_and_the_first_empty_battery_is_forecast_within_a_fifth(weak):
+    mesh = relayed_storm({relay: 3 if relay == weak else 6 for relay in RELAYS})
+    before_mj = {relay: mesh.radio_mj(relay) for relay in RELAYS}
+    mesh.run_to(WARMUP_S + 1_800)
+    forecast_s = mesh.now_s + mesh.base.desk.status(mesh.simulation.now_ms)["days_left"] * DAY_S
+    mesh.run_until(lambda: mesh.simulation.world.outages, within_s=9_000)
+    spent_mj = {relay: mesh.radio_mj(relay) - before_mj[relay] for relay in RELAYS}
+    assert spent_mj.pop(weak) < min(spent_mj.values()) / 2
+    assert forecast_s == pytest.approx(mesh.now_s, rel=0.2)
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("weather", [Weather.DRY, Weather.STEADY])
+def test_a_misleading_history_costs_energy_only_for_minutes(tmp_path, weather):
+    recipe = Recipe(nodes=40, queries=4, warmup_s=300, duration_s=2_400, weather=weather)
+    spent_mj = {}
+    for past in (Past.TYPICAL, Past.MISLEADING):
+        simulation = Simulation(build_scenario(replace(recipe, history=past), tmp_path), tmp_path / past)
+        radios = [radio for node, radio in simulation.world.medium.transceivers.items() if node]
+        simulation.run_until(900_000)
+        settled_mj = sum(radio.spent_mj for radio in radios)
+        simulation.run_until(2_400_000)
+        spent_mj[past] = sum(radio.spent_mj for radio in radios) - settled_mj
+        simulation.finish()
+    assert spent_mj[Past.MISLEADING] < 1.25 * spent_mj[Past.TYPICAL], spent_mj
