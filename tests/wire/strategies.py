@@ -126,6 +126,6 @@ _issued = st.integers(0, PACKET_LIFE_MS).map(lambda ago: (NOW_MS - ago) // m.ISS
 dispatches = st.builds(m.Dispatch, _issued, branches, st.booleans())
 greetings = st.one_of(
     st.just(m.Beacon(True, 0)),
-    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE)),
+    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.integers(0, 10**8)),
     st.builds(m.Enrol, st.none() | _small),
 )
