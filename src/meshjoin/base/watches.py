@@ -14,6 +14,8 @@ from meshjoin.wire.band import NOTHING, Band, hull
 from meshjoin.wire.cadence import PACKET_LIFE_MS
 from meshjoin.wire.messages import WATCH_SERIALS
 
+REPLACED_KEPT_MS = 2 * PACKET_LIFE_MS  # for the claims that are still on their way
+
 
 @dataclass(slots=True)
 class _Given:
@@ -40,7 +42,7 @@ class Watches:
     def give(self, now_ms: int, band: Band) -> Band:
         """Returns the band that is now the latest: the old one, if too many are unconfirmed."""
         self._given = [
-            g for g in self._given if g.replaced_ms is None or now_ms - g.replaced_ms < 2 * PACKET_LIFE_MS
+            g for g in self._given if g.replaced_ms is None or now_ms - g.replaced_ms < REPLACED_KEPT_MS
         ]
         free = set(range(WATCH_SERIALS)) - {given.serial for given in self._given}
         if free and not (self._given and self._given[-1].band == band):
@@ -50,6 +52,8 @@ class Watches:
 
     def meant(self, now_ms: int, round_end_ms: int, confirms: int | None) -> Band | None:
         """The band that a claim for that round vouches for, if the source can hold any."""
+        if now_ms - round_end_ms >= REPLACED_KEPT_MS:
+            return None  # the watch that it meant may have been forgotten, and its serial used again
         if confirms is None:
             bands = [g.band for g in self._given if g.replaced_ms is None or g.replaced_ms >= round_end_ms]
             return reduce(hull, bands, NOTHING) if bands else None
