@@ -1,0 +1,63 @@
+"""The base is killed at many moments, in the middle of its writes too."""
+
+from random import Random
+
+import pytest
+
+from meshjoin.scenario.model import ScheduledQuery
+from tests.stories.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query
+
+DAMP = ScheduledQuery("damp", query("damp", where="r.mm < s.saturation - 80"), 330_000, 750_000)
+WRITES = ["add_readings", "add_evidence", "add_report", "put_state"]
+
+
+class Killed(BaseException):
+    """Ends the base's call where it stands. As after SIGKILL, an open transaction is undone."""
+
+
+def eventful_mesh(strategy):
+    mesh = columns_of("base", "relay relay", "rain rain soil soil", seconds=1_200).noisy(30)
+    mesh.running(FLASH_FLOOD, DAMP, strategy=strategy, until_s=0)
+    return mesh
+
+
+def check_record(mesh, published):
+    mesh.keeps_every_promise()
+    reports = mesh.reports()
+    assert all(reports[: len(earlier)] == earlier for earlier in published)
+    assert [record.name for record in mesh.archive.queries()] == ["flash_flood", "damp"]
+    assert sum(report.rows for report in reports) > 100
+
+
+@pytest.mark.parametrize("strategy", ["auto", "path"])
+@pytest.mark.parametrize("seed", range(4))
+def test_no_query_or_report_is_lost_repeated_or_reordered_by_kills_between_events(seed, strategy):
+    mesh, random, published = eventful_mesh(strategy), Random(seed), []
+    while mesh.now_s < 750:
+        mesh.measure(**random.choice([DRY, STORM, STORM]))
+        mesh.run_to(mesh.now_s // 30 * 30 + random.choice([30, 60, 90]) + random.expovariate(1 / 3))
+        published.append(mesh.reports())
+        if random.random() < 0.3:
+            mesh.fault("sleep", random.randint(3, 6), for_s=70)
+        mesh.fault("crash", 0, for_s=random.choice([0.05, 1, 20]))
+    check_record(mesh, published)
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_nor_by_a_kill_right_after_any_kind_of_write(write):
+    mesh, published = eventful_mesh("auto"), []
+    mesh.measure(**STORM)
+    for from_s in range(250, 700, 140):
+        store = mesh.run_to(from_s).base._store
+        written = getattr(store, write)
+
+        def write_and_die(*arguments, written=written):
+            written(*arguments)
+            raise Killed
+
+        setattr(store, write, write_and_die)
+        with pytest.raises(Killed):
+            mesh.run_to(from_s + 130)
+        published.append(mesh.reports())
+        mesh.fault("crash", 0, for_s=1)
+    check_record(mesh, published)
