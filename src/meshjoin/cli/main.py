@@ -5,11 +5,12 @@ Exit codes: 0 all is well, 1 a check failed or the base refused, 2 bad input, 3 
 130 interrupted.
 """
 
+import os
 import sys
 
 import typer
 
-from meshjoin.cli import explain, fault, query, run, scenario, status, swarm, verify
+from meshjoin.cli import explain, fault, query, review, run, scenario, soak, status, swarm, verify
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
@@ -30,7 +31,10 @@ app.command()(explain.explain)
 app.command()(status.status)
 app.command()(fault.fault)
 app.command()(verify.verify)
+app.command()(review.report)
+app.command()(review.trace)
 app.command()(swarm.swarm)
+app.command()(soak.soak)
 
 
 @app.callback()
@@ -39,6 +43,9 @@ def meshjoin() -> None:
 
 
 def main() -> None:
+    # The arrays here are small, and the parallelism is between processes: a thread for each core only spins.
+    for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
+        os.environ.setdefault(variable, "1")
     try:
         app()
     except tuple(EXIT_CODES) as error:

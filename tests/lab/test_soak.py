@@ -1,0 +1,19 @@
+"""A short soak. `meshjoin soak` runs the same for three days."""
+
+from meshjoin.base import reporter
+from meshjoin.lab.soak import FLASH_BYTES, HOUR_MS, WEIGHINGS, soak, soak_scenario
+from meshjoin.node.log import horizon_ms
+
+HOURS = 4
+
+
+def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(tmp_path, monkeypatch):
+    monkeypatch.setattr(reporter, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
+    table = soak_scenario(0.5, tmp_path, 1).deployment.settings.tables["rain"]
+    assert horizon_ms(table, FLASH_BYTES) < HOURS * HOUR_MS / 3
+    soaked = soak(HOURS, tmp_path)
+    assert [str(violation) for violation in soaked.verdict.violations] == []
+    earlier, last = soaked.weighings[2 * WEIGHINGS // 3 - 1], soaked.weighings[-1]
+    assert earlier.open_windows > 100
+    assert last.base_objects_bytes < 1.2 * earlier.base_objects_bytes
+    assert last.node_objects_bytes < 1.5 * soaked.weighings[0].node_objects_bytes
