@@ -22,7 +22,7 @@ from meshjoin.planner.energy import Traffic, frame_bits, full_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
 from meshjoin.wire.band import contains
-from meshjoin.wire.cadence import Cadence, next_multiple
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
 STRAGGLER_MS = 1_000  # while answers keep coming, the rest are probably queued behind them...
@@ -89,7 +89,8 @@ class Courier:
         """Nothing that was to go through this station has got there. True if any was sent in this round."""
         behind = {target: sent for target, sent in self._sent.items() if station in sent.route}
         silent = muster.silent
-        self._reach.fence(now_ms, (target for target in behind if silent[target]))
+        self._reach.fence(now_ms, (target for target in behind if silent[target] or muster.bounced[target]))
+        muster.bounced[list(behind)] = True
         for target in behind:
             self._rollout.repeat(target, self._sent.pop(target).order)
         return any(sent.issued_ms >= muster.end_ms for sent in behind.values())
@@ -109,7 +110,7 @@ class Courier:
             muster.collecting or (muster.silent | muster.asked | reach.doubted)[list(needs)].any()
         )
         owed = set[int]()
-        round_near = next_multiple(now_ms, muster.round_ms) - now_ms < ORDERS_BY_MS and not muster.collecting
+        round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
         if now_ms >= self._air_free_ms and (round_near or (not hurry and (asked or not live))):
             owed = self._rollout.owed - awaited - reach.in_the_way(now_ms)
         if issued_ms <= self._issued_ms or not (asked or pings or owed):
@@ -208,7 +209,7 @@ class Courier:
     def _answer_bits(self, station: int, ask: Ask | None) -> float:
         if ask is None:
             return 0
-        if not ask.exact and ask.end_ms - ask.start_ms == self._rollout.round_ms:
+        if not ask.exact and ask.end_ms - ask.start_ms <= self._rollout.round_ms:
             return max(CLAIM_BITS, self._steering.sent_bits[station])
         share = 0.6 if ask.exact else 0.2  # of the planner's cautious size
         tick_bits = max(

@@ -78,8 +78,6 @@ class Intake:
         if topic.end_ms == muster.end_ms:
             muster.spoke[station] = muster.claimed[station] = True
             muster.bits[station] = claim.series.length + NAMING_BITS if claim.series else QUIET_BITS
-        if topic.round_ms != self._rollout.round_ms and topic.end_ms > self._rollout.watch_sent_ms[station]:
-            self._rollout.repeat_watch(station)
         if claim.series is None:
             if band is not None:
                 self._ledger.narrow(station, Span(topic.start_ms, topic.end_ms, band))

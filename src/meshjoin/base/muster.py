@@ -8,8 +8,6 @@ from meshjoin.wire.cadence import Cadence
 QUIET_MS = 700  # with no frame for this long, the air has emptied
 SLOW_ROUND = 1.4  # times what was expected
 FEW_HOPS = 2  # more, for a detour
-RALLY_FROM_SOURCES = 8
-RALLY_HOPS = 10  # worth of patience: beacons go out and detours come back faster than a round goes up
 LONGEST_SHARE = 0.6  # of the time to the deadline. The rest is for repair
 
 
@@ -24,33 +22,22 @@ class Muster:
         time_left_ms: int,
     ) -> None:
         self.end_ms, self.round_ms = end_ms, round_ms
+        self.next_end_ms = end_ms + round_ms
         self.due = due
         self.collecting = True
         self.spoke = np.zeros(len(due), bool)
         self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
         self.by_tree = np.zeros(len(due), bool)  # its claim came up the planned tree
         self.asked = np.zeros(len(due), bool)
+        self.bounced = np.zeros(len(due), bool)  # an order for it has met a dead end
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
         self._expected_ms = int(SLOW_ROUND * expected_ms) + cadence.patience_ms(FEW_HOPS)
-        self._rally_ms = cadence.patience_ms(RALLY_HOPS)
-        self._rallied_until_ms = 0
         self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)
 
     @property
     def silent(self) -> np.ndarray:
         return self.due & ~self.spoke & (not self.collecting)
-
-    @property
-    def rallied(self) -> bool:
-        return self._rallied_until_ms > 0
-
-    def wants_rally(self, now_ms: int, known_silent: np.ndarray) -> bool:
-        """Whether so many have newly fallen silent that collecting should go on, with routes found afresh."""
-        if self.rallied or (self.due & ~self.spoke & ~known_silent).sum() < RALLY_FROM_SOURCES:
-            return False
-        self._rallied_until_ms = now_ms + self._rally_ms
-        return True
 
     def is_over(
         self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
@@ -59,4 +46,4 @@ class Muster:
         if now_ms >= self._latest_ms or not (silent or sites_close_ms):
             return True
         wait_ms = max(sites_close_ms + self._expected_ms, roll.patience_ms * bool(roll.awaited))
-        return now_ms >= max(self.end_ms + wait_ms, self._rallied_until_ms, last_frame_ms + QUIET_MS)
+        return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)

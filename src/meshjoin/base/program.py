@@ -16,6 +16,7 @@ from meshjoin.base.courier import Courier
 from meshjoin.base.desk import Decision, Desk, NoSuchQuery
 from meshjoin.base.intake import Intake
 from meshjoin.base.muster import Muster
+from meshjoin.base.rally import Rallies
 from meshjoin.base.reporter import Needs, Reporter
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
@@ -28,7 +29,7 @@ from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.cadence import Cadence, next_multiple
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane, Message
 
@@ -75,7 +76,9 @@ class Base:
         self._due = self._muster.due
         self._live_needs: Needs = {}
         self._old_needs: Needs = {}
-        self._caught_up_ms = now_ms
+        self._caught_up_ms = self._listening_ms = now_ms
+        self._schedule = self._neighbours.schedule
+        self._rallies = Rallies(self._neighbours, steering.reach, cadence, deployment.settings.deadline_ms)
 
     @property
     def rejected_frames(self) -> int:
@@ -100,9 +103,9 @@ class Base:
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
         if self._step_at_ms <= now_ms:
             if now_ms - self._step_at_ms > FROZEN_MS:
-                self.reporter.back_ms = now_ms
+                self.reporter.back_ms = self._listening_ms = now_ms
             busy = self._step(now_ms)
-            next_round_ms = next_multiple(now_ms, self.steering.rollout.round_ms)
+            next_round_ms = self._schedule.next_end_ms(now_ms, self.steering.rollout.round_ms)
             self._step_at_ms = min(now_ms + (BUSY_STEP_MS if busy else IDLE_STEP_MS), next_round_ms)
         self._rearm()
 
@@ -152,10 +155,10 @@ class Base:
                 return False
             steering.rollout.add_hello(BASE, self._neighbours.hello(placed=True))
             steering.commission(now_ms)
-            self._begin_round(now_ms, listening=False)
-        round_ms = steering.rollout.round_ms
-        if now_ms >= next_multiple(self._muster.end_ms, round_ms):
-            self._begin_round(now_ms, listening=reporter.back_ms <= now_ms - now_ms % round_ms)
+            self._listening_ms = now_ms + 1
+        if self._schedule.round_at(now_ms, steering.rollout.round_ms)[1] > self._muster.end_ms:
+            self._begin_round(now_ms)
+        self._muster.next_end_ms = self._schedule.next_end_ms(now_ms, steering.rollout.round_ms)
         muster = self._muster
         if muster.collecting:
             self._collect(now_ms)
@@ -174,12 +177,9 @@ class Base:
         sites_ms = steering.siting.awaited_ms(muster.end_ms, reach.doubted)
         if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms):
             return
-        if muster.wants_rally(now_ms, reach.doubted | steering.was_silent):
-            self._neighbours.rally(now_ms)
-            return
         muster.collecting = False
-        # Whoever a rally has not brought in, in this round or an earlier one, is probably cut off.
-        reach.fence(now_ms, np.flatnonzero(muster.silent & (muster.rallied | reach.fenced(now_ms))))
+        self._rallies.after_collecting(now_ms, muster.silent & ~steering.was_silent)
+        reach.fence(now_ms, np.flatnonzero(muster.silent & reach.fenced(now_ms)))
         steering.revise(now_ms, muster)
         self._open_windows(now_ms)
 
@@ -189,16 +189,18 @@ class Base:
         needed = any(now_ms >= entry.next_start_ms for entry in self._catalogue.owing)
         return everyone or quiet or needed
 
-    def _begin_round(self, now_ms: int, listening: bool) -> None:
-        """If the base was not `listening` when the round ended, nobody's silence means anything."""
-        steering, round_ms = self.steering, self.steering.rollout.round_ms
-        end_ms = now_ms // round_ms * round_ms
+    def _begin_round(self, now_ms: int) -> None:
+        """If the base was not listening when the round ended, nobody's silence means anything."""
+        steering = self.steering
+        start_ms, end_ms = self._schedule.round_at(now_ms, steering.rollout.round_ms)
+        round_ms, listening = end_ms - start_ms, self._listening_ms <= end_ms
         due = steering.rollout.watching
         queries = [entry.join.query for entry in self._catalogue.owing]
         left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
         self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.collect_ms, left_ms)
         self._muster.collecting = listening
         self._roll.begin(end_ms)
+        self._rallies.begin_round()
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)
         self._due = due
@@ -216,11 +218,13 @@ class Base:
         if reporter.waiting and (self._live_news or overdue):
             self._live_needs, self._live_news = reporter.settle(now_ms), False
         courier.expire(now_ms, self._last_frame_ms)
-        round_near = next_multiple(now_ms, self._muster.round_ms) - now_ms < CLEAR_AIR_MS
+        parent = np.array(self.steering.rollout.parent)
+        self._rallies.while_repairing(now_ms, self._muster, parent, reporter.next_deadline_ms())
+        round_near = self._muster.next_end_ms - now_ms < CLEAR_AIR_MS
         if not reporter.waiting and (round_near or self._muster.collecting):
             return
         needs = self._live_needs if reporter.waiting else {}
-        if not reporter.waiting or next_multiple(now_ms, self._muster.round_ms) - now_ms < MEND_BY_MS:
+        if not reporter.waiting or self._muster.next_end_ms - now_ms < MEND_BY_MS:
             self.steering.mend_tree(now_ms)
         if not (reporter.waiting or courier.is_asking(now_ms)) or now_ms - self._caught_up_ms > STARVED_MS:
             if self._old_news:

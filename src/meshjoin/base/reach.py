@@ -107,7 +107,7 @@ class Reach:
             self._tried_ms[station] = now_ms
 
     def fence(self, now_ms: int, stations: Iterable[int]) -> None:
-        """These have been silent, and asks for them have not got through."""
+        """These are probably cut off."""
         self._fenced_until_ms[list(stations)] = now_ms + FENCE_LIFE_MS
 
     def fenced(self, now_ms: int) -> np.ndarray:
@@ -133,6 +133,12 @@ class Reach:
             if since_ms is None or now_ms - tried_ms > max(FIRST_RECHECK_MS, tried_ms - since_ms)
         }
 
+    def seems_alive(self, parent: np.ndarray, muster: Muster) -> np.ndarray:
+        """Heard in this round, or on the tree above a source that was."""
+        alive = (self.heard_ms >= self._round_end_ms) | (carried_by(parent, muster.by_tree) > 0)
+        alive[BASE] = True
+        return alive
+
     def routes(self, now_ms: int, cost: np.ndarray, parent: np.ndarray, muster: Muster) -> np.ndarray:
         """A tree down from the base that may end at a node that is down or fenced, but passes through none.
 
@@ -140,7 +146,7 @@ class Reach:
         keeps off those that missed the round, those below them, and those beside a node that has failed.
         """
         mesh, silent = self._mesh, muster.silent
-        alive = (self.heard_ms >= self._round_end_ms) | (carried_by(parent, muster.by_tree) > 0)
+        alive = self.seems_alive(parent, muster)
         failed_nearby = np.bincount(
             mesh.src, self.doubted[mesh.dst] * mesh.quality[mesh.src, mesh.dst], mesh.size
         )
@@ -150,7 +156,7 @@ class Reach:
         ) * ~alive
         cost = cost + risk[mesh.src] * mesh.tries
         cost += DOUBTED_HOPS * self.doubted[mesh.src]
-        no_transit = self.fenced(now_ms)
+        no_transit = self.fenced(now_ms) & ~alive
         no_transit[self.down] = True
         cost[no_transit[mesh.src] | self._proved_down()[mesh.dst] | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]

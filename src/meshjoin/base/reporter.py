@@ -81,7 +81,8 @@ class Reporter:
         for entry, windows in self._live.items():
             query = entry.join.query
             start_ms = windows[-1].start_ms + query.advance_ms if windows else entry.next_start_ms
-            while start_ms + query.size_ms <= end_ms and self._catalogue.owes(entry, start_ms):
+            until_ms = self._siting.latest_round_ms(entry.join, end_ms)
+            while start_ms + query.size_ms <= until_ms and self._catalogue.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + query.size_ms))
                 start_ms += query.advance_ms
         self._open = [window for window in self._open if window.end_ms > now_ms - HORIZON_MS]

@@ -67,6 +67,13 @@ class Siting:
             self._sifted.setdefault((topic.cell, topic.end_ms), (cell, nobody))[1][topic.side, station] = True
         return span
 
+    def latest_round_ms(self, join: Join, end_ms: int) -> int:
+        """Sites keep to their own rounds, even while the rest of the mesh speaks at every tick."""
+        rounds_ms = [
+            cell.timing.round_ms for cell in self.cells.values() if join in self.sited and join in cell.joins
+        ]
+        return end_ms - end_ms % rounds_ms[0] if rounds_ms else end_ms
+
     def joined(self, join: Join, end_ms: int) -> Iterator[Joined]:
         for (_, round_end_ms), (cell, sifted) in self._sifted.items():
             if 0 <= round_end_ms - end_ms < cell.timing.round_ms and join in cell.joins:

@@ -17,6 +17,7 @@ from meshjoin.deployment import BASE
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Hello
+from meshjoin.wire.schedule import Schedule
 
 PERFECT_LINK_COST = 8
 ROUTE_BEACONS = 3
@@ -63,9 +64,11 @@ class Neighbours:
         self._survey_beacons = QUALITY_STEPS if self._surveyed else 0
         self._route_beacons = ROUTE_BEACONS + 1 if node == BASE else 0
         self.cost = 0 if node == BASE else NO_ROUTE
-        self._rally_s = now_ms // 1000 if node == BASE else 0
+        self.rally_s = now_ms // 1000 if node == BASE else 0
+        self.schedule = Schedule(cadence.tick_ms)
+        self.schedule.note_rally(self.rally_s)
         self.wake_at_ms = NEVER
-        self._schedule(now_ms)
+        self._plan_beacon(now_ms)
 
     def next_beacon(self, now_ms: int) -> Beacon:
         """To be sent now that `wake_at_ms` has come."""
@@ -74,8 +77,8 @@ class Neighbours:
             beacon = Beacon(True, 0)
         else:
             self._route_beacons -= 1
-            beacon = Beacon(False, self.cost, self._rally_s)
-        self._schedule(now_ms)
+            beacon = Beacon(False, self.cost, self.rally_s)
+        self._plan_beacon(now_ms)
         return beacon
 
     def announce(self, now_ms: int) -> None:
@@ -83,11 +86,12 @@ class Neighbours:
         idle = not self._survey_beacons and not self._route_beacons
         self._route_beacons = ROUTE_BEACONS
         if idle:
-            self._schedule(now_ms)
+            self._plan_beacon(now_ms)
 
     def rally(self, now_ms: int) -> None:
         """At the base."""
-        self._rally_s = now_ms // 1000
+        self.rally_s = now_ms // 1000
+        self.schedule.note_rally(self.rally_s)
         self.announce(now_ms)
 
     def on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> bool:
@@ -97,15 +101,16 @@ class Neighbours:
             neighbour.surveyed += 1
             return False
         neighbour.route_beacons += 1
-        if beacon.cost != NO_ROUTE and beacon.rally_s > self._rally_s and self._node != BASE:
-            self._rally_s, self.cost = beacon.rally_s, NO_ROUTE
+        if beacon.cost != NO_ROUTE and beacon.rally_s > self.rally_s and self._node != BASE:
+            self.rally_s, self.cost = beacon.rally_s, NO_ROUTE
+            self.schedule.note_rally(self.rally_s)
             for known in self._table.values():
                 known.cost, known.blocked_until_ms = NO_ROUTE, 0
-        neighbour.cost = beacon.cost if beacon.rally_s == self._rally_s else NO_ROUTE
+        neighbour.cost = beacon.cost if beacon.rally_s == self.rally_s else NO_ROUTE
         if beacon.cost == NO_ROUTE and self.cost != NO_ROUTE:
             self.announce(now_ms)
         # A rally is in a hurry, so only a much better route is worth more beacons.
-        if neighbour.cost_through >= self.cost - PERFECT_LINK_COST * (3 if self._rally_s else 0.5):
+        if neighbour.cost_through >= self.cost - PERFECT_LINK_COST * (3 if self.rally_s else 0.5):
             return False
         self.cost = neighbour.cost_through
         self.announce(now_ms)
@@ -146,7 +151,7 @@ class Neighbours:
         self._table[node] = _Neighbour()
         return self._table[node]
 
-    def _schedule(self, now_ms: int) -> None:
+    def _plan_beacon(self, now_ms: int) -> None:
         if self._survey_beacons:
             slot_ms = self._cadence.survey_ms // QUALITY_STEPS
             self.wake_at_ms = (QUALITY_STEPS - self._survey_beacons) * slot_ms + self._random.randrange(

@@ -54,7 +54,7 @@ class Node:
         self._relay = Relay(node, self._link, self._neighbours, memory, cadence)
         table = settings.tables.get(station.kind)
         log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
-        self._source = log and Source(log, cadence, memory.queue.capacity_bytes)
+        self._source = log and Source(log, cadence, self._neighbours.schedule, memory.queue.capacity_bytes)
         self._cells = Cells(node, log, self._relay, memory, cadence)
         self._slot: int | None = None
         # Orders may overtake each other. One issued before these times is out of date.
@@ -175,8 +175,7 @@ class Node:
         try:
             message = packet.decode(data, now_ms, self._cadence)
             if isinstance(message, Beacon):
-                if self._neighbours.on_beacon(now_ms, src, message):
-                    self._relay.on_new_route(now_ms)
+                self._on_beacon(now_ms, src, message)
             elif isinstance(message, Enrol):
                 self._relay.roll.enrol(src, message.height)
                 self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
@@ -187,6 +186,17 @@ class Node:
         except Malformed:
             self._link.rejected_frames += 1
         self._rearm()
+
+    def _on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
+        rally_s = self._neighbours.rally_s
+        if self._neighbours.on_beacon(now_ms, src, beacon):
+            self._relay.on_new_route(now_ms)
+        if self._neighbours.rally_s == rally_s:
+            return
+        if self._source:
+            self._source.reschedule(now_ms)
+        if self._enrolled_with is None and self._slot is not None:  # nothing else would show that it is alive
+            self._relay.post(now_ms, Lane.DETOUR, [Alive(self._node)])
 
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.SITE:

@@ -8,8 +8,9 @@ one again.
 from meshjoin.node.log import Log, Stretch
 from meshjoin.node.ports import NEVER
 from meshjoin.wire import band, series
-from meshjoin.wire.cadence import Cadence, next_multiple
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Ask, Bounded, Claim, Fact, Hole, Logged, Topic, Watch
+from meshjoin.wire.schedule import Schedule
 from meshjoin.wire.upward import fact_bits
 
 TOO_LATE_MS = 25_000  # a node that slept through the end of a round leaves that round to be asked for
@@ -18,10 +19,11 @@ PIECE_VALUES = 128  # so that any series fits a few frames
 
 
 class Source:
-    def __init__(self, log: Log, cadence: Cadence, queue_bytes: int) -> None:
+    def __init__(self, log: Log, cadence: Cadence, schedule: Schedule, queue_bytes: int) -> None:
         self.log = log
         self.wake_at_ms = NEVER
         self._cadence = cadence
+        self._schedule = schedule
         self._answer_bits = 8 * min(ANSWER_BYTES, queue_bytes // 3)
         self._watch = Watch(None)
         self._unconfirmed = False
@@ -32,24 +34,25 @@ class Source:
         if watch == self._watch:
             self._sent = (0, 0)  # the base repeats itself when it has lost track
         self._watch, self._unconfirmed = watch, True
-        self.wake_at_ms = NEVER if watch.band is None else next_multiple(now_ms, watch.round_ms)
+        self.reschedule(now_ms)
+
+    def reschedule(self, now_ms: int) -> None:
+        watch = self._watch
+        self.wake_at_ms = NEVER if watch.band is None else self._schedule.next_end_ms(now_ms, watch.round_ms)
 
     def end_round(self, now_ms: int, slot: int) -> tuple[Topic, list[Fact]]:
-        topic = self._latest_round(now_ms)
-        self.wake_at_ms = topic.end_ms + topic.round_ms
+        start_ms, end_ms = self._schedule.round_at(now_ms, self._watch.round_ms)
+        topic = Topic(end_ms, end_ms - start_ms)
+        self.reschedule(now_ms)
         return topic, self._claim(now_ms, slot, topic) if now_ms - topic.end_ms < TOO_LATE_MS else []
 
     def answer(self, now_ms: int, slot: int, ask: Ask) -> list[Fact]:
-        if not ask.exact and self._watch.band is not None and now_ms - ask.end_ms < TOO_LATE_MS:
-            topic = self._latest_round(now_ms)
-            if (topic.start_ms, topic.end_ms) == (ask.start_ms, ask.end_ms):
-                self._unconfirmed = True
-                return self._claim(now_ms, slot, topic)
-        return self._recount(now_ms, slot, ask)
-
-    def _latest_round(self, now_ms: int) -> Topic:
-        round_ms = self._watch.round_ms
-        return Topic(now_ms // round_ms * round_ms, round_ms)
+        topic = Topic(ask.end_ms, ask.end_ms - ask.start_ms)
+        is_round = topic.round_ms <= self._watch.round_ms and 0 <= now_ms - ask.end_ms < TOO_LATE_MS
+        if ask.exact or not is_round:
+            return self._recount(now_ms, slot, ask)
+        self._unconfirmed = True
+        return self._claim(now_ms, slot, topic)
 
     def _claim(self, now_ms: int, slot: int, topic: Topic) -> list[Fact]:
         """One claim for the round, unless the log has a hole in it or too many readings."""

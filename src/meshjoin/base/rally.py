@@ -1,0 +1,62 @@
+"""When to call a rally, and what to make of it.
+
+Finding a way round damage one failed route at a time takes a few seconds a try, which does for a dead
+relay but not for a dead area or a partition. A rally floods the mesh once instead. Stranded claims
+follow the fresh routes, nodes that would otherwise be silent say that they are alive, and rounds
+stay short for a while. It costs every node about as much as three rounds, so it needs a reason.
+"""
+
+import numpy as np
+
+from meshjoin.base.muster import Muster
+from meshjoin.base.reach import Reach
+from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.ports import NEVER
+from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.schedule import CAUTION_MS
+
+NEWLY_SILENT_SOURCES = 8
+NEWLY_DOUBTED_NODES = 6
+CLOSE_CALL_SHARE = 0.2  # of the deadline: a window that has only this much left came too near
+ANSWERS_WITHIN_HOPS = 14  # worth of patience, for beacons to go out and detours to come back
+SHORTEST_GAP_MS = 15_000
+
+
+class Rallies:
+    def __init__(self, neighbours: Neighbours, reach: Reach, cadence: Cadence, deadline_ms: int) -> None:
+        self._neighbours = neighbours
+        self._reach = reach
+        self._answers_within_ms = cadence.patience_ms(ANSWERS_WITHIN_HOPS)
+        self._close_call_ms = CLOSE_CALL_SHARE * deadline_ms
+        self._called_ms = -NEVER
+        self._count_at_ms = NEVER
+        self._doubted = reach.doubted.copy()  # when the round began, or at the latest rally
+
+    def begin_round(self) -> None:
+        self._doubted = self._reach.doubted.copy()
+
+    def after_collecting(self, now_ms: int, newly_silent: np.ndarray) -> None:
+        if (newly_silent & ~self._reach.doubted).sum() >= NEWLY_SILENT_SOURCES:
+            self._call(now_ms)
+
+    def while_repairing(
+        self, now_ms: int, muster: Muster, parent: np.ndarray, deadline_ms: int | None
+    ) -> None:
+        """`deadline_ms` is that of the most urgent window that has no report yet."""
+        reach = self._reach
+        if now_ms >= self._count_at_ms:
+            self._count_at_ms = NEVER
+            reach.fence(now_ms, np.flatnonzero(~reach.seems_alive(parent, muster)))
+        if deadline_ms is None:
+            return
+        unfenced = self._count_at_ms == NEVER and not reach.fenced(now_ms).any()
+        spreading = unfenced and (reach.doubted & ~self._doubted).sum() >= NEWLY_DOUBTED_NODES
+        caution_ending = self._neighbours.schedule.cautious_for_ms(now_ms) < CAUTION_MS // 4
+        if spreading or (deadline_ms - now_ms < self._close_call_ms and caution_ending):
+            self._call(now_ms)
+
+    def _call(self, now_ms: int) -> None:
+        if now_ms - self._called_ms >= SHORTEST_GAP_MS:
+            self._neighbours.rally(now_ms)
+            self._called_ms, self._count_at_ms = now_ms, now_ms + self._answers_within_ms
+            self._doubted = self._reach.doubted.copy()
