@@ -1,6 +1,8 @@
 # `make run` and `make test` do all their own set-up. They need Python 3.11 or later.
 PYTHON ?= python3
 VENV ?= .venv
+# Times real time, for `make run`: two cores keep up, and there is time to look round the console.
+SPEED ?= 8
 BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
 
@@ -10,7 +12,7 @@ run: $(INSTALLED)
 	@mkdir -p runs
 	@demo=$$(mktemp -d runs/demo-$$(date +%Y%m%d-%H%M%S)-XXX) && \
 	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo && \
-	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run
+	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED)
 
 test: lint
 	$(BIN)/pytest -n auto

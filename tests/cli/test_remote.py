@@ -70,6 +70,7 @@ def test_a_fault_shows_in_the_status_and_the_run_can_be_reported_on(tmp_path):
     with live_mesh(tmp_path) as live, live.client() as client:
         run = ["--run", live.run]
         client.storm(0, 0, 1e6, 1e6, DOWNPOUR)
+        client.submit(flood("added_live"))
         gauge = next(client.rows(next(r for r in client.watch() if r.rows).report))["gauge"]
         assert "Measured" in meshjoin("explain", "flood", "--analyze", *run).stdout
         assert meshjoin("status", *run).returncode == 0
@@ -85,8 +86,7 @@ def test_a_fault_shows_in_the_status_and_the_run_can_be_reported_on(tmp_path):
         next(report for report in client.watch() if report.revision)
     assert meshjoin("status", *run).returncode == 3
     reported = meshjoin("report", live.run)
-    assert "Wrote" in reported.stdout, reported.stderr
-    assert not any(promise in reported.stdout for promise in ("exact", "partial", "on time", "over the air"))
+    assert "Every promise holds" in reported.stdout, reported.stdout + reported.stderr
 
 
 def test_a_query_is_explained_with_no_mesh_running(tmp_path):

@@ -10,6 +10,7 @@ from pathlib import Path
 from string import Template
 
 from meshjoin.review import charts, joules
+from meshjoin.review.played import rewritten_queries
 from meshjoin.review.wiretap import Tapped
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify.record import Record, read_record
@@ -36,16 +37,25 @@ def render(scenario: Scenario, run: Path, verdict: Verdict, tapped: Iterable[Tap
     pace = f"real processes at {record.speed:g} times real time" if record.speed else "virtual time"
     return Template(TEMPLATE.read_text(encoding="utf-8")).substitute(
         name=escape(settings.name),
-        summary=f"{len(deployment.stations) - 1:,} nodes, {len(record.admissions)} queries and "
-        f"{len(scenario.faults)} faults over {settings.duration_ms / 60_000:.0f} minutes; "
+        summary=f"{len(deployment.stations) - 1:,} nodes and {len(record.admissions)} queries "
+        f"over {settings.duration_ms / 60_000:.0f} minutes; "
         f"strategy {escape(record.strategy)}, in {pace}.",
         figures=_figures(scenario, verdict),
+        caveat=escape(caveat(scenario, run)),
         promises=_promises(verdict),
         energy_map=charts.energy_map(deployment, verdict.energy),
         by_kind=charts.joules_by_kind(joules.by_kind(scenario, run, tapped)),
         by_hops=charts.joules_by_hops(joules.by_hops(scenario, verdict.energy)),
         delays=charts.delays(record.reports, settings.deadline_ms),
         queries=_queries(record),
+    )
+
+
+def caveat(scenario: Scenario, run: Path) -> str:
+    names = ", ".join(rewritten_queries(scenario, run))
+    return (
+        names
+        and f"Resumed or replaced during the run, which the verifier takes for broken promises: {names}."
     )
 
 

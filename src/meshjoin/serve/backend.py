@@ -1,7 +1,7 @@
 """What all requests share: the base, its results, and recent answers.
 
-A call on the base's loop holds up the mesh. So whatever a read-only token can ask of the loop is
-computed once for all clients and kept for a while, and that much is all that readers can ever cost.
+A call on the base's loop holds up the mesh, and any other work competes with it for the interpreter.
+So whatever consoles keep asking for is computed once for all of them, and kept for a while.
 """
 
 import threading
@@ -49,6 +49,10 @@ class Recent:
                 self._rested_s = ended_s + self._rest * (ended_s - began_s)
             return self._answers[key][1]
 
+    def forget(self) -> None:
+        with self._lock:
+            self._answers.clear()
+
 
 class Backend:
     def __init__(self, host: Host, access: Access, origin: Origin | None) -> None:
@@ -57,6 +61,7 @@ class Backend:
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
+        self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:
@@ -85,8 +90,22 @@ class Backend:
         )
         return schemas.Explanation.of(described)
 
+    def change(self, function: Callable[[Base, int], T]) -> T:
+        """Changes queries on the base's loop. Whoever reads them next sees the change."""
+        try:
+            return self.host.call(function)
+        finally:
+            self._queries.forget()
+
     def queries(self) -> list[schemas.Query]:
         """One for each name: the last that was admitted under it, or else the last that was refused."""
+        return self._queries.get(None, self._read_queries)
+
+    def matches(self) -> list[schemas.Matches]:
+        newest = [query.latest for query in self.queries() if query.state == "running" and query.latest]
+        return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
+
+    def _read_queries(self) -> list[schemas.Query]:
         records = self.archive.queries()
         latest = {record.name.lower(): record for record in records}
         latest |= {record.name.lower(): record for record in records if record.admitted}
@@ -120,7 +139,12 @@ class Backend:
 
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     counts = {"incomplete_windows": base.reporter.incomplete_windows, "rejected_frames": base.rejected_frames}
-    return base.desk.status(now_ms) | counts
+    status = base.desk.status(now_ms)
+    in_cells = {node for cell in status["cells"] for node in (*cell["stored"], *cell["routed"])}
+    for node in status["nodes"]:
+        if node["state"] == "dormant" and node["node"] in in_cells:  # silent only toward the base
+            node["state"] = "joining"
+    return status | counts
 
 
 def _state(record: QueryRecord) -> schemas.QueryState:

@@ -58,7 +58,7 @@ class Publisher:
     def _deliver(self, batch: list[Report], stop: threading.Event) -> bool:
         """The client sends again, after each reconnection, whatever has not been acknowledged."""
         for report in batch:
-            payload = self._results.describe(report).model_dump_json()
+            payload = self._results.as_json(report)
             self._client.publish(f"{self._broker.prefix}/reports/{report.query}", payload, AT_LEAST_ONCE)
         awaited = len(batch)
         while awaited and not stop.is_set():

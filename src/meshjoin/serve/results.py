@@ -18,12 +18,14 @@ from meshjoin.serve import schemas
 
 CACHED_TABLES = 4  # enough for a few people paging at once
 CACHED_QUERIES = 512
+CACHED_REPORTS = 2_000
 
 
 class Results:
     def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
         self.archive, self.origin, self.run_id = archive, origin, run_id
         self._deployment = deployment
+        self._encoded: dict[int, str] = {}
         self.query = lru_cache(CACHED_QUERIES)(self._parse)
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
         self.table = lru_cache(CACHED_TABLES)(self._build_table)
@@ -46,6 +48,14 @@ class Results:
                 ],
             }
         )
+
+    def as_json(self, report: store.Report) -> str:
+        """Encoded once, however many are following the news."""
+        if (text := self._encoded.get(report.report)) is None:
+            if len(self._encoded) >= CACHED_REPORTS:
+                self._encoded.clear()
+            text = self._encoded[report.report] = self.describe(report).model_dump_json()
+        return text
 
     def node_columns(self, query_id: int) -> list[str]:
         """The items of the select list that say which node a reading came from."""

@@ -87,7 +87,7 @@ class Cell(BaseModel):
 class Node(BaseModel):
     node: int
     parent: int | None
-    state: str = Field(description="dormant, quiet, sending, doubted or unreachable.")
+    state: str = Field(description="dormant, quiet, sending, joining (at a site), doubted or unreachable.")
     heard_ms: int | None
     radio_mw: float
     battery_j: float

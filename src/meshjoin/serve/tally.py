@@ -1,15 +1,17 @@
-"""Running totals over everything that the base has published.
+"""Running totals over everything that the base has published, and the last few reports.
 
 They are counted from the store, so a restart of the base loses none: it only counts them again.
 """
 
 import threading
 from collections import Counter, deque
+from itertools import takewhile
 
 from meshjoin.base.archive import Archive
 from meshjoin.base.store import Report
 from meshjoin.serve.schemas import Delay
 
+RECENT_REPORTS = 1_000  # so that streams that are keeping up need not each read the store
 RECENT_WINDOWS = 2_000  # for the delay: under half an hour of 40 queries
 
 
@@ -21,6 +23,7 @@ class Tally:
         self._reports = Counter[tuple[str, str, bool]]()
         self._rows = Counter[str]()
         self._newest: dict[str, Report] = {}
+        self._recent: dict[int, Report] = {}
         self._delays_ms = deque[int](maxlen=RECENT_WINDOWS)
 
     def catch_up(self) -> None:
@@ -28,6 +31,11 @@ class Tally:
             while page := self._archive.reports(after=self.last_report):
                 for report in page:
                     self._count(report)
+
+    def following(self, after: int, most: int) -> list[Report]:
+        """The reports that come next, as far as they are still held. It never waits."""
+        held = (self._recent.get(number) for number in range(after + 1, after + 1 + most))
+        return [report for report in takewhile(bool, held) if report]
 
     def newest(self, query: str) -> Report | None:
         """The last word on the query's newest window."""
@@ -64,4 +72,6 @@ class Tally:
             self._delays_ms.append(report.reported_at - report.window_end)
         if report.window_start >= self._newest.get(report.query, report).window_start:
             self._newest[report.query] = report
+        self._recent[report.report] = report
+        self._recent.pop(report.report - RECENT_REPORTS, None)
         self.last_report = report.report

@@ -20,7 +20,11 @@ def streamed_ids(mesh, headers=(), **parameters):
     return [int(line.removeprefix("id: ")) for line in text.splitlines() if line.startswith("id: ")]
 
 
-def test_a_stream_resumes_after_the_last_event_and_can_keep_to_one_query(flooded, client):
+@pytest.mark.parametrize("held_in_memory", [2, 1_000])
+def test_a_stream_resumes_after_the_last_event_and_can_keep_to_one_query(
+    monkeypatch, held_in_memory, flooded, client
+):
+    monkeypatch.setattr("meshjoin.serve.tally.RECENT_REPORTS", held_in_memory)
     client.submit(flood("other"))
     flooded.advance(300)
     numbers = [report.report for report in client.reports()]

@@ -34,7 +34,7 @@ def list_queries(backend: Served) -> list[Query]:
 @router.post("/queries", status_code=201, dependencies=[OPERATOR], responses=REFUSED)
 def submit_query(backend: Served, body: Sql) -> Decision:
     """Safe to repeat: submitting the text of a running query changes nothing."""
-    return _admitted(backend.host.call(lambda base, now_ms: base.desk.submit(now_ms, body.sql)))
+    return _admitted(backend.change(lambda base, now_ms: base.desk.submit(now_ms, body.sql)))
 
 
 @router.post("/preview", dependencies=[OPERATOR])
@@ -64,14 +64,14 @@ def replace_query(backend: Served, query: Named, body: Sql) -> Decision:
     """The old text runs until the first window of the new one, and for good if that is refused."""
     if (statement_name(body.sql) or "").lower() != query.name.lower():
         raise HTTPException(409, f"the new text must begin CREATE QUERY {query.name}")
-    return _admitted(backend.host.call(lambda base, now_ms: base.desk.submit(now_ms, body.sql, replace=True)))
+    return _admitted(backend.change(lambda base, now_ms: base.desk.submit(now_ms, body.sql, replace=True)))
 
 
 @router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE)
 def drop_query(backend: Served, query: Named) -> Query:
     """Windows that have already ended are still reported and revised."""
     _require(query, "running", "paused", "dropped")
-    backend.host.call(lambda base, now_ms: base.desk.drop(now_ms, query.name))
+    backend.change(lambda base, now_ms: base.desk.drop(now_ms, query.name))
     return _named(backend, query.name)
 
 
@@ -79,7 +79,7 @@ def drop_query(backend: Served, query: Named) -> Query:
 def pause_query(backend: Served, query: Named) -> Query:
     """A paused query costs no energy, and the windows that it misses are never reported."""
     _require(query, "running", "paused")
-    backend.host.call(lambda base, now_ms: base.desk.drop(now_ms, query.name, paused=True))
+    backend.change(lambda base, now_ms: base.desk.drop(now_ms, query.name, paused=True))
     return _named(backend, query.name)
 
 
@@ -87,7 +87,7 @@ def pause_query(backend: Served, query: Named) -> Query:
 def resume_query(backend: Served, query: Named) -> Decision:
     """It freed its budget when it was paused, so it is admitted anew and may be refused."""
     _require(query, "running", "paused")
-    return _admitted(backend.host.call(lambda base, now_ms: base.desk.resume(now_ms, query.name)))
+    return _admitted(backend.change(lambda base, now_ms: base.desk.resume(now_ms, query.name)))
 
 
 def _require(query: Query, *states: str) -> None:

@@ -62,8 +62,7 @@ def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> 
 @router.get("/matches")
 def live_matches(backend: Served) -> list[Matches]:
     """For each running query, its newest window and the nodes that match in it."""
-    running = (query for query in backend.queries() if query.state == "running")
-    return [backend.results.matches(query.latest.report) for query in running if query.latest]
+    return backend.matches()
 
 
 @router.get(
@@ -81,8 +80,9 @@ def stream_reports(
 ) -> StreamingResponse:
     """Server-sent events named `report`. An event's id is the report's number, and its data a Report."""
     after = last_event_id or after
-    backend.tally.catch_up()
-    if after > backend.tally.last_report:
+    if not follow:
+        backend.tally.catch_up()
+    if after and not backend.archive.report(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
     return StreamingResponse(_events(backend, after, query or None, follow), media_type="text/event-stream")
 
@@ -143,7 +143,10 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
     yield "retry: 1000\n\n"
     spoke_s = time.monotonic()
     while (head := backend.tally.last_report) > after or follow:
-        if head > after:
+        if fresh := backend.tally.following(after, STREAMED_AT_ONCE):
+            events = "".join(_event(backend, r) for r in fresh if query in (None, r.query))
+            after = fresh[-1].report
+        elif head > after:
             events, last = await run_in_threadpool(_next_events, backend, after, query)
             after = last or head  # with none, everything up to the head was of other queries
         else:
@@ -155,6 +158,9 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
-    reports = [backend.results.describe(r) for r in backend.archive.reports(after, query, STREAMED_AT_ONCE)]
-    events = (f"id: {r.report}\nevent: report\ndata: {r.model_dump_json()}\n\n" for r in reports)
-    return "".join(events), reports[-1].report if reports else None
+    reports = backend.archive.reports(after, query, STREAMED_AT_ONCE)
+    return "".join(_event(backend, report) for report in reports), reports[-1].report if reports else None
+
+
+def _event(backend: Backend, report: store.Report) -> str:
+    return f"id: {report.report}\nevent: report\ndata: {backend.results.as_json(report)}\n\n"

@@ -105,12 +105,14 @@ function paintRoutes(context) {
 
 // A path is drawn from node to node, and a region outward from its hub.
 function paintSites(context, { cells, plan }) {
+  const sources = new Set(plan?.operands.flatMap((operand) => operand.sources));
   const [sites, feeds] = [new Path2D(), new Path2D()];
   for (const { shape, site, stored, routed } of cells) {
     site.slice(1).forEach((node, index) => addLine(sites, at(site[shape === "path" ? index : 0]), at(node)));
-    for (const node of plan ? [...stored, ...routed] : []) addLine(feeds, at(node), at(site[0]));
+    for (const node of [...stored, ...routed].filter((node) => sources.has(node)))
+      addLine(feeds, at(node), at(site[0]));
   }
-  stroke(context, feeds, COLOURS.site, 0.6, 0.22);
+  stroke(context, feeds, COLOURS.site, 0.6, 0.3);
   stroke(context, sites, COLOURS.site, 3, 0.9);
   stroke(
     context,

@@ -16,8 +16,9 @@ export const COLOURS = {
 
 export const NODE_STATES = {
   sending: { colour: "#8fe3ff", meaning: "sends its readings" },
+  joining: { colour: COLOURS.site, meaning: "takes part in a join at a site" },
   quiet: { colour: "#3484d6", meaning: "says only that it is within its band" },
-  dormant: { colour: "#4a5b6e", meaning: "silent: its partners prove it cannot match" },
+  dormant: { colour: "#4a5b6e", meaning: "its partners prove it cannot match" },
   doubted: { colour: "#d8cfae", meaning: "missed its turn, and is being asked" },
   unreachable: { colour: COLOURS.missing, meaning: "no route to it works" },
 };

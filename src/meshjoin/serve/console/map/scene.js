@@ -7,12 +7,14 @@ import { COLOURS, NODE_STATES, heatColour } from "./palette.js";
 
 const currentQueries = () => runningQueries().filter((query) => presentOf(query).report);
 
-// How many queries each node matches, in their newest windows.
+// How many queries each node matches, in their newest windows. With the base away, the last that was
+// known stays on the map: an empty one would look like a dry night.
 export function matchesByNode() {
   const current = new Set(currentQueries().map(({ name }) => name));
   const counts = new Map();
   for (const { report, nodes } of state.matches) {
-    if (current.has(report.query)) for (const node of nodes) counts.set(node, (counts.get(node) ?? 0) + 1);
+    if (!state.connected || current.has(report.query))
+      for (const node of nodes) counts.set(node, (counts.get(node) ?? 0) + 1);
   }
   return counts;
 }

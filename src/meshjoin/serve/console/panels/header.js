@@ -64,7 +64,7 @@ function matchesTile(present) {
   if (present.length && present.every(({ kind }) => kind === "clear")) {
     return tile("Matches", "clear", "None", "proved, in every query's newest window");
   }
-  return tile("Matches", "nodata", "Unknown", "none seen, but the picture is not complete");
+  return tile("Matches", "nodata", "Unknown", "matches cannot be ruled out");
 }
 
 function pictureTile(present) {
