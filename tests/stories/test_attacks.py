@@ -155,5 +155,6 @@ def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
         mesh.run_to(mesh.now_s + insider.random.random() / 2)
         insider.say(*insider.random.sample(nodes, 2), insider.nonsense())
     mesh.run_to(660)
-    assert not any("registers" in overdrafts(mesh.node(node)) for node in nodes[1:])
+    # The census counts the numbers of a half-received duty's parts, which a buffer would not store.
+    assert all(overdrafts(mesh.node(node)).keys() <= {"duty"} for node in nodes[1:])
     assert mesh.reports(540), "the base has stopped reporting"

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Past, Recipe, Weather
@@ -13,18 +14,30 @@ DAY_S = 86_400
 RELAYS = (1, 2, 3)
 
 
-def relayed_storm(batteries_j):
-    mesh = columns_of("base", "relay relay relay", "rain soil " * 8, seconds=10_800, batteries_j=batteries_j)
+def relayed_storm(batteries_j, **hardware):
+    columns = "base", "relay relay relay", "rain soil " * 8
+    mesh = columns_of(*columns, seconds=10_800, batteries_j=batteries_j, hardware=Hardware(**hardware))
     mesh.noisy(3_000).running(FLASH_FLOOD).measure(**STORM)
     return mesh
 
 
-@pytest.mark.parametrize("weak", [1, 3])
+def first_empty_s(mesh):
+    return mesh.now_s + mesh.base.desk.status(mesh.simulation.now_ms)["days_left"] * DAY_S
+
+
+def test_the_forecast_stays_within_a_fifth_where_it_is_the_radio_that_empties_a_relay():
+    mesh = relayed_storm({1: 1, 2: 2, 3: 2}, idle_mw=0.02)
+    forecasts_s = [first_empty_s(mesh.run_to(WARMUP_S + after_s)) for after_s in (1_800, 3_600, 5_400)]
+    mesh.run_until(lambda: mesh.simulation.world.outages, within_s=9_000)
+    assert forecasts_s == pytest.approx([mesh.now_s] * 3, rel=0.2)
+
+
+@pytest.mark.parametrize("weak", RELAYS)
 def test_load_moves_off_a_weak_relay_and_the_first_empty_battery_is_forecast_within_a_fifth(weak):
     mesh = relayed_storm({relay: 3 if relay == weak else 6 for relay in RELAYS})
     before_mj = {relay: mesh.radio_mj(relay) for relay in RELAYS}
     mesh.run_to(WARMUP_S + 1_800)
-    forecast_s = mesh.now_s + mesh.base.desk.status(mesh.simulation.now_ms)["days_left"] * DAY_S
+    forecast_s = first_empty_s(mesh)
     mesh.run_until(lambda: mesh.simulation.world.outages, within_s=9_000)
     spent_mj = {relay: mesh.radio_mj(relay) - before_mj[relay] for relay in RELAYS}
     assert spent_mj.pop(weak) < min(spent_mj.values()) / 2

@@ -208,7 +208,8 @@ class Node:
                 self._neighbours.block(now_ms, src)  # it has turned back, so it is a dead end
             self._relay.post(now_ms, bundle.lane, bundle.facts, bundle.height + 1, bundle.climbs)
         elif bundle.topic and not bundle.topic.cell:
-            self._relay.join_wave(now_ms, bundle, src)
+            facts = bundle.facts + self._battery_news(now_ms)  # a busy relay may have no round of its own
+            self._relay.join_wave(now_ms, bundle._replace(facts=facts), src)
             self._enrol_at_ms = min(self._enrol_at_ms, NEVER if self._enrolled_with is not None else now_ms)
 
     def _on_dispatch(self, now_ms: int, src: int, dispatch: Dispatch) -> None:
