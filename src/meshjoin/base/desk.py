@@ -15,7 +15,7 @@ from meshjoin.planner.admission import objections, season_days, season_traffic
 from meshjoin.planner.demand import expected_demands
 from meshjoin.planner.energy import spread_mj
 from meshjoin.planner.mesh import NO_PARENT
-from meshjoin.planner.placement import place
+from meshjoin.planner.placement import Situation, place
 from meshjoin.planner.rounds import longest_round_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.model import QueryError
@@ -196,7 +196,7 @@ class Desk:
         [demand] = expected_demands([entry.profile], mesh.size)
         cells, strategy = [], self._steering.strategy
         if strategy == Strategy.AUTO or strategy.shape:
-            cells = place(mesh, [demand], round_ms, np.ones(mesh.size), strategy.shape)
+            cells = place(mesh, [demand], Situation(lambda _: round_ms, strategy.shape))
         return {
             "sql": entry.record.sql,
             "place": cells[0].shape.value if cells else self._place_at_base(),

@@ -165,7 +165,7 @@ class Reporter:
             else len(i)
         )
         if before is None:
-            self._usage.note_window(join, view.readings.station[np.union1d(i, j)])
+            self._usage.note_window(join, view, np.union1d(i, j))
         elif len(window.wanted) and (before.missing, before.total_rows) == (sorted(causes), total_rows):
             return None
         return Report(

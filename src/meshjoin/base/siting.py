@@ -3,6 +3,10 @@
 A query leaves the care of bands only once every node of its cells has confirmed its duty. A site's
 word covers exactly the sources that it has sent a SIFTED claim for. All other pairs stay unsettled,
 and go the slow way.
+
+A site hides from the base the very sizes that made it the best place. So now and then, and at once when
+a source bursts, the base takes a *look*: for a few rounds the query is behind bands as well, and is
+measured. The sites go on working meanwhile, so a look that changes nothing costs no duties.
 """
 
 from collections.abc import Iterator
@@ -11,26 +15,54 @@ import numpy as np
 
 from meshjoin.base.proof import Joined
 from meshjoin.base.rollout import Rollout
+from meshjoin.base.usage import Usage
 from meshjoin.deployment import Deployment
+from meshjoin.planner.bounds import sources_of
 from meshjoin.planner.duties import duties_of
-from meshjoin.planner.sites import Cell
+from meshjoin.planner.operands import Cell, traffic_of
 from meshjoin.query.join import Join
 from meshjoin.wire.duty import encode_duty
 from meshjoin.wire.messages import Claim
 
 KEPT_MS = 900_000  # after this, a window that is still open is settled from the sources' logs instead
+LOOK_ROUNDS = 5
+ROUNDS_BETWEEN_LOOKS = 180
+BURST_ROUNDS_BETWEEN_LOOKS = 25  # the end of a burst cannot be seen without one
 
 
 class Siting:
     def __init__(self, deployment: Deployment, rollout: Rollout) -> None:
         self.cells: dict[int, Cell] = {}
-        self.sited: set[Join] = set()
+        self.inside_mj, self.sifted = traffic_of([], len(deployment.stations))  # expected of each round
+        self._serving: set[Join] = set()
+        self._rounds_unseen = self._look_rounds_left = 0
         self._deployment = deployment
         self._rollout = rollout
         self._retired: dict[int, Cell] = {}  # whose claims may still be on their way
-        self._sifted: dict[
-            tuple[int, int], tuple[Cell, np.ndarray]
-        ] = {}  # by cell and round: [side, station]
+        # By cell and round: which sources have been sifted, as [side, station].
+        self._sifted: dict[tuple[int, int], tuple[Cell, np.ndarray]] = {}
+
+    @property
+    def sited(self) -> set[Join]:
+        """The queries that need no bands."""
+        return set() if self._look_rounds_left else self._serving
+
+    @property
+    def close_ms(self) -> int:
+        return max((cell.timing.close_ms for cell in self.cells.values()), default=0)
+
+    def count_round(self, usage: Usage) -> bool:
+        """Starts a look if one is due. True if one has just ended, so that there is news to plan with."""
+        sources = sources_of(list(self._serving), len(self._deployment.stations))
+        surged = usage.take_surges()[sources].any()
+        if self._look_rounds_left:
+            self._look_rounds_left -= 1
+            return not self._look_rounds_left
+        self._rounds_unseen = self._rounds_unseen + 1 if self._serving else 0
+        between = BURST_ROUNDS_BETWEEN_LOOKS if usage.is_bursting(sources) else ROUNDS_BETWEEN_LOOKS
+        if surged or self._rounds_unseen >= between:
+            self._rounds_unseen, self._look_rounds_left = 0, LOOK_ROUNDS
+        return False
 
     def run(self, cells: list[Cell]) -> None:
         """A cell that has not changed keeps its id, so its nodes need not be told again."""
@@ -40,8 +72,11 @@ class Siting:
             or self._rollout.next_serial(): cell
             for cell in cells
         }
+        self.inside_mj, self.sifted = traffic_of(cells, len(self._deployment.stations))
+        if self.cells == old:
+            return
         self._retired = {number: cell for number, cell in old.items() if number not in self.cells}
-        self.sited &= {join for cell in cells for join in cell.joins}
+        self._serving &= {join for cell in cells for join in cell.joins}
         duties = duties_of(self._deployment, self.cells, self._rollout.slots)
         for station in sorted({*duties, *self._rollout.duties}):
             self._rollout.set_duty(station, encode_duty(duties.get(station, [])))
@@ -49,7 +84,7 @@ class Siting:
     def begin_round(self, end_ms: int, doubted: np.ndarray) -> None:
         self._sifted = {key: value for key, value in self._sifted.items() if key[1] > end_ms - KEPT_MS}
         if all(doubted[station] for station in self._rollout.uninstalled):
-            self.sited = {join for cell in self.cells.values() for join in cell.joins}
+            self._serving = {join for cell in self.cells.values() for join in cell.joins}
 
     def depends_on(self, stations: list[int]) -> bool:
         """Whether a site, or a route to one, runs through any of these stations."""
@@ -85,7 +120,7 @@ class Siting:
         waits = [0]
         for number, cell in self.cells.items():
             if (
-                cell.joins[0] in self.sited
+                cell.joins[0] in self._serving
                 and end_ms % cell.timing.round_ms == 0
                 and cell.timing.span(end_ms)
             ):

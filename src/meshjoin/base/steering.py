@@ -21,7 +21,7 @@ from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
 from meshjoin.planner.mesh import DOUBTFUL, Mesh, depths, route
 from meshjoin.planner.outlook import Outlook
-from meshjoin.planner.placement import place
+from meshjoin.planner.placement import Situation, place
 from meshjoin.planner.rounds import collect_ms, longest_round_ms
 from meshjoin.planner.routes import Tree, number_slots
 from meshjoin.planner.season import choose_leads
@@ -106,23 +106,19 @@ class Steering:
         rollout = self.rollout
         self._rounds += 1
         self.sent_bits = np.where(muster.spoke, muster.bits, self.sent_bits)
-        traffic = Traffic(muster.bits, muster.spoke)
+        traffic = Traffic(*np.add((muster.bits, muster.spoke), self.siting.sifted))
+        self.batteries.charge(now_ms, self.siting.inside_mj)
         self.batteries.charge(now_ms, tree_mj(self.mesh, np.array(rollout.parent), traffic))
         self._refresh_mesh()
         self._chase(muster)
         changed = self._follow_catalogue()
-        if self._rounds > 2:
-            self.usage.note_round(muster.bits > QUIET_BITS, muster.spoke, self.siting.sited)
-        round_ms = self._choose_round_ms()
-        broken_site = self.siting.depends_on(self.reach.down)
+        self.usage.note_round(muster, self.siting.sited)
+        changed |= self.siting.count_round(self.usage) or self.siting.depends_on(self.reach.down)
         if self._sites_keep_failing(muster):
             self.siting.run([])
-        elif self._rounds >= self._no_sites_until:
-            must = (
-                changed or broken_site or round_ms != rollout.round_ms or self._rounds == self._no_sites_until
-            )
-            if must or self._rounds % REPLACE_ROUNDS == 0:
-                self._place(round_ms, must)
+        elif self._rounds >= self._no_sites_until and (changed or self._rounds % REPLACE_ROUNDS == 0):
+            self._place(now_ms)
+        round_ms = min(self._choose_round_ms(), self._round_with(self.siting.close_ms))
         rollout.set_bands(now_ms, self._choose_bands(muster), round_ms)
         self._choose_parents(now_ms, muster)
         self.batteries.save()
@@ -182,31 +178,35 @@ class Steering:
     def _choose_round_ms(self) -> int:
         settings, queries = self._deployment.settings, [join.query for join in self._joins or ()]
         share = self.collect_ms / self.rollout.round_ms
-        sites_ms = max(
-            (cell.timing.close_ms + SITE_TO_BASE_MS for cell in self.siting.cells.values()), default=0
-        )
-        hops = depths(self.mesh.tree(BASE, self.mesh.tries)[1]).max()
-        sites_ms += REPAIR_FRAMES_PER_HOP * Cadence.of(settings).frame_ms * hops
-        present_ms = self.rollout.round_ms
-        fitting_ms = longest_round_ms(settings, queries, share, sites_ms)
+        present_ms, repair_ms = self.rollout.round_ms, self._repair_ms()
+        fitting_ms = longest_round_ms(settings, queries, share, repair_ms)
         self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0
-        if self._crowded_rounds < CROWDED_ROUNDS and present_ms <= longest_round_ms(
-            settings, queries, 0, sites_ms
-        ):
-            return max(present_ms, longest_round_ms(settings, queries, ROOM_TO_LENGTHEN * share, sites_ms))
+        if self._crowded_rounds < CROWDED_ROUNDS and present_ms <= self._round_with(0):
+            return max(present_ms, longest_round_ms(settings, queries, ROOM_TO_LENGTHEN * share, repair_ms))
         return fitting_ms
 
-    def _place(self, round_ms: int, must: bool) -> None:
-        forced = self.strategy.shape
-        if self.strategy != Strategy.AUTO and not (forced and must):
+    def _repair_ms(self) -> int:
+        hops = depths(self.mesh.tree(BASE, self.mesh.tries)[1]).max()
+        return REPAIR_FRAMES_PER_HOP * Cadence.of(self._deployment.settings).frame_ms * hops
+
+    def _round_with(self, close_ms: int) -> int:
+        """The longest round, if sites close this long after its end. They work while it is collected."""
+        busy_ms = self._repair_ms() + (close_ms and close_ms + SITE_TO_BASE_MS)
+        return longest_round_ms(
+            self._deployment.settings, [join.query for join in self._joins or ()], 0, busy_ms
+        )
+
+    def _place(self, now_ms: int) -> None:
+        if self.strategy != Strategy.AUTO and not self.strategy.shape:
             return
-        demands = list(self.usage.measured.values())
-        now_sited = {join for cell in self.siting.cells.values() for join in cell.joins}
-        cells = place(self.mesh, demands, round_ms, self.price, forced, now_sited, self.reach.down)
-        holders = [holder for cell in self.siting.cells.values() for holder in cell.holders]
-        worn = bool(holders) and int(self.price.argmax()) in holders
-        if must or worn or {join for cell in cells for join in cell.joins} != now_sited:
-            self.siting.run(cells)
+        situation = Situation(
+            self._round_with,
+            self.strategy.shape,
+            list(self.siting.cells.values()),
+            self.batteries.spent_mj(now_ms),
+            self.reach.down,
+        )
+        self.siting.run(place(self.mesh, list(self.usage.measured.values()), situation))
 
     def _choose_bands(self, muster: Muster) -> Bands:
         deployment, season = self._deployment, self._catalogue.season
@@ -234,7 +234,7 @@ class Steering:
         series_bits = np.where(
             muster.bits > QUIET_BITS, muster.bits, full_bits(self._deployment, rollout.round_ms)
         )
-        bits = speaks * np.where(sends, series_bits, QUIET_BITS)
+        bits = speaks * np.where(sends, series_bits, QUIET_BITS) + self.siting.sifted.bits
         self._bits = bits
         tree = self._mended_tree(now_ms)
         tree.adjust(rollout.owed)

@@ -1,47 +1,105 @@
-"""Sizes and selectivities as measured. They start as the past season's, which fades in a few rounds."""
+"""Sizes and selectivities as measured. They start as the past season's, which fades in a few rounds.
+
+Each is measured only where the base can really see it, and otherwise keeps its last value. So while a
+query is on a site, which passes on little but matches, most of them go stale.
+"""
 
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 
 import numpy as np
 
+from meshjoin.base.muster import Muster
+from meshjoin.base.proof import View
 from meshjoin.deployment import Deployment
-from meshjoin.planner.demand import Demand
+from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand, Sizes
+from meshjoin.planner.energy import QUIET_BITS, full_bits
 from meshjoin.query.join import Join
 
 NEWEST_WEIGHT = 0.25
+NEWEST_SIZE_WEIGHT = 0.5
+UNBANDED_ROUNDS = 3  # at first every source sends everything, whatever bands would have done
+BURST_PACE = 2.5  # a short window can hold twice the usual number of readings by chance
 
 
 class Usage:
     def __init__(self, deployment: Deployment) -> None:
         tables = deployment.settings.tables
+        self._deployment = deployment
         self._period_ms = np.array(
             [tables[s.kind].period_ms if s.kind in tables else 1 for s in deployment.stations]
         )
+        self._rounds = 0
+        self._muster: Muster | None = None
+        self._was_sited: set[Join] = set()
+        self.sizes = Sizes.unknown(len(deployment.stations))
         self.expected: dict[Join, Demand] = {}
         self.measured: dict[Join, Demand] = {}
+        self._surges = np.zeros(len(deployment.stations), bool)
 
     def follow(self, expected: Sequence[Demand]) -> None:
         self.expected = {demand.join: demand for demand in expected}
-        self.measured = {join: self.measured.get(join, demand) for join, demand in self.expected.items()}
+        self.measured = {
+            join: self.measured.get(join, replace(demand, sizes=self.sizes))
+            for join, demand in self.expected.items()
+        }
 
-    def note_round(self, sent: np.ndarray, spoke: np.ndarray, sited: Collection[Join]) -> None:
-        """While a query is on a site, nothing shows what bands would have let through."""
+    def note_round(self, muster: Muster, sited: Collection[Join]) -> None:
+        """Sizes are taken at once. Who spoke is taken a round later, when repair has had its say."""
+        self._rounds += 1
+        before, self._muster = self._muster, muster
+        self._note_bulk(muster, anchored=before.bits > QUIET_BITS if before else False)
+        if before is None or self._rounds <= UNBANDED_ROUNDS:
+            return
+        sent = (before.bits > QUIET_BITS) | before.answered
         for join, demand in self.measured.items():
-            if join not in sited:
-                sends, speaks = (
-                    _blend(demand.sends, sent & join.sources),
-                    _blend(demand.speaks, spoke & join.sources),
-                )
+            if join not in sited and join not in self._was_sited:
+                sends = _blend(demand.sends, sent & join.sources)
+                speaks = _blend(demand.speaks, before.spoke & join.sources)
                 self.measured[join] = replace(demand, sends=sends, speaks=speaks)
+        self._was_sited = set(sited)
 
-    def note_window(self, join: Join, stations: np.ndarray) -> None:
-        """`stations` has an element for each reading that matched."""
-        if demand := self.measured.get(join):
-            counts = np.bincount(stations, minlength=len(self._period_ms))
-            matches = _blend(demand.matches, np.minimum(counts * self._period_ms / join.query.size_ms, 1))
-            self.measured[join] = replace(demand, matches=matches)
+    def note_window(self, join: Join, view: View, matched: np.ndarray) -> None:
+        """`matched` are the positions, among the view's readings, of those that are in a result."""
+        if not (demand := self.measured.get(join)):
+            return
+        stations, size, usual = (
+            view.readings.station,
+            len(self._period_ms),
+            join.query.size_ms / self._period_ms,
+        )
+        whole = view.unseen.lo[:, 0] > view.unseen.hi[:, 0]  # the base has every reading of these
+        if (usual[join.sources] >= 1).all():
+            self._note_pace(np.bincount(stations, minlength=size) / usual, whole)
+        readings = usual * np.maximum(np.nan_to_num(self.sizes.pace), 1)
+        matches = np.minimum(np.bincount(stations[matched], minlength=size) / readings, 1)
+        left, right = (
+            np.where(whole | ~may_pass, _blend(demand.passes[side], may_pass), demand.passes[side])
+            for side in (0, 1)
+            for may_pass in [join.may_pass(side, view.either) & join.sources]
+        )
+        self.measured[join] = replace(demand, matches=_blend(demand.matches, matches), passes=(left, right))
+
+    def take_surges(self) -> np.ndarray:
+        """By station: whether it has sped up into a burst since the last call."""
+        surges, self._surges = self._surges, np.zeros_like(self._surges)
+        return surges
+
+    def is_bursting(self, stations: np.ndarray) -> bool:
+        return bool((self.sizes.pace[stations] > BURST_PACE).any())
+
+    def _note_bulk(self, muster: Muster, anchored: np.ndarray | bool) -> None:
+        sent, bulk = muster.bits > QUIET_BITS, self.sizes.bulk
+        bits = np.where(anchored, muster.bits, np.maximum(muster.bits - FRESH_SERIES_BITS / 2, QUIET_BITS))
+        latest = bits / np.maximum(full_bits(self._deployment, muster.round_ms), 1)
+        bulk[sent] = np.where(np.isnan(bulk), latest, _blend(bulk, latest, NEWEST_SIZE_WEIGHT))[sent]
+
+    def _note_pace(self, seen: np.ndarray, whole: np.ndarray) -> None:
+        pace = self.sizes.pace
+        surging = seen > BURST_PACE * np.maximum(np.nan_to_num(pace), 1)
+        self._surges |= surging
+        pace[whole | surging] = seen[whole | surging]
 
 
-def _blend(old: np.ndarray, new: np.ndarray) -> np.ndarray:
-    return old + NEWEST_WEIGHT * (new - old)
+def _blend(old: np.ndarray, new: np.ndarray, weight: float = NEWEST_WEIGHT) -> np.ndarray:
+    return old + weight * (new - old)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,8 +10,25 @@ from meshjoin.planner.energy import QUIET_BITS, Traffic
 from meshjoin.planner.season import Profile, choose_leads, share_of_time
 from meshjoin.query.join import Join
 
+FRESH_SERIES_BITS = 34  # a series that is not anchored also carries a time and a first value
 
-@dataclass(frozen=True)
+
+class Sizes(NamedTuple):
+    """By station, as multiples of the usual: how fast it samples, and how many bits its series take.
+    NaN until measured, since history shows neither."""
+
+    pace: np.ndarray
+    bulk: np.ndarray
+
+    @classmethod
+    def unknown(cls, stations: int) -> "Sizes":
+        return cls(np.full(stations, np.nan), np.full(stations, np.nan))
+
+    def scaled(self, usual_bits: np.ndarray) -> np.ndarray:
+        return usual_bits * np.nan_to_num(self.bulk, nan=1)
+
+
+@dataclass(frozen=True, eq=False)
 class Demand:
     """One query. By station: the share of its readings that pass each side's own predicates, that
     match, and that bands cannot keep at home; and the share of rounds in which it has to speak."""
@@ -20,6 +38,7 @@ class Demand:
     matches: np.ndarray
     sends: np.ndarray
     speaks: np.ndarray
+    sizes: Sizes  # the same for all queries
 
 
 def expected_demands(profiles: Sequence[Profile], stations: int) -> list[Demand]:
@@ -31,6 +50,7 @@ def expected_demands(profiles: Sequence[Profile], stations: int) -> list[Demand]
             profile.matches.mean(axis=0),
             profile.sends.mean(axis=0),
             np.maximum(leads & profile.join.sources, share_of_time([*profile.woken, profile.sends])),
+            Sizes.unknown(stations),
         )
         for profile in profiles
     ]
@@ -38,13 +58,13 @@ def expected_demands(profiles: Sequence[Profile], stations: int) -> list[Demand]
 
 def with_bounds(demands: Sequence[Demand], full_bits: np.ndarray) -> Traffic:
     """Joining at the base. Queries share readings, and tend to want them at the same time."""
-    sends = np.maximum.reduce([np.zeros(len(full_bits)), *(demand.sends for demand in demands)])
-    speaks = np.maximum.reduce([sends, *(demand.speaks for demand in demands)])
-    return Traffic(sends * full_bits + speaks * QUIET_BITS, speaks)
+    nothing = np.zeros(len(full_bits))
+    bits = np.maximum.reduce([nothing, *(d.sends * d.sizes.scaled(full_bits) for d in demands)])
+    speaks = np.maximum.reduce([nothing, *(np.maximum(d.sends, d.speaks) for d in demands)])
+    return Traffic(bits + speaks * QUIET_BITS, speaks)
 
 
 def without_bounds(demand: Demand, full_bits: np.ndarray, filtered: bool) -> Traffic:
     sources = demand.join.sources.astype(float)
-    return Traffic(
-        (np.maximum(*demand.passes) if filtered else sources) * full_bits + sources * QUIET_BITS, sources
-    )
+    sends = np.maximum(*demand.passes) if filtered else sources
+    return Traffic(sends * demand.sizes.scaled(full_bits) + sources * QUIET_BITS, sources)

@@ -2,13 +2,19 @@
 
 from collections.abc import Mapping, Sequence
 
+import numpy as np
+
 from meshjoin.deployment import Deployment
 from meshjoin.node.cells import ROLE_BYTES
 from meshjoin.node.pools import Budget
-from meshjoin.planner.sites import Cell
+from meshjoin.planner.operands import Cell
 from meshjoin.planner.strategy import Shape
 from meshjoin.query.compile import compile_predicate, conjunction, disjunction, on_left, static_columns_of
+from meshjoin.query.join import Join
+from meshjoin.query.model import TRUE, Expr
 from meshjoin.wire.duty import Feed, Hold, Match, Role, encode_duty
+
+LARGE_CELL_ID = 1_000
 
 
 def duties_of(
@@ -26,8 +32,10 @@ def duties_of(
     return duties
 
 
-def fits(deployment: Deployment, duties: Mapping[int, list[Role]]) -> bool:
-    room_bytes = Budget.of(deployment.settings.hardware.ram_bytes).duty_bytes
+def fits(deployment: Deployment, cells: Sequence[Cell]) -> bool:
+    """Whether every node has room for its duty, whatever ids and slots are given out."""
+    size, room_bytes = len(deployment.stations), Budget.of(deployment.settings.hardware.ram_bytes).duty_bytes
+    duties = duties_of(deployment, dict(enumerate(cells, start=LARGE_CELL_ID)), range(size, 2 * size))
     return all(len(encode_duty(roles)) + len(roles) * ROLE_BYTES <= room_bytes for roles in duties.values())
 
 
@@ -44,10 +52,19 @@ def _feeds(cell: Cell) -> dict[int, tuple[Feed, ...]]:
     return feeds
 
 
+def _predicate(join: Join, stored_side: int, cell: Cell) -> Expr:
+    """Where every pair of the cell passes the static part, the site needs neither it nor its columns."""
+    stored, routed = cell.sources
+    ends = (join.left, join.right)[:: 1 - 2 * stored_side]
+    pairs = (np.isin(ends[0], stored) & np.isin(ends[1], routed)).sum()
+    static = TRUE if pairs == len(stored) * len(routed) else join.query.static
+    return conjunction(*join.query.own, join.query.joint, static)
+
+
 def _holds(deployment: Deployment, cell: Cell, slots: Sequence[int]) -> dict[int, Hold]:
     stored, routed = (set(sources) for sources in cell.sources)
     relevant = [
-        (join.query, conjunction(*join.query.own, join.query.joint, join.query.static), side)
+        (join.query, _predicate(join, side, cell), side)
         for join, side in zip(cell.joins, cell.stored_sides, strict=True)
         if not routed.isdisjoint((join.right, join.left)[side].tolist())
     ]

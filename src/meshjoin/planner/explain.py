@@ -10,8 +10,11 @@ from meshjoin.planner.admission import season_days
 from meshjoin.planner.demand import Demand, with_bounds, without_bounds
 from meshjoin.planner.energy import full_bits, score, spread_mj
 from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.sites import Cell, Siter
+from meshjoin.planner.operands import Cell, Operands, round_mj
+from meshjoin.planner.sites import Siter
 from meshjoin.planner.strategy import Shape, Strategy
+
+MOST_SOURCES_PLANNED = 200  # for more, sites are only sketched, since an operator is waiting
 
 BOUNDS = "bounds"
 """Joined at the base, behind bands that keep most readings at their sources."""
@@ -26,8 +29,9 @@ def price_places(mesh: Mesh, demand: Demand, round_ms: int) -> list[dict[str, An
         Strategy.SHIP_ALL.value: spread_mj(mesh, without_bounds(demand, bits, filtered=False)),
     }
     if len(demand.join.left):
-        siter = Siter(mesh, [demand], round_ms, np.ones(mesh.size))
-        spent_mj |= {shape.value: siter.plan(shape, set()).spent_mj(mesh) for shape in Shape}
+        siter = Siter(Operands(mesh, [demand], round_ms), np.ones(mesh.size))
+        lay_out = siter.plan if demand.join.sources.sum() <= MOST_SOURCES_PLANNED else siter.sketch
+        spent_mj |= {shape.value: round_mj(mesh, lay_out(shape)) for shape in Shape}
     return [
         {
             "place": place,

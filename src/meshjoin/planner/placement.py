@@ -1,52 +1,160 @@
-"""Chooses where each group of queries is joined: at the base behind bands, or on a site."""
+"""Chooses where each group of queries is joined: at the base behind bands, or on sites.
 
-from collections.abc import Collection, Sequence
+Every place is priced with the same objective. Moving costs orders, so whatever runs now stays until
+another place is clearly better. Among sites, a joule costs more at a node that has worked harder than
+the rest, so a site wears out its welcome and moves on. A site takes time, which can halve the round
+for every query, so places are compared by the millisecond, each at the round that it allows.
+"""
+
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
 from meshjoin.planner.demand import Demand, with_bounds
-from meshjoin.planner.duties import duties_of, fits
-from meshjoin.planner.energy import full_bits, score, spread_mj
+from meshjoin.planner.duties import fits
+from meshjoin.planner.energy import full_bits, score
 from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.sites import Cell, Siter, grouped
+from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
+from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, timed
 from meshjoin.planner.strategy import Shape
-from meshjoin.query.join import Join
+from meshjoin.wire.cadence import Cadence
 
-MOVE_IF_CHEAPER = 0.9  # moving costs orders, so the other place has to be clearly better
+SITE_IF_CHEAPER = 0.98  # the model flatters the base, whose routes are never spread quite evenly
+LEAVE_IF_CHEAPER = 0.88
+RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
+POLISHED_SHARE = 0.55  # of a sketch's hottest node: about the best that planning with care can do
+WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
+STRETCHES = (2.0, 1.5, 1.2, 1.0)  # of the time that a site needs: it takes the most that the round allows
+LONGEST_SITE_SHARE = 0.6  # of a tick
 
 
-def place(
-    mesh: Mesh,
-    demands: Sequence[Demand],
-    round_ms: int,
-    price: np.ndarray,
-    forced: Shape | None,
-    sited: Collection[Join] = (),
-    shunned: Collection[int] = (),
-) -> list[Cell]:
-    """The cells to run. A query that is in none is joined at the base. `sited` are in cells now."""
-    deployment, bits = mesh.deployment, full_bits(mesh.deployment, round_ms)
-    cells: list[Cell] = []
-    at_base, taken = list(demands), set[int]()
-    for group in grouped(demands, round_ms):
-        others = [demand for demand in at_base if not any(demand is member for member in group)]
+@dataclass(frozen=True)
+class Situation:
+    round_with: Callable[[int], int]  # how long a round can be, if sites close this long after its end
+    forced: Shape | None = None
+    running: Sequence[Cell] = ()
+    spent_mj: np.ndarray | float = 0.0  # by station, so far
+    shunned: Collection[int] = ()
+
+
+def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[Cell]:
+    """The cells to run. A query that is in none is joined at the base."""
+    plan = _Plan(mesh, demands, situation, situation.round_with(0))
+    if not plan.short_of_time:
+        return plan.cells
+    shorter = _Plan(mesh, demands, situation, Cadence.of(mesh.deployment.settings).tick_ms)
+    return shorter.cells if situation.forced or shorter.cost() < plan.cost() else plan.cells
+
+
+class _Plan:
+    """The best places for one length of round, chosen a group at a time."""
+
+    def __init__(self, mesh: Mesh, demands: Sequence[Demand], situation: Situation, round_ms: int) -> None:
+        self.cells: list[Cell] = []
+        self.short_of_time = False
+        self._mesh, self._demands, self._situation, self._round_ms = mesh, demands, situation, round_ms
+        self._tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
+        self._bits = full_bits(mesh.deployment, round_ms)
+        self._price = self._wear_price()
+        for group in grouped(demands, round_ms):
+            if situation.forced or self._is_wasteful(group):
+                self._consider(Operands(mesh, group, round_ms))
+
+    def cost(self, more: Sequence[Cell] = ()) -> float:
+        """The objective for each millisecond, marked up for every move between the base and a site."""
+        cells = [*self.cells, *more]
+        now, then = ({cell.joins[0] for cell in layout} for layout in (self._situation.running, cells))
+        inertia = SITE_IF_CHEAPER ** len(then - now) * LEAVE_IF_CHEAPER ** len(now - then)
+        return score(self._round_mj(cells)) / self._round_ms / inertia
+
+    def _round_mj(self, cells: Sequence[Cell]) -> np.ndarray:
+        sited = {join for cell in cells for join in cell.joins}
+        at_base = [demand for demand in self._demands if demand.join not in sited]
+        return round_mj(self._mesh, cells, with_bounds(at_base, self._bits))
+
+    def _wear_price(self) -> np.ndarray:
+        """Only the last WEAR_ROUNDS of difference count, or a long run would never let a site rest."""
+        deployment, situation = self._mesh.deployment, self._situation
+        battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
+        weakness = np.median(battery_j) / battery_j
+        span_mj = WEAR_ROUNDS * max((cell.inside_mj.max() for cell in situation.running), default=0)
+        if not span_mj:
+            return weakness
+        worn_mj = weakness * situation.spent_mj
+        floor_mj = max(worn_mj.min(), worn_mj.max() - span_mj)
+        return weakness * (1 + np.maximum(worn_mj - floor_mj, 0) / span_mj)
+
+    def _is_wasteful(self, group: Sequence[Demand]) -> bool:
+        bits = group[0].sizes.scaled(self._bits)
         sent = np.maximum.reduce([demand.sends for demand in group]) @ bits
         matched = np.maximum.reduce([demand.matches for demand in group]) @ bits
-        if not forced and sent <= WASTE_WORTH_A_LOOK * matched + bits.max():
-            continue
-        siter = Siter(mesh, group, round_ms, price, shunned)
-        sitings = [siter.plan(shape, set(taken)) for shape in ([forced] if forced else Shape)]
-        best = sitings[0]
-        if not forced:
-            scores = [score(siting.spent_mj(mesh, with_bounds(others, bits))) for siting in sitings]
-            best = sitings[int(np.argmin(scores))]
-            inertia = 1 / MOVE_IF_CHEAPER if group[0].join in sited else MOVE_IF_CHEAPER
-            if min(scores) > inertia * score(spread_mj(mesh, with_bounds(at_base, bits))):
-                continue
-        trial = dict(enumerate([*cells, *best.cells], start=1_000))
-        if best.cells and fits(deployment, duties_of(deployment, trial, range(mesh.size, 2 * mesh.size))):
-            cells += best.cells
-            at_base = others
-            taken.update(holder for cell in best.cells for holder in cell.holders)
-    return cells
+        return bool(sent > WASTE_WORTH_A_LOOK * matched + bits.max())
+
+    def _consider(self, operands: Operands) -> None:
+        def worn_score(cells: list[Cell]) -> float:
+            return score(self._price * self._round_mj([*self.cells, *cells]))
+
+        best = present = self._present_layout(operands)
+        if not present or any(self._has_cause_to_move(operands, cell) for cell in present):
+            best = min(self._new_layouts(operands), key=worn_score, default=present)
+            if present and worn_score(best) > RESITE_IF_CHEAPER * worn_score(present):
+                best = present
+        if best and (self._situation.forced or self.cost(best) < self.cost()):
+            self.cells += best
+
+    def _has_cause_to_move(self, operands: Operands, cell: Cell) -> bool:
+        needed = operands.holders_needed(cell.shape, cell.sources[0])
+        spare = len(cell.holders) - max(needed, FEWEST_HOLDERS if self._situation.forced else 1)
+        prices = self._price[[*cell.toward_site, *cell.holders]]
+        return cell.overflows or spare > 0 or prices.min() < RESITE_IF_CHEAPER * prices.max()
+
+    def _present_layout(self, operands: Operands) -> list[Cell]:
+        """The group's running cells at today's sizes, if they can go on."""
+        running = [cell for cell in self._situation.running if cell.joins == operands.joins]
+        for cell in running:
+            stations = {*cell.holders, *cell.toward_site.values()}
+            longest_ms = min(sum(operands.needed_ms(cell)), LONGEST_SITE_SHARE * self._tick_ms)
+            if (
+                (cell.timing.round_ms, cell.stored_sides) != (self._round_ms, operands.sides)
+                or not stations.isdisjoint(self._situation.shunned)
+                or cell.timing.close_ms < RESITE_IF_CHEAPER * longest_ms
+                or not self._is_in_time([cell])
+            ):
+                return []
+        cells = [operands.priced(cell) for cell in running]
+        return cells if cells and fits(self._mesh.deployment, [*self.cells, *cells]) else []
+
+    def _new_layouts(self, operands: Operands) -> list[list[Cell]]:
+        """A single node is the cheapest site for as long as the stored operand fits it."""
+        forced, siter = self._situation.forced, Siter(operands, self._price, self._situation.shunned)
+        if not forced and not self._is_promising(siter.sketch(Shape.CENTROID, self.cells)):
+            return []
+        layouts = [siter.plan(forced or Shape.CENTROID, self.cells)]
+        if not forced and operands.holders_needed(Shape.CENTROID, operands.partners(operands.routed)) > 1:
+            layouts += [siter.plan(shape, self.cells) for shape in (Shape.PATH, Shape.REGION)]
+        in_time = [self._timed(operands, cells) for cells in layouts]
+        return [cells for cells in in_time if cells and fits(self._mesh.deployment, [*self.cells, *cells])]
+
+    def _is_promising(self, sketch: list[Cell]) -> bool:
+        if any(cell.overflows for cell in sketch):
+            return True
+        spent_mj = self._round_mj([*self.cells, *sketch])
+        hope_mj = score(np.minimum(spent_mj, POLISHED_SHARE * spent_mj.max()))
+        return hope_mj < score(self._round_mj(self.cells))
+
+    def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
+        """Empty if they need more time than there is. A forced shape makes do at the shortest round."""
+        longest_ms = LONGEST_SITE_SHARE * self._tick_ms
+        needed_ms = max((sum(operands.needed_ms(cell)) for cell in cells), default=0)
+        if needed_ms <= longest_ms or (self._situation.forced and self._round_ms == self._tick_ms):
+            for stretch in STRETCHES:
+                if self._is_in_time(trial := [timed(operands, cell, stretch, longest_ms) for cell in cells]):
+                    return trial
+        self.short_of_time = self._round_ms > self._tick_ms
+        return []
+
+    def _is_in_time(self, cells: Sequence[Cell]) -> bool:
+        close_ms = max((cell.timing.close_ms for cell in cells), default=0)
+        return self._situation.round_with(close_ms) >= self._round_ms

@@ -1,238 +1,163 @@
 """Cuts a join into cells, and gives each cell a site: a path, a region or a centroid.
 
-Queries over the same tables and windows form a group and share cells. The smaller operand is
-stored. The routed operand is split by geography, for as long as that is cheaper, and each part
-with the stored sources that it pairs with is a cell. A site starts where the size-weighted distance
-to both operands and the base is least, and has enough nodes to hold the stored operand at its
-declared burst.
+The routed operand is split by geography, for as long as that is cheaper, and each part with the stored
+sources that it pairs with is a cell. The classic site is where the size-weighted distance to both
+operands and the base is least. That minimises the sum, while the first battery to die is the one that
+counts, so it only ranks the candidates: each is then priced node by node, with its routes.
 """
 
-import math
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import replace
 
 import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.node.pools import Budget
-from meshjoin.node.site import batch_bytes
-from meshjoin.planner.demand import Demand
-from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, spread_mj, tree_mj
-from meshjoin.planner.mesh import NO_PARENT, Mesh, positions, route
+from meshjoin.planner.energy import score
+from meshjoin.planner.gathering import Gathering
+from meshjoin.planner.mesh import positions, route
+from meshjoin.planner.operands import PACKET_IN_BITS, SIFTED_CLAIM_BITS, Cell, Operands, round_mj
 from meshjoin.planner.strategy import Shape
-from meshjoin.query.join import Join
-from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.duty import TIME_STEP_MS, Timing
 
-MOST_HOLDERS = 12
-STATICS_BYTES = 10  # that a site keeps for each source of its cell
-FRESH_SERIES_BITS = 34  # a series that is not anchored also carries a time and a first value
-FRAME_MS = 160  # for a frame to cross a link while other cells use the same air
-PACKET_IN_BITS = 350  # the fixed cost of a packet, as the bits that would cost as much
+FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
+SMALLEST_CUT = 4  # routed sources
+HEADS_TRIED = 3  # shared among the cells of a group
+SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
+TAKEN_PRICE = 4  # two sites on one node share its memory
+UNREACHABLE_TRIES = 1e4
 
 
-@dataclass(frozen=True)
-class Cell:
-    """Stations are named by index."""
-
-    shape: Shape
-    joins: tuple[Join, ...]
-    stored_sides: tuple[int, ...]  # for each query, which of its sides is stored
-    timing: Timing
-    sources: tuple[tuple[int, ...], tuple[int, ...]]  # stored, routed
-    holders: tuple[int, ...]  # the site, from the node where it starts
-    toward_site: dict[int, int]
-
-
-@dataclass(frozen=True)
-class Siting:
-    """One group of queries joined inside the mesh, and what that takes in an average round."""
-
-    cells: tuple[Cell, ...]
-    inbound_mj: np.ndarray
-    sifted: Traffic
-
-    def spent_mj(self, mesh: Mesh, also: Traffic | None = None) -> np.ndarray:
-        traffic = self.sifted if also is None else Traffic(*np.add(self.sifted, also))
-        return spread_mj(mesh, traffic, self.inbound_mj)
-
-
-def group_key(join: Join, round_ms: int) -> tuple[tuple[str, ...], int, int]:
-    """Tables, window size and advance. Windows that tile a round are all served by one firing."""
-    query = join.query
-    tiles = query.size_ms == query.advance_ms and round_ms % query.size_ms == 0
-    return tuple(sorted(query.tables)), *(
-        (round_ms, round_ms) if tiles else (query.size_ms, query.advance_ms)
+def timed(operands: Operands, cell: Cell, stretch: float, longest_ms: float) -> Cell:
+    """With `stretch` times the time that it needs, but closing by `longest_ms` whatever it needs."""
+    store_ms, route_ms = operands.needed_ms(cell)
+    stretch = min(stretch, longest_ms / (store_ms + route_ms))
+    probe_ms, close_ms = (
+        int(time_ms * stretch / TIME_STEP_MS) * TIME_STEP_MS for time_ms in (store_ms, store_ms + route_ms)
     )
-
-
-def grouped(demands: Sequence[Demand], round_ms: int) -> list[list[Demand]]:
-    groups: dict[object, list[Demand]] = {}
-    for demand in demands:
-        if len(demand.join.left):
-            groups.setdefault(group_key(demand.join, round_ms), []).append(demand)
-    return list(groups.values())
+    return replace(cell, timing=cell.timing._replace(probe_ms=probe_ms, close_ms=close_ms))
 
 
 class Siter:
-    """Plans sites for one group of queries."""
+    """Plans sites for one group of queries. `price` is what a joule is worth at each station."""
 
-    def __init__(
-        self,
-        mesh: Mesh,
-        group: Sequence[Demand],
-        round_ms: int,
-        price: np.ndarray,
-        shunned: Collection[int] = (),
-    ) -> None:
-        self._mesh, self._round_ms, self._price = mesh, round_ms, price
-        self._joins = tuple(demand.join for demand in group)
-        _, self._size_ms, self._advance_ms = group_key(group[0].join, round_ms)
-        self._firings = min(1.0, round_ms / self._advance_ms)  # in a round
-        self._span_ms = self._size_ms + max(0, round_ms - self._advance_ms)
-        self._batch_bits = full_bits(mesh.deployment, self._span_ms) + FRESH_SERIES_BITS
-        self._budget = Budget.of(mesh.deployment.settings.hardware.ram_bytes)
+    def __init__(self, operands: Operands, price: np.ndarray, shunned: Collection[int] = ()) -> None:
+        self._operands, self._price = operands, price
+        self._mesh = mesh = operands.mesh
+        self._room_bytes = (
+            Budget.of(mesh.deployment.settings.hardware.ram_bytes).duty_bytes // 2
+        )  # for sources
+        self._places = positions(mesh.deployment)
         self._usable = np.isfinite(mesh.distances[BASE])
-        self._usable[list(shunned)] = False
-        self._cost = np.where(self._usable[mesh.src], mesh.tries, np.inf)
-        self._sides = self._smaller_sides(group)
-        sided = list(zip(group, self._sides, strict=True))
-        self._bits = [
-            np.maximum.reduce([d.passes[side ^ flip] for d, side in sided]) * self._batch_bits
-            for flip in (0, 1)
-        ]
-        self._match_bits = np.maximum.reduce([demand.matches for demand in group]) * self._batch_bits
-        ends = [(d.join.left, d.join.right)[:: 1 - 2 * side] for d, side in sided]
-        pairs = np.unique(np.concatenate([stored * mesh.size + routed for stored, routed in ends]))
-        self._stored, self._routed = np.divmod(pairs, mesh.size)
+        self._usable[[BASE, *shunned]] = False
 
-    def plan(self, shape: Shape, taken: set[int]) -> Siting:
-        """Adds the nodes that it uses to `taken`, and keeps off those that are there if it can."""
-        cells, size = [], self._mesh.size
-        inbound_mj, sifted = np.zeros(size), Traffic(np.zeros(size), np.zeros(size))
-        for routed in self._cut(np.unique(self._routed))[1]:
-            sources = (self._partners(routed), routed)
-            if cell := self._cell(shape, sources, taken):
+    def sketch(self, shape: Shape, beside: Sequence[Cell] = ()) -> list[Cell]:
+        """The classic sites, with shortest routes. It takes a tenth of the time of `plan`."""
+        return self._lay_out(shape, self._parts(shape), beside, polish=False)
+
+    def plan(self, shape: Shape, beside: Sequence[Cell] = ()) -> list[Cell]:
+        """Cells that are priced, and not yet timed. They keep off the nodes that those `beside` strain."""
+        parts = self._parts(shape)
+        layouts = [self._lay_out(shape, parts, beside, polish=True)]
+        if (most := max(map(len, parts))) >= SMALLEST_CUT:  # the busiest sites may be worth halving too
+            finer = [half for p in parts for half in (self._halves(p) if 2 * len(p) > most else [p])]
+            layouts.append(self._lay_out(shape, finer, beside, polish=True))
+        return min(layouts, key=lambda cells: score(self._price * round_mj(self._mesh, [*beside, *cells])))
+
+    def _parts(self, shape: Shape) -> list[np.ndarray]:
+        return self._cut(shape, np.unique(self._operands.routed))[1]
+
+    def _lay_out(
+        self, shape: Shape, parts: list[np.ndarray], beside: Sequence[Cell], polish: bool
+    ) -> list[Cell]:
+        cells: list[Cell] = []
+        load_mj = sum((cell.inside_mj for cell in beside), np.zeros(self._mesh.size))
+        taken = {holder for cell in beside for holder in cell.holders}
+        for routed in parts:
+            heads = self._heads(routed, taken)[: max(1, polish * HEADS_TRIED // len(parts))]
+            options = [self._cell(shape, head, routed, taken, load_mj, polish) for head in heads]
+            if cell := min(options, key=lambda option: self._worth(option, load_mj), default=None):
                 cells.append(cell)
                 taken.update(cell.holders)
-                inbound_mj += self._firings * self._inbound_mj(cell)
-                for members, holder in zip(sources, (cell.holders[0], cell.holders[-1]), strict=True):
-                    sifted.bits[holder] += self._firings * (self._match_bits[members] + 2 * QUIET_BITS).sum()
-                    sifted.speaks[holder] = self._firings
-        return Siting(tuple(cells), inbound_mj, sifted)
+                load_mj = load_mj + cell.inside_mj
+        return cells
 
-    def _smaller_sides(self, group: Sequence[Demand]) -> tuple[int, ...]:
-        """Which side of each query is stored. It is the same table for all of them."""
-        tables = group[0].join.query.tables
-        options = [tuple(int(d.join.query.tables != tables) ^ flip for d in group) for flip in (0, 1)]
+    def _worth(self, cell: Cell, load_mj: np.ndarray) -> float:
+        """Its share of the objective, were its own hottest node the hottest of all."""
+        radio = self._mesh.deployment.settings.radio
+        bit_mj = 2 * (radio.tx_mw + radio.rx_mw) / radio.bitrate  # for one try, with its share of a frame
+        outbound_mj = cell.outbound_bits * bit_mj * self._mesh.distances[BASE, cell.holders[-1]]
+        return score(self._price * (cell.inside_mj + load_mj * (cell.inside_mj > 0))) + outbound_mj
 
-        def size(sides: tuple[int, ...]) -> tuple[float, int]:
-            passes = np.maximum.reduce([d.passes[side] for d, side in zip(group, sides, strict=True)])
-            members = np.concatenate(
-                [(d.join.left, d.join.right)[s] for d, s in zip(group, sides, strict=True)]
-            )
-            return float(passes @ self._batch_bits), len(np.unique(members))
+    def _pull(self, routed: np.ndarray) -> np.ndarray:
+        """By station: bits times tries, if the site started there."""
+        operands, distances = self._operands, self._mesh.distances
+        pull, outbound_bits = np.zeros(self._mesh.size), 2.0 * PACKET_IN_BITS
+        for bits, members in zip(operands.bits, (operands.partners(routed), routed), strict=True):
+            pull += (bits[members] + SIFTED_CLAIM_BITS) @ np.minimum(distances[members], UNREACHABLE_TRIES)
+            pull += PACKET_IN_BITS * len(members)
+            outbound_bits += (operands.match_bits[members] + SIFTED_CLAIM_BITS).sum()
+        return np.where(self._usable, pull + outbound_bits * distances[BASE], np.inf)
 
-        return min(options, key=size)
-
-    def _partners(self, routed: np.ndarray) -> np.ndarray:
-        return np.unique(self._stored[np.isin(self._routed, routed)])
-
-    def _pull(self, sources: tuple[np.ndarray, np.ndarray]) -> np.ndarray:
-        """By station: bits times hops, if the site started there."""
-        distances = np.minimum(self._mesh.distances, 1e4)
-        pull = sum(
-            (self._bits[side][members] + 8) @ distances[members] for side, members in enumerate(sources)
-        )
-        outbound_bits = PACKET_IN_BITS + sum((self._match_bits[m] + QUIET_BITS).sum() for m in sources)
-        pull = pull + outbound_bits * distances[BASE] + PACKET_IN_BITS * sum(map(len, sources))
-        pull[BASE] = np.inf
-        return np.where(self._usable, pull, np.inf)
-
-    def _cut(self, routed: np.ndarray) -> tuple[float, list[np.ndarray]]:
-        sources = (self._partners(routed), routed)
-        whole = float(self._pull(sources).min())
-        too_large = sum(map(len, sources)) * STATICS_BYTES > self._budget.duty_bytes // 2
-        if len(routed) < 4:
-            return whole, [routed]
-        places = positions(self._mesh.deployment)[routed]
+    def _halves(self, routed: np.ndarray) -> list[np.ndarray]:
+        places = self._places[routed]
         order = routed[np.argsort(places[:, np.ptp(places, axis=0).argmax()], kind="stable")]
-        halves = [self._cut(np.sort(half)) for half in np.array_split(order, 2)]
-        split = halves[0][0] + halves[1][0]
-        return (split, halves[0][1] + halves[1][1]) if too_large or split < whole else (whole, [routed])
+        return [np.sort(half) for half in np.array_split(order, 2)]
 
-    def _cell(self, shape: Shape, sources: tuple[np.ndarray, np.ndarray], taken: set[int]) -> Cell | None:
-        pull = self._pull(sources)
-        # The first node hears both operands, so it should not be one that is already strained.
-        pull += (self._price - 1) * sum(
-            self._bits[side][members].sum() for side, members in enumerate(sources)
+    def _cut(self, shape: Shape, routed: np.ndarray) -> tuple[float, list[np.ndarray]]:
+        operands, stored = self._operands, self._operands.partners(routed)
+        whole = float(self._pull(routed).min())
+        if operands.holders_needed(shape, stored) > (1 if shape == Shape.CENTROID else MOST_HOLDERS):
+            whole += operands.bits[1][routed] @ np.minimum(
+                self._mesh.distances[BASE, routed], UNREACHABLE_TRIES
+            )
+        if len(routed) < SMALLEST_CUT:
+            return whole, [routed]
+        (one, parts), (other, more_parts) = (self._cut(shape, half) for half in self._halves(routed))
+        if one + other < whole or operands.roster_bytes(routed) > self._room_bytes:
+            return one + other, parts + more_parts
+        return whole, [routed]
+
+    def _heads(self, routed: np.ndarray, taken: set[int]) -> list[int]:
+        pull = self._pull(routed) * self._price
+        pull[list(taken)] *= TAKEN_PRICE
+        return [head for head in np.argsort(pull, kind="stable")[:HEADS_TRIED].tolist() if self._usable[head]]
+
+    def _cell(
+        self, shape: Shape, head: int, part: np.ndarray, taken: set[int], load_mj: np.ndarray, polish: bool
+    ) -> Cell:
+        """Sources that have no route to the head are left out, and go the slow way."""
+        operands, mesh, sources = self._operands, self._mesh, (self._operands.partners(part), part)
+        loads = np.zeros((mesh.size, 2), int)
+        for side, members in enumerate(sources):
+            loads[members, side] = operands.bits[side][members] + SIFTED_CLAIM_BITS
+        cost = mesh.priced(self._price * np.where(loads.any(axis=1), 1, SILENT_RELAY_PRICE))
+        distance, shortest = mesh.tree(head, np.where(self._usable[mesh.src], cost, np.inf))
+        stored, routed = (tuple(members[np.isfinite(distance[members])].tolist()) for members in sources)
+        parent = shortest.tolist()
+        if polish and (own := {source: tuple(loads[source].tolist()) for source in stored + routed}):
+            parent = Gathering(mesh, parent, own, self._price, load_mj).improved(self._usable)
+        toward_site = {hop: parent[hop] for source in stored + routed for hop in route(parent, source)[:-1]}
+        holders = self._holders(shape, head, operands.holders_needed(shape, stored), taken, toward_site)
+        timing = Timing(operands.round_ms, operands.size_ms, operands.advance_ms, 0, 0)
+        return operands.priced(
+            Cell(shape, operands.joins, operands.sides, timing, (stored, routed), holders, toward_site)
         )
-        pull[list(taken)] *= 4
-        head = int(pull.argmin())
-        if not np.isfinite(pull[head]):
-            return None
-        _, parent = self._mesh.tree(head, np.where(self._mesh.src == BASE, np.inf, self._cost))
-        reached = [
-            tuple(s for s in members.tolist() if s == head or parent[s] != NO_PARENT) for members in sources
-        ]
-        routes = [route(parent, source) for members in reached for source in members]
-        holders = self._holders(shape, head, reached[0], taken)
-        timing = self._timing(shape, max(map(len, routes), default=1) - 1, len(holders), sources)
-        toward_site = {hop: int(parent[hop]) for hops in routes for hop in hops[:-1]}
-        return Cell(shape, self._joins, self._sides, timing, (reached[0], reached[1]), holders, toward_site)
 
-    def _holders(self, shape: Shape, head: int, stored: Sequence[int], taken: set[int]) -> tuple[int, ...]:
-        mesh, holders = self._mesh, [head]
-        table = mesh.deployment.settings.tables[self._joins[0].query.tables[self._sides[0]]]
-        each_bytes = batch_bytes(math.ceil(self._span_ms / table.period_ms) * table.burst, len(table.columns))
-        per_node = max(1, self._budget.tuples_bytes // each_bytes)
-        lost_at_hub = math.ceil(per_node / 2) if shape == Shape.REGION else 0  # it keeps room for probing
-        needed = math.ceil((len(stored) + lost_at_hub) / per_node)
-        while shape != Shape.CENTROID and len(holders) < min(max(needed, 2), MOST_HOLDERS):
+    def _holders(
+        self, shape: Shape, head: int, needed: int, taken: set[int], toward_site: dict[int, int]
+    ) -> tuple[int, ...]:
+        """A path heads for the base. Both shapes prefer nodes that have no other work."""
+        mesh, holders, relays = self._mesh, [head], set(toward_site.values())
+        while shape != Shape.CENTROID and len(holders) < min(max(needed, FEWEST_HOLDERS), MOST_HOLDERS):
             last = holders[-1] if shape == Shape.PATH else head
+            tries = self._price * mesh.distances[last] + mesh.distances[BASE] / 2
             choices = [
-                (node in taken, mesh.distances[last, node] + mesh.distances[BASE, node] / 2, node)
+                (node in taken, node in relays, tries[node], node)
                 for node in mesh.neighbours[last]
-                if node != BASE and self._usable[node] and node not in holders
+                if self._usable[node] and node not in holders
             ]
             if not choices:
                 break
-            holders.append(min(choices)[2])
+            holders.append(min(choices)[-1])
         return tuple(holders)
-
-    def _timing(
-        self, shape: Shape, depth: int, holders: int, sources: tuple[np.ndarray, np.ndarray]
-    ) -> Timing:
-        """Time for each operand to arrive and cross the site, if all of it passes its predicates."""
-        per_frame = frame_bits(self._mesh.deployment.settings.radio)
-        cadence = Cadence.of(self._mesh.deployment.settings)
-        crossing_ms = (4 if shape == Shape.REGION else 1) * max(FRAME_MS, cadence.frame_ms) * (holders + 2)
-        store_ms, route_ms = (
-            cadence.patience_ms(depth)
-            + crossing_ms
-            + 2 * FRAME_MS * self._batch_bits[members].sum() / per_frame
-            for members in sources
-        )
-        squeeze = min(1.0, 0.8 * min(self._round_ms, 30_000) / (store_ms + route_ms))
-        probe_ms, close_ms = (
-            int(t * squeeze / TIME_STEP_MS) * TIME_STEP_MS for t in (store_ms, store_ms + route_ms)
-        )
-        return Timing(self._round_ms, self._size_ms, self._advance_ms, probe_ms, close_ms)
-
-    def _inbound_mj(self, cell: Cell) -> np.ndarray:
-        """Both operands travel to the first node. The routed one then visits each of the others."""
-        size = self._mesh.size
-        parent = np.full(size, NO_PARENT)
-        parent[list(cell.toward_site)] = list(cell.toward_site.values())
-        spent_mj = np.zeros(size)
-        for side, members in enumerate(cell.sources):
-            speaks = np.isin(np.arange(size), members)
-            spent_mj += tree_mj(self._mesh, parent, Traffic(speaks * (self._bits[side] + QUIET_BITS), speaks))
-        if cell.shape == Shape.PATH:
-            walk, start = np.full(size, NO_PARENT), np.arange(size) == cell.holders[0]
-            walk[list(cell.holders[:-1])] = cell.holders[1:]
-            routed_bits = self._bits[1][list(cell.sources[1])].sum()
-            spent_mj += tree_mj(
-                self._mesh, walk, Traffic(start * routed_bits, start * min(1.0, routed_bits / 50))
-            )
-        return spent_mj

@@ -1,0 +1,198 @@
+"""The two operands of a group of queries, and what a cell of them costs in time, memory and energy.
+
+Queries over the same tables and windows form a group and share cells, so a reading travels to a site
+once however many of them want it. The operand that takes fewer bits is the stored one.
+"""
+
+import math
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from meshjoin.node.pools import Budget
+from meshjoin.node.site import batch_bytes
+from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand
+from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, link_cost, spread_mj, tree_mj
+from meshjoin.planner.mesh import NO_PARENT, Mesh, depths
+from meshjoin.planner.strategy import Shape
+from meshjoin.query.join import Join
+from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.duty import Timing
+
+PACKET_IN_BITS = 250  # the fixed cost of one more packet, as the bits that would cost as much
+SIFTED_CLAIM_BITS = 5  # sources that arrive together are seldom a run of slots
+BRANCHES_PER_PACKET = 2.5  # routed batches move on as they come, so each few branches make a packet
+SLOT_BYTES = 2
+STATICS_BYTES = 6  # a position, and one more column
+REGION_CROSSINGS = 4  # a broadcast, its marks, a reminder, and its marks
+
+
+@dataclass(frozen=True)
+class Cell:
+    """Stations are named by index. The costs are for an average round, and no part of its identity."""
+
+    shape: Shape
+    joins: tuple[Join, ...]
+    stored_sides: tuple[int, ...]  # for each query, which of its sides is stored
+    timing: Timing
+    sources: tuple[tuple[int, ...], tuple[int, ...]]  # stored, routed
+    holders: tuple[int, ...]  # the site, from the node where it starts
+    toward_site: dict[int, int]
+    inside_mj: np.ndarray = field(compare=False, repr=False, default_factory=lambda: np.zeros(1))
+    outbound_bits: float = field(compare=False, default=0)  # from its last holder to the base
+    overflows: bool = field(compare=False, default=False)
+
+
+def traffic_of(cells: Sequence[Cell], stations: int) -> tuple[np.ndarray, Traffic]:
+    """By station: what a round of these cells costs up to their sites, and what then goes to the base."""
+    inside_mj, bits = np.zeros(stations), np.zeros(stations)
+    for cell in cells:
+        inside_mj += cell.inside_mj
+        bits[cell.holders[-1 if cell.shape == Shape.PATH else 0]] += cell.outbound_bits
+    return inside_mj, Traffic(bits, np.minimum(bits / PACKET_IN_BITS, 1))
+
+
+def round_mj(mesh: Mesh, cells: Sequence[Cell], at_base: Traffic | None = None) -> np.ndarray:
+    inside_mj, sifted = traffic_of(cells, mesh.size)
+    return spread_mj(mesh, Traffic(*np.add(sifted, at_base)) if at_base else sifted, inside_mj)
+
+
+def group_key(join: Join, round_ms: int) -> tuple[tuple[str, ...], int, int]:
+    """Tables, window size and advance. Windows that tile a round are all served by one firing."""
+    query, tables = join.query, tuple(sorted(join.query.tables))
+    if query.size_ms == query.advance_ms and round_ms % query.size_ms == 0:
+        return tables, round_ms, round_ms
+    return tables, query.size_ms, query.advance_ms
+
+
+def grouped(demands: Sequence[Demand], round_ms: int) -> list[list[Demand]]:
+    groups: dict[object, list[Demand]] = {}
+    for demand in demands:
+        if len(demand.join.left):
+            groups.setdefault(group_key(demand.join, round_ms), []).append(demand)
+    return list(groups.values())
+
+
+class Operands:
+    """`bits[side]` and `match_bits` are by station, for one firing. Side 0 is the stored operand."""
+
+    def __init__(self, mesh: Mesh, group: Sequence[Demand], round_ms: int) -> None:
+        self.mesh, self.round_ms = mesh, round_ms
+        self.joins = tuple(demand.join for demand in group)
+        _, self.size_ms, self.advance_ms = group_key(group[0].join, round_ms)
+        settings, sizes = mesh.deployment.settings, group[0].sizes
+        span_ms = self.size_ms + max(0, round_ms - self.advance_ms)
+        self._batch_bits = sizes.scaled(full_bits(mesh.deployment, span_ms)) + FRESH_SERIES_BITS
+        self.sides = self._smaller_sides(group)
+        sided = list(zip(group, self.sides, strict=True))
+        self.bits = [self._passing_bits(group, [side ^ flip for side in self.sides]) for flip in (0, 1)]
+        self.match_bits = np.maximum.reduce([demand.matches for demand in group]) * self._batch_bits
+        ends = [(d.join.left, d.join.right)[:: 1 - 2 * side] for d, side in sided]
+        pairs = np.unique(np.concatenate([stored * mesh.size + routed for stored, routed in ends]))
+        self._stored, self.routed = np.divmod(pairs, mesh.size)
+        table = settings.tables[self.joins[0].query.tables[self.sides[0]]]
+        # Until a source's pace has been measured, there is room for its declared burst.
+        readings = np.ceil(np.nan_to_num(sizes.pace, nan=table.burst) * span_ms / table.period_ms - 0.01)
+        self._batch_bytes = np.array([batch_bytes(int(count), len(table.columns)) for count in readings])
+        self._share_bytes = Budget.of(settings.hardware.ram_bytes).tuples_bytes
+
+    def partners(self, routed: np.ndarray) -> np.ndarray:
+        return np.unique(self._stored[np.isin(self.routed, routed)])
+
+    def roster_bytes(self, routed: np.ndarray) -> int:
+        """To list a cell's sources in a duty. Their static columns matter only if some do not pair."""
+        stored = self.partners(routed)
+        all_pair = np.isin(self.routed, routed).sum() == len(stored) * len(routed)
+        return (len(stored) + len(routed)) * (SLOT_BYTES + (0 if all_pair else STATICS_BYTES))
+
+    def holders_needed(self, shape: Shape, stored: Collection[int]) -> int:
+        """Batches are not split, and the hub of a region keeps half its room for probing."""
+        sizes_bytes = self._batch_bytes[list(stored)]
+        largest_bytes = int(sizes_bytes.max(initial=1))
+        per_node = max(1, self._share_bytes // largest_bytes)
+        lost_at_hub = math.ceil(per_node / 2) if shape == Shape.REGION else 0
+        return max(1, math.ceil((sizes_bytes.sum() / largest_bytes + lost_at_hub) / per_node))
+
+    def needed_ms(self, cell: Cell) -> tuple[float, float]:
+        """For each operand to arrive and cross the site, if all of it passes its predicates."""
+        settings = self.mesh.deployment.settings
+        cadence, per_frame = Cadence.of(settings), frame_bits(settings.radio)
+        depth = depths(self._inbound_tree(cell))
+        crossings = REGION_CROSSINGS if cell.shape == Shape.REGION else len(cell.holders) - 1
+        store_ms, route_ms = (
+            cadence.patience_ms(int(depth[list(members)].max(initial=0)))
+            + cadence.frame_ms * (2 * crossings + self._batch_bits[list(members)].sum() / per_frame)
+            for members in cell.sources
+        )
+        return store_ms, route_ms
+
+    def priced(self, cell: Cell) -> Cell:
+        """What fits nowhere goes to the base unjoined, and then so does all of the routed operand."""
+        mesh, parent, head = self.mesh, self._inbound_tree(cell), cell.holders[0]
+        stored, routed = (list(members) for members in cell.sources)
+        inside_mj = np.zeros(mesh.size)
+        for bits, members in zip(self.bits, (stored, routed), strict=True):
+            speaks = np.bincount(members, minlength=mesh.size)
+            inside_mj += tree_mj(mesh, parent, Traffic(speaks * (bits + QUIET_BITS), speaks))
+        packets = 1 + (parent == head).sum() / BRANCHES_PER_PACKET
+        needed = self.holders_needed(cell.shape, stored)
+        if cell.shape == Shape.PATH:
+            inside_mj += self._walk_mj(cell, needed, packets)
+        elif cell.shape == Shape.REGION and needed > 1:
+            inside_mj += self._broadcast_mj(cell, needed, packets)
+        bits = self.match_bits[stored + routed].sum()
+        if overflows := needed > len(cell.holders):
+            bits = self.bits[1][routed].sum() + self.bits[0][stored].sum() * (1 - len(cell.holders) / needed)
+        bits += SIFTED_CLAIM_BITS * len(stored + routed) + PACKET_IN_BITS * packets
+        firings = min(1.0, self.round_ms / self.advance_ms)
+        return replace(cell, inside_mj=firings * inside_mj, outbound_bits=firings * bits, overflows=overflows)
+
+    def _passing_bits(self, group: Sequence[Demand], sides: Sequence[int]) -> np.ndarray:
+        passes = np.maximum.reduce([d.passes[side] for d, side in zip(group, sides, strict=True)])
+        return passes * self._batch_bits
+
+    def _smaller_sides(self, group: Sequence[Demand]) -> tuple[int, ...]:
+        """Which side of each query is stored. It is the same table for all of them."""
+        tables = group[0].join.query.tables
+        options = [tuple(int(d.join.query.tables != tables) ^ flip for d in group) for flip in (0, 1)]
+
+        def size(sides: tuple[int, ...]) -> tuple[float, int]:
+            members = [(d.join.left, d.join.right)[side] for d, side in zip(group, sides, strict=True)]
+            return float(self._passing_bits(group, sides).sum()), len(np.unique(np.concatenate(members)))
+
+        return min(options, key=size)
+
+    def _inbound_tree(self, cell: Cell) -> np.ndarray:
+        parent = np.full(self.mesh.size, NO_PARENT)
+        parent[list(cell.toward_site)] = list(cell.toward_site.values())
+        return parent
+
+    def _walk_mj(self, cell: Cell, needed: int, packets: float) -> np.ndarray:
+        """The routed operand visits every holder, and the stored one thins out along the way."""
+        stored_bits, routed_bits = (self.bits[side][list(cell.sources[side])].sum() for side in (0, 1))
+        left_over = np.maximum(0, 1 - np.arange(1, len(cell.holders)) / needed)
+        bits = routed_bits + stored_bits * left_over + PACKET_IN_BITS * packets * min(1, routed_bits / 200)
+        return self._hops_mj(cell.holders[:-1], cell.holders[1:], bits)
+
+    def _broadcast_mj(self, cell: Cell, needed: int, packets: float) -> np.ndarray:
+        """Every neighbour of the hub pays to hear the routed operand. A member that misses one frame
+        of a packet misses it all, so about half is sent to each member again."""
+        mesh, hub, members = self.mesh, cell.holders[0], cell.holders[1:needed]
+        radio, hubs = mesh.deployment.settings.radio, [hub] * len(members)
+        stored_bits, routed_bits = (self.bits[side][list(cell.sources[side])].sum() for side in (0, 1))
+        marks_bits = 2 * PACKET_IN_BITS * packets
+        spent_mj = self._hops_mj(hubs, members, stored_bits / needed + routed_bits / 2 + marks_bits / 2)
+        spent_mj += self._hops_mj(members, hubs, marks_bits)
+        awake_s = (routed_bits / frame_bits(radio) + packets) * radio.awake_s(radio.payload_bytes)
+        spent_mj[mesh.neighbours[hub]] += awake_s * radio.rx_mw
+        spent_mj[hub] += awake_s * radio.tx_mw
+        return spent_mj
+
+    def _hops_mj(self, src: Sequence[int], dst: Sequence[int], bits: np.ndarray | float) -> np.ndarray:
+        mesh, one, other = self.mesh, np.array(src, int), np.array(dst, int)
+        radio = mesh.deployment.settings.radio
+        cost = link_cost(radio, mesh.quality[one, other], mesh.quality[other, one])
+        frames = bits / (frame_bits(radio) + PACKET_IN_BITS)
+        sent_mj = np.bincount(one, frames * cost.send_frame + bits * cost.send_bit, mesh.size)
+        return sent_mj + np.bincount(other, frames * cost.hear_frame + bits * cost.hear_bit, mesh.size)
