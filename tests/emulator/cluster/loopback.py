@@ -11,7 +11,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-HEAD, OTHER = "127.0.0.2", "127.0.0.3"  # Ray would take 127.0.0.1 to mean the machine's public address
+# Ray would take 127.0.0.1 to mean the machine's public address.
+HEAD, OTHER, SPARE = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 SMALL = ["--num-cpus=1", "--object-store-memory=80000000", "--min-worker-port=0", "--max-worker-port=0"]
 # Ray's own default takes up to a minute to give a dead machine up.
 HEALTH_CHECKS = {"RAY_health_check_period_ms": "1000", "RAY_health_check_initial_delay_ms": "0"}

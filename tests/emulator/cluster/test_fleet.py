@@ -1,7 +1,6 @@
 """The real engine on a real two-machine Ray cluster, through the command that a user would type."""
 
 import json
-import shutil
 import signal
 import subprocess
 import sys
@@ -13,7 +12,7 @@ from meshjoin.lab.swarm import run_seed
 from meshjoin.node.log import saved_times
 from meshjoin.scenario.read import read_scenario
 from tests.cli.test_scenario import meshjoin
-from tests.emulator.cluster.loopback import HEAD, OTHER, two_machines
+from tests.emulator.cluster.loopback import HEAD, OTHER, SPARE, two_machines
 from tests.emulator.meshes import saved_s, table
 from tests.lab.test_swarm import QUICK_SEEDS
 
@@ -56,8 +55,8 @@ def until_it_says(process, text):
 def test_a_machine_freezes_then_dies_and_returns_then_is_replaced_and_every_promise_holds(
     cluster, scenario, tmp_path
 ):
-    def and_recovers():
-        until_it_says(run, f"machine {OTHER} is running")
+    def and_recovers(machine=OTHER):
+        until_it_says(run, f"machine {machine} is running")
         until_it_says(run, " complete")
 
     with command(cluster, "run", scenario, "--out", tmp_path, "--speed=60") as run:
@@ -71,10 +70,9 @@ def test_a_machine_freezes_then_dies_and_returns_then_is_replaced_and_every_prom
         cluster.start(OTHER)
         and_recovers()
         cluster.kill(OTHER)
-        shutil.rmtree(cluster.disk(OTHER))
-        cluster.start(OTHER)
+        cluster.start(SPARE)
         until_it_says(run, "boot with empty flash")
-        and_recovers()
+        and_recovers(SPARE)
         until_it_says(run, "The run is in")
     assert run.returncode == 0
     outages = table(tmp_path / "outages.csv")
@@ -86,7 +84,7 @@ def test_a_machine_freezes_then_dies_and_returns_then_is_replaced_and_every_prom
     replaced_s = float(outages[-1]["end_s"])
     assert logged_s(scenario, tmp_path, 1) == saved_s(tmp_path, 1)
     assert logged_s(scenario, tmp_path, 2) == [ts for ts in saved_s(tmp_path, 2) if ts >= replaced_s]
-    assert not [*cluster.disk(HEAD).iterdir(), *cluster.disk(OTHER).iterdir()]
+    assert not [*cluster.disk(HEAD).iterdir(), *cluster.disk(SPARE).iterdir()]
 
 
 def logged_s(scenario, run, node):

@@ -1,8 +1,8 @@
 """A `Host` on another machine: the medium's end of one actor, and of each actor that succeeds it.
 
 It never waits, except to start and to close. At most one call is out at a time, and when there is
-nothing to say an empty exchange serves as a heartbeat. A command is kept until it is confirmed, so
-what a lost actor left undone, such as the audit of a flash, is done by the next.
+nothing to say an empty exchange serves as a heartbeat. A command is kept until it is confirmed, and
+an audit until it is answered, so what a lost actor left undone is done by the next.
 """
 
 import os
@@ -19,7 +19,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from meshjoin.emulator.cluster.actor import HostActor
 from meshjoin.emulator.cluster.session import ClusterError
-from meshjoin.emulator.processes.host import Command, Health, Notice, Share, Trouble
+from meshjoin.emulator.processes.host import Audit, Command, Health, Notice, Saved, Share, Trouble
 
 HEARTBEAT_S = 0.2
 LOOK_FOR_A_MACHINE_EVERY_S = 1.0
@@ -53,6 +53,7 @@ class RayHost:
         self._disk: str | None = None
         self._trouble: Trouble | None = None
         self._unconfirmed: list[Command] = []
+        self._audits: list[Audit] = []  # confirmed, but not answered
         self._notices: list[Notice] = []
         self._next_call_s = 0.0
         self._open(place)
@@ -120,6 +121,9 @@ class RayHost:
                 self._report(Trouble.EMPTY_DISK)
             self._disk = reply
         else:
+            self._audits += (c for c in self._unconfirmed[: self._in_call] if isinstance(c, Audit))
+            audited = {notice.node for notice in reply if isinstance(notice, Saved)}
+            self._audits = [audit for audit in self._audits if audit.node not in audited]
             del self._unconfirmed[: self._in_call]
             self._confirmed += self._in_call
             self._notices_seen += len(reply)
@@ -133,7 +137,7 @@ class RayHost:
 
     def _lose(self) -> None:
         ray.kill(self._actor)
-        self._actor = None
+        self._actor, self._unconfirmed, self._audits = None, [*self._audits, *self._unconfirmed], []
         self._report(Trouble.LOST)
 
     def _call_again(self) -> None:
