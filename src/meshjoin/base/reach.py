@@ -26,7 +26,7 @@ from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 PROOF = 5.0
 PROOF_WHEN_DOWN_BEFORE = 3.0
 MOST_FROM_ONE_LINK = 4.5  # so that a first verdict rests on two neighbours
-MOST_FROM_ONE_LINK_IN_BURSTS = 1.3
+MOST_FROM_ONE_LINK_IN_BURSTS = 1.8
 QUALITY_DOUBT = 0.1
 
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it

@@ -51,6 +51,8 @@ def longest_round_ms(
 ) -> int:
     """A round and its repair take `busy_ms` plus `busy_share` of its length. Half as much is kept spare."""
     tick_ms = Cadence.of(settings).tick_ms
+    if settings.radio.loss_burst_ms:
+        return tick_ms  # delays then have too long a tail to spend half the deadline on batching
     for round_ms in range(MAX_ROUND_TICKS * tick_ms, tick_ms, -tick_ms):
         needed_ms = max(min(COLLECT_AND_REPAIR_MS, tick_ms), 1.5 * (busy_ms + busy_share * round_ms))
         if time_left_ms(settings, queries, round_ms) >= needed_ms:

@@ -18,7 +18,7 @@ PACKET_LIFE_MS = 40_000
 FIRST_WAIT_FRAMES = 9
 WAIT_FRAMES_PER_HOP = 4
 LONGEST_WAIT_MS = 14_000
-LONGEST_RETRY_PAUSE_MS = 600
+LONGEST_RETRY_PAUSE_MS = 300
 
 GRADIENT_MS = 12_000
 """Time for routes to spread from the base to the edge, after the survey of links."""
@@ -67,8 +67,8 @@ def frame_ms(radio: Radio) -> int:
 
 
 def retry_pause_ms(radio: Radio) -> int:
-    """Between tries of one frame, so that a dozen of them outlast a bad spell."""
-    return min(radio.loss_burst_ms // 3, LONGEST_RETRY_PAUSE_MS)
+    """Between tries of one frame, so that all of them together outlast a bad spell."""
+    return min(-(-radio.loss_burst_ms // 8), LONGEST_RETRY_PAUSE_MS)
 
 
 def next_multiple(after_ms: int, of_ms: int) -> int:
