@@ -25,8 +25,8 @@ from meshjoin.wire.band import contains
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
-STRAGGLER_MS = 1_000  # while answers keep coming, the rest are probably queued behind them...
-LONGEST_EXTRA_WAIT_MS = 6_000  # ...but not for longer than this
+STRAGGLER_MS = 1_500  # while answers keep coming, the rest are probably queued behind them...
+LONGEST_EXTRA_WAIT_MS = 5_000  # ...but not for longer than this
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
 BACKGROUND_AIR_MS = 5_000
@@ -66,23 +66,26 @@ class Courier:
         self._packet_bits = min(PACKET_FRAMES * self._frame_bits, 8 * budget.reassembly_bytes)
         self._relay_bits = 8 * budget.queue_bytes / 2
         self._sent: dict[int, _Sent] = {}
+        self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
         self._issued_ms = 0
         self._air_free_ms = 0
 
     def is_asking(self, now_ms: int) -> bool:
         return now_ms < self._air_free_ms or any(sent.order.ask for sent in self._sent.values())
 
-    def expire(self, now_ms: int, last_frame_ms: int) -> None:
-        """Gives up on the answers that are overdue."""
-        extra_ms = LONGEST_EXTRA_WAIT_MS if now_ms - last_frame_ms < STRAGGLER_MS else 0
-        self._sent = {
-            station: sent for station, sent in self._sent.items() if now_ms < sent.expires_ms + extra_ms
-        }
+    def expire(self, now_ms: int, muster: Muster) -> None:
+        """Gives up on the answers that are overdue. The next try will keep off their routes."""
+        flowing = {hop for hop, reply_ms in self._reply_ms.items() if now_ms - reply_ms < STRAGGLER_MS}
+        for station, sent in list(self._sent.items()):
+            if now_ms >= sent.expires_ms + LONGEST_EXTRA_WAIT_MS * (sent.route[0] in flowing):
+                del self._sent[station]
+                muster.swallowed[sent.route] |= sent.order.wants_reply
 
     def answered(self, now_ms: int, station: int, by_its_route: bool) -> None:
         """`by_its_route` is false for an answer that took a detour."""
         if station in self._sent and self._sent[station].order.wants_reply:
             sent = self._sent.pop(station)
+            self._reply_ms[sent.route[0]] = now_ms
             self._reach.answered(now_ms, sent.route if by_its_route else [station], sent.was_fenced)
 
     def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
@@ -118,7 +121,7 @@ class Courier:
         many = len(asked) + len(owed) > MANY_ORDERS
         parent, fenced = self._routes(now_ms, many, muster), reach.fenced(now_ms)
         if stranded := [station for station in asked if parent[station] == NO_PARENT]:
-            pings |= reach.in_the_way(now_ms) - awaited
+            pings |= reach.in_the_way_of(now_ms, stranded) - awaited
             reach.fence(now_ms, (station for station in stranded if fenced[station]))
         routes = {s: route(parent, s)[-2::-1] for s in asked | pings | owed if parent[s] != NO_PARENT}
         wishes = {s: Order(ask=self._ask(now_ms, s, needs[s], muster)) for s in asked & routes.keys()}
@@ -135,7 +138,7 @@ class Courier:
         self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
         trip_ms = self._round_trip_ms(orders, routes, bits, packet_bits)
         if deadline_ms is not None:  # leave time for another try
-            trip_ms = min(trip_ms, max(trip_ms // 2, (deadline_ms - self._air_free_ms) // 3))
+            trip_ms = min(trip_ms, max(trip_ms // 3, (deadline_ms - self._air_free_ms) // 4))
         expires_ms = self._air_free_ms + trip_ms
         for station, order in orders.items():
             self._sent[station] = _Sent(

@@ -8,7 +8,7 @@ from meshjoin.wire.cadence import Cadence
 QUIET_MS = 700  # with no frame for this long, the air has emptied
 SLOW_ROUND = 1.4  # times what was expected
 FEW_HOPS = 2  # more, for a detour
-LONGEST_SHARE = 0.6  # of the time to the deadline. The rest is for repair
+LONGEST_SHARE = 0.45  # of the time to the deadline. The rest is for repair
 
 
 class Muster:
@@ -30,10 +30,11 @@ class Muster:
         self.by_tree = np.zeros(len(due), bool)  # its claim came up the planned tree
         self.asked = np.zeros(len(due), bool)
         self.bounced = np.zeros(len(due), bool)  # an order for it has met a dead end
+        self.swallowed = np.zeros(len(due), bool)  # on the route of an ask that was never answered
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
         self._expected_ms = int(SLOW_ROUND * expected_ms) + cadence.patience_ms(FEW_HOPS)
-        self._latest_ms = end_ms + int(LONGEST_SHARE * time_left_ms)
+        self._time_left_ms = time_left_ms
 
     @property
     def silent(self) -> np.ndarray:
@@ -43,7 +44,8 @@ class Muster:
         self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
     ) -> bool:
         silent = (self.due & ~self.spoke & ~doubted).sum()
-        if now_ms >= self._latest_ms or not (silent or sites_close_ms):
+        longest_ms = max(LONGEST_SHARE * self._time_left_ms, sites_close_ms + QUIET_MS * 3)
+        if now_ms >= self.end_ms + longest_ms or not (silent or sites_close_ms):
             return True
         wait_ms = max(sites_close_ms + self._expected_ms, roll.patience_ms * bool(roll.awaited))
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)

@@ -217,7 +217,7 @@ class Base:
         self._repaired_ms = now_ms
         if reporter.waiting and (self._live_news or overdue):
             self._live_needs, self._live_news = reporter.settle(now_ms), False
-        courier.expire(now_ms, self._last_frame_ms)
+        courier.expire(now_ms, self._muster)
         parent = np.array(self.steering.rollout.parent)
         self._rallies.while_repairing(now_ms, self._muster, parent, reporter.next_deadline_ms())
         round_near = self._muster.next_end_ms - now_ms < CLEAR_AIR_MS

@@ -15,6 +15,8 @@ from collections import Counter
 from collections.abc import Iterable
 
 import numpy as np
+from scipy.sparse import coo_matrix
+from scipy.sparse.csgraph import connected_components
 
 from meshjoin.base.muster import Muster
 from meshjoin.deployment import BASE
@@ -36,6 +38,7 @@ SILENT_HOPS = 2.5  # what it costs a route to pass through a node that has misse
 UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
 BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
 UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
+SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
 DOUBTED_HOPS = 60.0  # or through one that has just failed someone: only if there is no other way
 FENCE_FROM_NODES = 12
 FENCE_LIFE_MS = 150_000
@@ -124,6 +127,18 @@ class Reach:
         """The nodes that routes keep off, but that have not been proved down in this round."""
         return set(np.flatnonzero((self.doubted | self.fenced(now_ms)) & ~self._proved_down()).tolist())
 
+    def in_the_way_of(self, now_ms: int, stranded: list[int]) -> set[int]:
+        """Of those, the ones that border the part of the mesh in which these stations lie."""
+        mesh = self._mesh
+        barred = np.isin(mesh.src, self.down) | (self.fenced(now_ms) | self._proved_down())[mesh.src]
+        beyond = self._unreached(barred)
+        inside = beyond[mesh.src] & beyond[mesh.dst]
+        links = coo_matrix(
+            (np.ones(inside.sum()), (mesh.src[inside], mesh.dst[inside])), (mesh.size, mesh.size)
+        )
+        part = connected_components(links, directed=False)[1]
+        return self.in_the_way(now_ms) & set(mesh.src[np.isin(part, part[stranded])[mesh.dst]].tolist())
+
     def worth_a_ping(self, now_ms: int) -> set[int]:
         """Doubted nodes whose fate is open, and those that have been down long enough to try again."""
         return {
@@ -154,6 +169,7 @@ class Reach:
         risk = (
             risk + BESIDE_FAILURE_HOPS * np.maximum(failed_nearby - 0.5, 0) + UNSEEN_HOPS * silent.any()
         ) * ~alive
+        risk += SWALLOWED_HOPS * muster.swallowed
         cost = cost + risk[mesh.src] * mesh.tries
         cost += DOUBTED_HOPS * self.doubted[mesh.src]
         no_transit = self.fenced(now_ms) & ~alive

@@ -21,7 +21,7 @@ TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
 is found in under a second."""
 
-TRIES_IN_BURSTS = 28
+TRIES_IN_BURSTS = 20
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 8_000  # if there is room, a train is kept so long in case part of it is asked for
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send

@@ -2,7 +2,7 @@
 
 Each check prices the queries together, as they would run, with the sums that the nodes and the
 planner use. An objection names the budget, the node, what is needed and what there is, and a
-change that would fit.
+change that would fit. The limits below were fitted to runs: see journal/admission.md.
 """
 
 import math
@@ -16,14 +16,18 @@ from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, days_left, full_bits, spread_mj, tree_mj
-from meshjoin.planner.mesh import Mesh, positions
-from meshjoin.planner.rounds import air_bits_per_s, longest_round_ms
-from meshjoin.planner.season import Profile, in_any
+from meshjoin.planner.mesh import Mesh, depths, positions, route
+from meshjoin.planner.rounds import collect_ms, longest_round_ms
+from meshjoin.planner.season import Profile, in_any, share_of_time
 from meshjoin.wire.cadence import Cadence
 
 STEERING_OVERHEAD = 1.1  # orders, repairs and imperfect balance, on top of the rounds themselves
-BURST_VALUE_BITS = 3  # readings that come faster differ less
-QUEUED_SHARE = 0.5  # of a burst that passes a relay, this much is in its queue at once
+ENERGY_MARGIN = 1.9  # history shows neither a sensor's noise nor how often its band will have to move
+NEAR_MISSES = 2  # a source is near enough to matching to be sent this many times as often as history says
+WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
+COLLECTING_SHARE = 0.23  # of a tick. Beyond it, rounds began to miss their deadlines
+BURST_VALUE_BITS = 5
+QUEUE_REFILLS = 15  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
 
 class Objection(NamedTuple):
@@ -33,15 +37,23 @@ class Objection(NamedTuple):
 
 def objections(mesh: Mesh, profiles: Sequence[Profile]) -> list[Objection]:
     """The last profile is the query that is asking to be admitted."""
-    found = (_flash(mesh, profiles[-1]), _ram(mesh, profiles), _energy(mesh, profiles), _air(mesh, profiles))
+    parent = mesh.tree(BASE, mesh.tries)[1]
+    found = (
+        _flash(mesh, profiles[-1]),
+        _ram(mesh, profiles, parent),
+        _energy(mesh, profiles, parent),
+        _air(mesh, profiles, parent),
+    )
     return [objection for objection in found if objection]
 
 
-def season_traffic(mesh: Mesh, profiles: Sequence[Profile]) -> tuple[Traffic, int]:
+def season_traffic(mesh: Mesh, profiles: Sequence[Profile], near_misses: float = 1) -> tuple[Traffic, int]:
     """An average round of a season like the past one, and its length."""
     round_ms = longest_round_ms(mesh.deployment.settings, [profile.join.query for profile in profiles])
     speaks = with_bounds(expected_demands(profiles, mesh.size), np.zeros(mesh.size)).speaks
-    sends = in_any([profile.sends for profile in profiles]).mean(axis=0) if profiles else 0
+    share = share_of_time([profile.sends for profile in profiles]) if profiles else np.zeros(mesh.size)
+    sends = np.minimum(near_misses * share, 1)
+    speaks = np.maximum(speaks, sends)
     return Traffic(sends * full_bits(mesh.deployment, round_ms) + speaks * QUIET_BITS, speaks), round_ms
 
 
@@ -66,39 +78,42 @@ def _flash(mesh: Mesh, profile: Profile) -> Objection | None:
     return None
 
 
-def _ram(mesh: Mesh, profiles: Sequence[Profile]) -> Objection | None:
+def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
     """Joining at the base stores nothing in the mesh, so what must fit is one cluster's burst in a queue."""
     deployment, settings = mesh.deployment, mesh.deployment.settings
-    sources = np.logical_or.reduce([profile.join.sources for profile in profiles])
+    senders, hops = in_any([profile.sends for profile in profiles]).any(axis=0), depths(parent)
+    senders &= hops > 0
     available_bytes, places = Budget.of(settings.hardware.ram_bytes).queue_bytes, positions(deployment)
     for table in settings.tables.values():
-        of_table = np.array([station.kind == table.name for station in deployment.stations])
-        members = np.flatnonzero(sources & of_table)
-        if not (profiles[-1].join.sources & of_table).any():
+        members = np.flatnonzero(senders & [station.kind == table.name for station in deployment.stations])
+        if table.burst == 1 or not profiles[-1].join.sources[members].any():
             continue
         offsets = places[members, None] - places[members]
         crowd = (np.hypot(offsets[..., 0], offsets[..., 1]) <= settings.radio.range_m).sum(axis=1)
         values = Cadence.of(settings).tick_ms * table.burst / table.period_ms * len(table.columns)
-        each_bytes = QUEUED_SHARE * values * BURST_VALUE_BITS / 8
-        if (needed_bytes := math.ceil(crowd.max() * each_bytes)) > available_bytes:
+        each_bytes = values * BURST_VALUE_BITS / 8 * hops[members] / QUEUE_REFILLS
+        worst = int((crowd * each_bytes).argmax())
+        if (needed_bytes := math.ceil(crowd[worst] * each_bytes[worst])) > available_bytes:
             return Objection(
                 "memory",
-                f"memory: node {deployment.stations[members[crowd.argmax()]].node} would need "
-                f"{needed_bytes:,} bytes to queue the {crowd.max()} {table.name} sources around it at "
-                f"{table.burst} times their usual rate, and has {available_bytes:,}. "
-                f"At most {int(available_bytes // each_bytes)} of "
-                "those sources would fit: narrow the query by a column of nodes.csv",
+                f"memory: node {deployment.stations[route(parent, members[worst])[-2]].node} would need "
+                f"{needed_bytes:,} bytes of RAM to queue the {crowd[worst]} {table.name} sources around node "
+                f"{deployment.stations[members[worst]].node} at {table.burst} times their usual rate, and has "
+                f"{available_bytes:,}. At most {int(available_bytes // each_bytes[worst])} of those sources "
+                "would fit: narrow the query by a column of nodes.csv",
             )
     return None
 
 
-def _energy(mesh: Mesh, profiles: Sequence[Profile]) -> Objection | None:
+def _energy(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
+    """One tree is never better than many, and is far quicker to price."""
     settings = mesh.deployment.settings
-    traffic, round_ms = season_traffic(mesh, profiles)
-    one_tree_mj = tree_mj(mesh, mesh.tree(BASE, mesh.tries)[1], traffic)
+    traffic, round_ms = season_traffic(mesh, profiles, NEAR_MISSES)
+    margin = ENERGY_MARGIN / STEERING_OVERHEAD
+    one_tree_mj = margin * tree_mj(mesh, parent, traffic)
     if season_days(mesh, one_tree_mj, round_ms).min() >= settings.season_days:
         return None
-    days = season_days(mesh, spread_mj(mesh, traffic), round_ms)
+    days = season_days(mesh, margin * spread_mj(mesh, traffic), round_ms)
     if days.min() >= settings.season_days:
         return None
     station = mesh.deployment.stations[int(days.argmin())]
@@ -116,16 +131,25 @@ def _energy(mesh: Mesh, profiles: Sequence[Profile]) -> Objection | None:
     )
 
 
-def _air(mesh: Mesh, profiles: Sequence[Profile]) -> Objection | None:
-    settings = mesh.deployment.settings
-    tick_ms = Cadence.of(settings).tick_ms
-    bits = in_any([profile.sends for profile in profiles]) @ full_bits(mesh.deployment, tick_ms)
-    needed, available = np.quantile(bits, 0.99) / tick_ms * 1000, air_bits_per_s(settings.radio)
-    if needed <= available:
+def _air(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
+    tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
+    bits = in_any([profile.sends for profile in profiles]) * full_bits(mesh.deployment, tick_ms)
+    worst_bits = bits[np.argsort(bits.sum(axis=1))[round(WORST_WEATHER * (len(bits) - 1))]]
+    needed_ms, available_ms = collect_ms(mesh, parent, worst_bits), COLLECTING_SHARE * tick_ms
+    if needed_ms <= available_ms:
         return None
+    fitting = (
+        cut
+        for cut in range(5, 100, 5)
+        if collect_ms(mesh, parent, worst_bits * (1 - cut / 100)) <= available_ms
+    )
+    change = (
+        f"Predicates or sources that send {cut}% less"
+        if (cut := next(fitting, 0))
+        else "Sources nearer the base"
+    )
     return Objection(
         "air time",
-        f"air time: node {BASE}, the base, would need to hear {needed:,.0f} bit/s in the season's worst "
-        f"weather, and the air around it carries {available:,.0f} bit/s. Predicates or sources that send "
-        f"{math.ceil(100 * (1 - available / needed))}% less would fit",
+        f"air time: node {BASE}, the base, would need {needed_ms / 1000:.1f} s of air in every {tick_ms // 1000} "
+        f"to hear the season's worst weather, and has {available_ms / 1000:.1f} s. {change} would fit",
     )

@@ -14,8 +14,6 @@ from meshjoin.planner.operands import Cell, Operands, round_mj
 from meshjoin.planner.sites import Siter
 from meshjoin.planner.strategy import Shape, Strategy
 
-MOST_SOURCES_PLANNED = 200  # for more, sites are only sketched, since an operator is waiting
-
 BOUNDS = "bounds"
 """Joined at the base, behind bands that keep most readings at their sources."""
 
@@ -30,8 +28,8 @@ def price_places(mesh: Mesh, demand: Demand, round_ms: int) -> list[dict[str, An
     }
     if len(demand.join.left):
         siter = Siter(Operands(mesh, [demand], round_ms), np.ones(mesh.size))
-        lay_out = siter.plan if demand.join.sources.sum() <= MOST_SOURCES_PLANNED else siter.sketch
-        spent_mj |= {shape.value: round_mj(mesh, lay_out(shape)) for shape in Shape}
+        for shape in Shape:
+            spent_mj[shape.value] = min((round_mj(mesh, cells) for cells in siter.layouts(shape)), key=score)
     return [
         {
             "place": place,

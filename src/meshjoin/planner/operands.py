@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from meshjoin.node.pools import Budget
-from meshjoin.node.site import batch_bytes
+from meshjoin.node.site import MARKS_WAIT_MS, batch_bytes
 from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand
 from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, link_cost, spread_mj, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths
@@ -25,7 +25,8 @@ SIFTED_CLAIM_BITS = 5  # sources that arrive together are seldom a run of slots
 BRANCHES_PER_PACKET = 2.5  # routed batches move on as they come, so each few branches make a packet
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
-REGION_CROSSINGS = 4  # a broadcast, its marks, a reminder, and its marks
+CROWDED_FRAME = 2.2  # times as long as a lone frame takes, while a whole operand shares the air
+REMINDERS = 2  # that a hub may have to send before every member has answered
 
 
 @dataclass(frozen=True)
@@ -77,14 +78,16 @@ def grouped(demands: Sequence[Demand], round_ms: int) -> list[list[Demand]]:
 class Operands:
     """`bits[side]` and `match_bits` are by station, for one firing. Side 0 is the stored operand."""
 
-    def __init__(self, mesh: Mesh, group: Sequence[Demand], round_ms: int) -> None:
+    def __init__(
+        self, mesh: Mesh, group: Sequence[Demand], round_ms: int, sides: tuple[int, ...] | None = None
+    ) -> None:
         self.mesh, self.round_ms = mesh, round_ms
         self.joins = tuple(demand.join for demand in group)
         _, self.size_ms, self.advance_ms = group_key(group[0].join, round_ms)
         settings, sizes = mesh.deployment.settings, group[0].sizes
         span_ms = self.size_ms + max(0, round_ms - self.advance_ms)
         self._batch_bits = sizes.scaled(full_bits(mesh.deployment, span_ms)) + FRESH_SERIES_BITS
-        self.sides = self._smaller_sides(group)
+        self.sides = sides or self._smaller_sides(group)
         sided = list(zip(group, self.sides, strict=True))
         self.bits = [self._passing_bits(group, [side ^ flip for side in self.sides]) for flip in (0, 1)]
         self.match_bits = np.maximum.reduce([demand.matches for demand in group]) * self._batch_bits
@@ -119,13 +122,15 @@ class Operands:
         settings = self.mesh.deployment.settings
         cadence, per_frame = Cadence.of(settings), frame_bits(settings.radio)
         depth = depths(self._inbound_tree(cell))
-        crossings = REGION_CROSSINGS if cell.shape == Shape.REGION else len(cell.holders) - 1
+        crossings = 1 if cell.shape == Shape.REGION else len(cell.holders) - 1
         store_ms, route_ms = (
-            cadence.patience_ms(int(depth[list(members)].max(initial=0)))
-            + cadence.frame_ms * (2 * crossings + self._batch_bits[list(members)].sum() / per_frame)
+            cadence.patience_ms(int(depth[list(members)].max(initial=0))) / 2
+            + cadence.frame_ms * (CROWDED_FRAME * frames + crossings * (2 + frames / 2))
             for members in cell.sources
+            for frames in [self._batch_bits[list(members)].sum() / per_frame]
         )
-        return store_ms, route_ms
+        dealt = cell.shape == Shape.REGION and self.holders_needed(cell.shape, cell.sources[0]) > 1
+        return store_ms, route_ms + dealt * REMINDERS * 2 * MARKS_WAIT_MS
 
     def priced(self, cell: Cell) -> Cell:
         """What fits nowhere goes to the base unjoined, and then so does all of the routed operand."""

@@ -24,7 +24,7 @@ SITE_IF_CHEAPER = 0.98  # the model flatters the base, whose routes are never sp
 LEAVE_IF_CHEAPER = 0.88
 RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
-POLISHED_SHARE = 0.55  # of a sketch's hottest node: about the best that planning with care can do
+POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
 WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
 STRETCHES = (2.0, 1.5, 1.2, 1.0)  # of the time that a site needs: it takes the most that the round allows
 LONGEST_SITE_SHARE = 0.6  # of a tick
@@ -41,10 +41,13 @@ class Situation:
 
 def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[Cell]:
     """The cells to run. A query that is in none is joined at the base."""
+    tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
+    if situation.forced and any(cell.timing.round_ms == tick_ms for cell in situation.running):
+        return _Plan(mesh, demands, situation, tick_ms).cells  # they have been short of time before
     plan = _Plan(mesh, demands, situation, situation.round_with(0))
     if not plan.short_of_time:
         return plan.cells
-    shorter = _Plan(mesh, demands, situation, Cadence.of(mesh.deployment.settings).tick_ms)
+    shorter = _Plan(mesh, demands, situation, tick_ms)
     return shorter.cells if situation.forced or shorter.cost() < plan.cost() else plan.cells
 
 
@@ -60,7 +63,7 @@ class _Plan:
         self._price = self._wear_price()
         for group in grouped(demands, round_ms):
             if situation.forced or self._is_wasteful(group):
-                self._consider(Operands(mesh, group, round_ms))
+                self._consider(group)
 
     def cost(self, more: Sequence[Cell] = ()) -> float:
         """The objective for each millisecond, marked up for every move between the base and a site."""
@@ -92,12 +95,16 @@ class _Plan:
         matched = np.maximum.reduce([demand.matches for demand in group]) @ bits
         return bool(sent > WASTE_WORTH_A_LOOK * matched + bits.max())
 
-    def _consider(self, operands: Operands) -> None:
+    def _consider(self, group: Sequence[Demand]) -> None:
         def worn_score(cells: list[Cell]) -> float:
             return score(self._price * self._round_mj([*self.cells, *cells]))
 
-        best = present = self._present_layout(operands)
-        if not present or any(self._has_cause_to_move(operands, cell) for cell in present):
+        joins = tuple(demand.join for demand in group)
+        running = [cell for cell in self._situation.running if cell.joins == joins]
+        kept = Operands(self._mesh, group, self._round_ms, running[0].stored_sides if running else None)
+        best = present = self._present_layout(kept, running)
+        if not present or any(self._has_cause_to_move(kept, cell) for cell in present):
+            operands = Operands(self._mesh, group, self._round_ms) if running else kept
             best = min(self._new_layouts(operands), key=worn_score, default=present)
             if present and worn_score(best) > RESITE_IF_CHEAPER * worn_score(present):
                 best = present
@@ -110,14 +117,13 @@ class _Plan:
         prices = self._price[[*cell.toward_site, *cell.holders]]
         return cell.overflows or spare > 0 or prices.min() < RESITE_IF_CHEAPER * prices.max()
 
-    def _present_layout(self, operands: Operands) -> list[Cell]:
+    def _present_layout(self, operands: Operands, running: Sequence[Cell]) -> list[Cell]:
         """The group's running cells at today's sizes, if they can go on."""
-        running = [cell for cell in self._situation.running if cell.joins == operands.joins]
         for cell in running:
             stations = {*cell.holders, *cell.toward_site.values()}
             longest_ms = min(sum(operands.needed_ms(cell)), LONGEST_SITE_SHARE * self._tick_ms)
             if (
-                (cell.timing.round_ms, cell.stored_sides) != (self._round_ms, operands.sides)
+                cell.timing.round_ms != self._round_ms
                 or not stations.isdisjoint(self._situation.shunned)
                 or cell.timing.close_ms < RESITE_IF_CHEAPER * longest_ms
                 or not self._is_in_time([cell])
@@ -131,10 +137,11 @@ class _Plan:
         forced, siter = self._situation.forced, Siter(operands, self._price, self._situation.shunned)
         if not forced and not self._is_promising(siter.sketch(Shape.CENTROID, self.cells)):
             return []
-        layouts = [siter.plan(forced or Shape.CENTROID, self.cells)]
+        layouts = siter.layouts(forced or Shape.CENTROID, self.cells)
         if not forced and operands.holders_needed(Shape.CENTROID, operands.partners(operands.routed)) > 1:
-            layouts += [siter.plan(shape, self.cells) for shape in (Shape.PATH, Shape.REGION)]
+            layouts += siter.layouts(Shape.PATH, self.cells) + siter.layouts(Shape.REGION, self.cells)
         in_time = [self._timed(operands, cells) for cells in layouts]
+        self.short_of_time |= not any(in_time) and self._round_ms > self._tick_ms
         return [cells for cells in in_time if cells and fits(self._mesh.deployment, [*self.cells, *cells])]
 
     def _is_promising(self, sketch: list[Cell]) -> bool:
@@ -152,7 +159,6 @@ class _Plan:
             for stretch in STRETCHES:
                 if self._is_in_time(trial := [timed(operands, cell, stretch, longest_ms) for cell in cells]):
                     return trial
-        self.short_of_time = self._round_ms > self._tick_ms
         return []
 
     def _is_in_time(self, cells: Sequence[Cell]) -> bool:

@@ -16,12 +16,13 @@ from meshjoin.node.pools import Budget
 from meshjoin.planner.energy import score
 from meshjoin.planner.gathering import Gathering
 from meshjoin.planner.mesh import positions, route
-from meshjoin.planner.operands import PACKET_IN_BITS, SIFTED_CLAIM_BITS, Cell, Operands, round_mj
+from meshjoin.planner.operands import PACKET_IN_BITS, SIFTED_CLAIM_BITS, Cell, Operands
 from meshjoin.planner.strategy import Shape
 from meshjoin.wire.duty import TIME_STEP_MS, Timing
 
 FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
 SMALLEST_CUT = 4  # routed sources
+MOST_SOURCES_POLISHED = 200  # routed ones. More would keep the base from its reports for seconds
 HEADS_TRIED = 3  # shared among the cells of a group
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
 TAKEN_PRICE = 4  # two sites on one node share its memory
@@ -52,17 +53,17 @@ class Siter:
         self._usable[[BASE, *shunned]] = False
 
     def sketch(self, shape: Shape, beside: Sequence[Cell] = ()) -> list[Cell]:
-        """The classic sites, with shortest routes. It takes a tenth of the time of `plan`."""
+        """The classic sites, with shortest routes. It takes a tenth of the time of `layouts`."""
         return self._lay_out(shape, self._parts(shape), beside, polish=False)
 
-    def plan(self, shape: Shape, beside: Sequence[Cell] = ()) -> list[Cell]:
-        """Cells that are priced, and not yet timed. They keep off the nodes that those `beside` strain."""
-        parts = self._parts(shape)
-        layouts = [self._lay_out(shape, parts, beside, polish=True)]
-        if (most := max(map(len, parts))) >= SMALLEST_CUT:  # the busiest sites may be worth halving too
-            finer = [half for p in parts for half in (self._halves(p) if 2 * len(p) > most else [p])]
-            layouts.append(self._lay_out(shape, finer, beside, polish=True))
-        return min(layouts, key=lambda cells: score(self._price * round_mj(self._mesh, [*beside, *cells])))
+    def layouts(self, shape: Shape, beside: Sequence[Cell] = ()) -> list[list[Cell]]:
+        """The cut that costs least in all, and that cut with its busiest cells halved. The cells are
+        priced and not yet timed, and keep off the nodes that those `beside` them strain."""
+        cuts = [parts := self._parts(shape)]
+        if (most := max(map(len, parts))) >= SMALLEST_CUT:
+            cuts.append([half for p in parts for half in (self._halves(p) if 2 * len(p) > most else [p])])
+        polish = sum(map(len, parts)) <= MOST_SOURCES_POLISHED
+        return [self._lay_out(shape, cut, beside, polish) for cut in cuts]
 
     def _parts(self, shape: Shape) -> list[np.ndarray]:
         return self._cut(shape, np.unique(self._operands.routed))[1]
