@@ -178,7 +178,9 @@ class Base:
         if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms):
             return
         muster.collecting = False
-        self._rallies.after_collecting(now_ms, muster.silent & ~steering.was_silent)
+        self._rallies.after_collecting(
+            now_ms, muster.silent & (reach.heard_ms >= muster.end_ms - muster.round_ms)
+        )
         reach.fence(now_ms, np.flatnonzero(muster.silent & reach.fenced(now_ms)))
         steering.revise(now_ms, muster)
         self._open_windows(now_ms)
@@ -214,9 +216,11 @@ class Base:
 
     def _repair(self, now_ms: int, overdue: bool) -> None:
         reporter, courier = self.reporter, self._courier
-        self._repaired_ms = now_ms
-        if reporter.waiting and (self._live_news or overdue):
-            self._live_needs, self._live_news = reporter.settle(now_ms), False
+        repaired_ms, self._repaired_ms = self._repaired_ms, now_ms
+        if reporter.waiting and (
+            self._live_news or overdue or now_ms // IDLE_STEP_MS != repaired_ms // IDLE_STEP_MS
+        ):
+            self._live_needs, self._live_news = reporter.settle(now_ms, self._muster.collecting), False
         courier.expire(now_ms, self._muster)
         parent = np.array(self.steering.rollout.parent)
         self._rallies.while_repairing(now_ms, self._muster, parent, reporter.next_deadline_ms())

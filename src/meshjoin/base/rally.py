@@ -19,7 +19,7 @@ NEWLY_SILENT_SOURCES = 8
 NEWLY_DOUBTED_NODES = 6
 CLOSE_CALL_SHARE = 0.2  # of the deadline: a window that has only this much left came too near
 ANSWERS_WITHIN_HOPS = 14  # worth of patience, for beacons to go out and detours to come back
-SHORTEST_GAP_MS = 15_000
+SHORTEST_GAP_MS = 25_000
 
 
 class Rallies:

@@ -20,6 +20,8 @@ HORIZON_MS = 24 * 3_600_000
 """How long an incomplete window is kept open for its sources to return."""
 
 DEADLINE_MARGIN_MS = 1_500
+LAST_ASKS_SHARE = 0.4  # of the deadline: with less left than this, there may be time for only one more ask
+MOST_PARTNERS_WOKEN = 40
 KEPT_MS = 600_000  # of the ledger, beyond what windows need: series are anchored on it
 CACHED_VIEWS = 64
 
@@ -89,7 +91,7 @@ class Reporter:
         self._views.clear()
         self.ledger.forget_before(self._floor_ms(now_ms))
 
-    def settle(self, now_ms: int) -> Needs:
+    def settle(self, now_ms: int, collecting: bool) -> Needs:
         """Publishes the first reports that are ready or due. Returns what the others are waiting for."""
         needs: dict[tuple[int, int], set[int]] = {}
         ready = []
@@ -103,6 +105,14 @@ class Reporter:
                     ready.append(window)
                 else:
                     needs.setdefault((window.start_ms, window.end_ms), set()).update(asks.tolist())
+                    if (
+                        self._deadline_ms(window) - now_ms
+                        < self._deployment.settings.deadline_ms * LAST_ASKS_SHARE
+                    ):
+                        needs[window.start_ms, window.end_ms].update(self._partners_to_wake(window, asks))
+        # After an outage the air may not carry everything. The present matters more than the past.
+        present = {span: stations for span, stations in needs.items() if span[1] > self.back_ms and stations}
+        needs = present if present or collecting else needs
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
         for window in ready:
             self._live[window.entry].remove(window)
@@ -138,6 +148,15 @@ class Reporter:
             wanted = window.gaps.wanted if window.gaps else np.zeros(0, int)
             window.wanted, window.judged_at = wanted[view.askable[wanted]], self.ledger.version
         return self._to_ask(now_ms, window)
+
+    def _partners_to_wake(self, window: Window, asks: np.ndarray) -> list[int]:
+        """Those that may be needed once these answer, when there would be no time left to ask them."""
+        if window.gaps is None:
+            return []
+        left, right, view = window.gaps.left, window.gaps.right, self._view(window)
+        partners = np.union1d(left[np.isin(right, asks)], right[np.isin(left, asks)])
+        partners = partners[view.unheard[partners] & ~self._reach.doubted[partners]]
+        return partners.tolist() if len(partners) <= MOST_PARTNERS_WOKEN else []
 
     def _to_ask(self, now_ms: int, window: Window) -> np.ndarray:
         return window.wanted[self._reach.out_of_reach(now_ms)[window.wanted] < window.end_ms]

@@ -35,6 +35,7 @@ REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
 CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
 ROOM_TO_LENGTHEN = 1.5
 REPAIR_FRAMES_PER_HOP = 5  # to ask, find a relay dead, and ask again
+MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the reason
 SITE_FAILURES = 3
 SITE_FAILURES_FORGIVEN = 0.5  # by each round without one
 RETREAT_ROUNDS = 30
@@ -69,7 +70,7 @@ class Steering:
         self._retreats = self._no_sites_until = 0
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
-        self.was_silent = np.zeros(self.mesh.size, bool)
+        self._was_silent = np.zeros(self.mesh.size, bool)
 
     def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
         rollout = self.rollout
@@ -149,16 +150,16 @@ class Steering:
         told = rollout.watch_sent_ms < muster.end_ms
         missing = (
             muster.silent
-            & self.was_silent
+            & self._was_silent
             & ~self.reach.doubted
             & (self.reach.heard_ms >= muster.end_ms - muster.round_ms)
         )
-        for station in np.flatnonzero(missing).tolist():
+        for station in np.flatnonzero(missing).tolist()[:MOST_CHASED]:
             rollout.repeat_watch(station)
             for hop in route(rollout.parent, station)[:-1]:
                 if self.reach.heard_ms[hop] < muster.end_ms:
                     rollout.repeat_place(hop)
-        self.was_silent = muster.silent
+        self._was_silent = muster.silent
         for station in np.flatnonzero(muster.claimed & told).tolist():
             if rollout.bands[station] is None or not rollout.watches[station].confirmed:
                 rollout.repeat_watch(station)

@@ -7,6 +7,7 @@ notices and asks for again, so nothing here has to be certain.
 
 from dataclasses import dataclass, field
 
+from meshjoin.deployment import BASE
 from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
@@ -116,11 +117,11 @@ class Relay:
         self._rearm()
 
     def on_undeliverable(self, now_ms: int, dst: int, bundles: list[Bundle]) -> None:
-        news: list[Fact] = [Broken(self._node, dst, downward=False)]
+        news: list[Fact] = [] if dst == BASE else [Broken(self._node, dst, downward=False)]
         for bundle in bundles:
-            if bundle.lane == Lane.SITE:
+            if bundle.lane == Lane.SITE and news:
                 self.post(now_ms, Lane.TREE, news)
-            else:
+            elif bundle.lane != Lane.SITE:
                 planned = bundle.lane != Lane.DETOUR
                 self.post(now_ms, Lane.DETOUR, bundle.facts + news * planned, bundle.height, bundle.climbs)
             news = []

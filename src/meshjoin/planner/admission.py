@@ -97,10 +97,10 @@ def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objecti
             return Objection(
                 "memory",
                 f"memory: node {deployment.stations[route(parent, members[worst])[-2]].node} would need "
-                f"{needed_bytes:,} bytes of RAM to queue the {crowd[worst]} {table.name} sources around node "
-                f"{deployment.stations[members[worst]].node} at {table.burst} times their usual rate, and has "
-                f"{available_bytes:,}. At most {int(available_bytes // each_bytes[worst])} of those sources "
-                "would fit: narrow the query by a column of nodes.csv",
+                f"{needed_bytes:,} bytes of RAM to queue the {crowd[worst]} {table.name} sources around "
+                f"node {deployment.stations[members[worst]].node} at {table.burst} times their usual rate, "
+                f"and has {available_bytes:,}. At most {int(available_bytes // each_bytes[worst])} of those "
+                "sources would fit: narrow the query by a column of nodes.csv",
             )
     return None
 
@@ -138,18 +138,13 @@ def _air(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objecti
     needed_ms, available_ms = collect_ms(mesh, parent, worst_bits), COLLECTING_SHARE * tick_ms
     if needed_ms <= available_ms:
         return None
-    fitting = (
-        cut
-        for cut in range(5, 100, 5)
-        if collect_ms(mesh, parent, worst_bits * (1 - cut / 100)) <= available_ms
-    )
-    change = (
-        f"Predicates or sources that send {cut}% less"
-        if (cut := next(fitting, 0))
-        else "Sources nearer the base"
-    )
+    change = "Sources nearer the base"
+    for cut_percent in range(95, 0, -5):
+        if collect_ms(mesh, parent, worst_bits * (1 - cut_percent / 100)) <= available_ms:
+            change = f"Predicates or sources that send {cut_percent}% less"
     return Objection(
         "air time",
-        f"air time: node {BASE}, the base, would need {needed_ms / 1000:.1f} s of air in every {tick_ms // 1000} "
-        f"to hear the season's worst weather, and has {available_ms / 1000:.1f} s. {change} would fit",
+        f"air time: node {BASE}, the base, would need {needed_ms / 1000:.1f} s of air in every "
+        f"{tick_ms // 1000} to hear the season's worst weather, and has {available_ms / 1000:.1f} s. "
+        f"{change} would fit",
     )

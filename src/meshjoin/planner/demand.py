@@ -10,7 +10,7 @@ from meshjoin.planner.energy import QUIET_BITS, Traffic
 from meshjoin.planner.season import Profile, choose_leads, share_of_time
 from meshjoin.query.join import Join
 
-FRESH_SERIES_BITS = 34  # a series that is not anchored also carries a time and a first value
+FRESH_SERIES_BITS = 28  # a series that is not anchored also carries a time and a first value
 
 
 class Sizes(NamedTuple):

@@ -14,7 +14,8 @@ from meshjoin.node.pools import Budget
 from meshjoin.node.site import MARKS_WAIT_MS, batch_bytes
 from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand
 from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, link_cost, spread_mj, tree_mj
-from meshjoin.planner.mesh import NO_PARENT, Mesh, depths
+from meshjoin.planner.mesh import NO_PARENT, Mesh
+from meshjoin.planner.rounds import collect_ms
 from meshjoin.planner.strategy import Shape
 from meshjoin.query.join import Join
 from meshjoin.wire.cadence import Cadence
@@ -22,10 +23,10 @@ from meshjoin.wire.duty import Timing
 
 PACKET_IN_BITS = 250  # the fixed cost of one more packet, as the bits that would cost as much
 SIFTED_CLAIM_BITS = 5  # sources that arrive together are seldom a run of slots
-BRANCHES_PER_PACKET = 2.5  # routed batches move on as they come, so each few branches make a packet
+BRANCHES_PER_PACKET = 4  # routed batches move on as they come, so each few branches make a packet
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
-CROWDED_FRAME = 2.2  # times as long as a lone frame takes, while a whole operand shares the air
+SLOW_WAVE = 1.5  # times what was expected: cells share the air, and must be in time in nearly every round
 REMINDERS = 2  # that a hub may have to send before every member has answered
 
 
@@ -119,15 +120,15 @@ class Operands:
 
     def needed_ms(self, cell: Cell) -> tuple[float, float]:
         """For each operand to arrive and cross the site, if all of it passes its predicates."""
-        settings = self.mesh.deployment.settings
+        mesh, parent, settings = self.mesh, self._inbound_tree(cell), self.mesh.deployment.settings
         cadence, per_frame = Cadence.of(settings), frame_bits(settings.radio)
-        depth = depths(self._inbound_tree(cell))
         crossings = 1 if cell.shape == Shape.REGION else len(cell.holders) - 1
         store_ms, route_ms = (
-            cadence.patience_ms(int(depth[list(members)].max(initial=0))) / 2
-            + cadence.frame_ms * (CROWDED_FRAME * frames + crossings * (2 + frames / 2))
+            cadence.patience_ms(0)
+            + SLOW_WAVE * collect_ms(mesh, parent, bits)
+            + crossings * cadence.frame_ms * (2 + bits.sum() / per_frame / 2)
             for members in cell.sources
-            for frames in [self._batch_bits[list(members)].sum() / per_frame]
+            for bits in [np.bincount(members, minlength=mesh.size) * self._batch_bits]
         )
         dealt = cell.shape == Shape.REGION and self.holders_needed(cell.shape, cell.sources[0]) > 1
         return store_ms, route_ms + dealt * REMINDERS * 2 * MARKS_WAIT_MS

@@ -20,8 +20,9 @@ from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, timed
 from meshjoin.planner.strategy import Shape
 from meshjoin.wire.cadence import Cadence
 
-SITE_IF_CHEAPER = 0.98  # the model flatters the base, whose routes are never spread quite evenly
+SITE_IF_CHEAPER = 0.98
 LEAVE_IF_CHEAPER = 0.88
+UNEVEN_SPREAD = 1.08  # routes to the base are never rotated as finely as the model has it
 RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
 POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
@@ -75,7 +76,7 @@ class _Plan:
     def _round_mj(self, cells: Sequence[Cell]) -> np.ndarray:
         sited = {join for cell in cells for join in cell.joins}
         at_base = [demand for demand in self._demands if demand.join not in sited]
-        return round_mj(self._mesh, cells, with_bounds(at_base, self._bits))
+        return round_mj(self._mesh, cells, with_bounds(at_base, UNEVEN_SPREAD * self._bits))
 
     def _wear_price(self) -> np.ndarray:
         """Only the last WEAR_ROUNDS of difference count, or a long run would never let a site rest."""

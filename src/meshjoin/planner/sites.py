@@ -23,6 +23,7 @@ from meshjoin.wire.duty import TIME_STEP_MS, Timing
 FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
 SMALLEST_CUT = 4  # routed sources
 MOST_SOURCES_POLISHED = 200  # routed ones. More would keep the base from its reports for seconds
+CUTS_TRIED = 3
 HEADS_TRIED = 3  # shared among the cells of a group
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
 TAKEN_PRICE = 4  # two sites on one node share its memory
@@ -57,12 +58,12 @@ class Siter:
         return self._lay_out(shape, self._parts(shape), beside, polish=False)
 
     def layouts(self, shape: Shape, beside: Sequence[Cell] = ()) -> list[list[Cell]]:
-        """The cut that costs least in all, and that cut with its busiest cells halved. The cells are
+        """The cut that costs least in all, then finer ones that halve the busiest cells. The cells are
         priced and not yet timed, and keep off the nodes that those `beside` them strain."""
-        cuts = [parts := self._parts(shape)]
-        if (most := max(map(len, parts))) >= SMALLEST_CUT:
-            cuts.append([half for p in parts for half in (self._halves(p) if 2 * len(p) > most else [p])])
-        polish = sum(map(len, parts)) <= MOST_SOURCES_POLISHED
+        cuts = [self._parts(shape)]
+        polish = sum(map(len, cuts[0])) <= MOST_SOURCES_POLISHED
+        while len(cuts) < CUTS_TRIED and (most := max(map(len, cuts[-1]))) >= SMALLEST_CUT:
+            cuts.append([half for p in cuts[-1] for half in (self._halves(p) if 2 * len(p) > most else [p])])
         return [self._lay_out(shape, cut, beside, polish) for cut in cuts]
 
     def _parts(self, shape: Shape) -> list[np.ndarray]:

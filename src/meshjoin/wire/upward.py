@@ -42,12 +42,12 @@ def write_bundle(out: BitWriter, bundle: Bundle, now_ms: int, cadence: Cadence) 
     if bundle.lane == Lane.DETOUR:
         out.golomb(bundle.climbs)
     sections: dict[Topic, dict[int, Claim]] = {bundle.topic: {}} if bundle.topic else {}
-    notes = []
+    notes: dict[tuple[type, Note], None] = {}  # without repeats, which detours make
     for fact in bundle.facts:
         if isinstance(fact, Claim):
             sections.setdefault(fact.topic, {})[fact.slot] = fact
         else:
-            notes.append(fact)
+            notes[type(fact), fact] = None
     if bundle.lane in _WAVES:
         assert bundle.topic
         _write_section(out, bundle.topic, sections.pop(bundle.topic), cadence)
@@ -58,7 +58,7 @@ def write_bundle(out: BitWriter, bundle: Bundle, now_ms: int, cadence: Cadence) 
         out.golomb(len(notes))
         tick = now_ms // cadence.tick_ms
         out.put(tick % (1 << TICK_BITS), TICK_BITS)
-        for note in notes:
+        for _, note in notes:
             _write_note(out, note, tick, cadence)
 
 
