@@ -98,6 +98,8 @@ class Usage:
         pace = self.sizes.pace
         surging = seen > BURST_PACE * np.maximum(np.nan_to_num(pace), 1)
         self._surges |= surging
+        calmed = whole & (pace > BURST_PACE * np.maximum(seen, 1))  # it may now be too quiet to be measured
+        self.sizes.bulk[calmed] *= np.maximum(seen, 1)[calmed] / pace[calmed]
         pace[whole | surging] = seen[whole | surging]
 
 

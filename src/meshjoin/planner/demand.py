@@ -11,6 +11,7 @@ from meshjoin.planner.season import Profile, choose_leads, share_of_time
 from meshjoin.query.join import Join
 
 FRESH_SERIES_BITS = 28  # a series that is not anchored also carries a time and a first value
+WINDOW_CHANCES = 3  # a snapshot has one reading of each partner, where a window has several to match
 
 
 class Sizes(NamedTuple):
@@ -47,7 +48,7 @@ def expected_demands(profiles: Sequence[Profile], stations: int) -> list[Demand]
         Demand(
             profile.join,
             (profile.passes[0].mean(axis=0), profile.passes[1].mean(axis=0)),
-            profile.matches.mean(axis=0),
+            np.minimum(WINDOW_CHANCES * profile.matches.mean(axis=0), profile.sends.mean(axis=0)),
             profile.sends.mean(axis=0),
             np.maximum(leads & profile.join.sources, share_of_time([*profile.woken, profile.sends])),
             Sizes.unknown(stations),

@@ -24,6 +24,7 @@ from meshjoin.wire.duty import Timing
 PACKET_IN_BITS = 250  # the fixed cost of one more packet, as the bits that would cost as much
 SIFTED_CLAIM_BITS = 5  # sources that arrive together are seldom a run of slots
 BRANCHES_PER_PACKET = 4  # routed batches move on as they come, so each few branches make a packet
+SCATTERED_COST = 1.5  # readings picked out of a series take this many times their share of its bits
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
 SLOW_WAVE = 1.5  # times what was expected: cells share the air, and must be in time in nearly every round
@@ -91,7 +92,8 @@ class Operands:
         self.sides = sides or self._smaller_sides(group)
         sided = list(zip(group, self.sides, strict=True))
         self.bits = [self._passing_bits(group, [side ^ flip for side in self.sides]) for flip in (0, 1)]
-        self.match_bits = np.maximum.reduce([demand.matches for demand in group]) * self._batch_bits
+        matches = np.maximum.reduce([demand.matches for demand in group])
+        self.match_bits = np.minimum(SCATTERED_COST * matches, 1) * self._batch_bits
         ends = [(d.join.left, d.join.right)[:: 1 - 2 * side] for d, side in sided]
         pairs = np.unique(np.concatenate([stored * mesh.size + routed for stored, routed in ends]))
         self._stored, self.routed = np.divmod(pairs, mesh.size)

@@ -8,6 +8,7 @@ for every query, so places are compared by the millisecond, each at the round th
 
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -16,7 +17,7 @@ from meshjoin.planner.duties import fits
 from meshjoin.planner.energy import full_bits, score
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
-from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, timed
+from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, slowest_ms, timed
 from meshjoin.planner.strategy import Shape
 from meshjoin.wire.cadence import Cadence
 
@@ -27,7 +28,7 @@ RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and lea
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
 POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
 WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
-STRETCHES = (2.0, 1.5, 1.2, 1.0)  # of the time that a site needs: it takes the most that the round allows
+CLOSE_STEP_MS = 500
 LONGEST_SITE_SHARE = 0.6  # of a tick
 
 
@@ -107,7 +108,8 @@ class _Plan:
         if not present or any(self._has_cause_to_move(kept, cell) for cell in present):
             operands = Operands(self._mesh, group, self._round_ms) if running else kept
             best = min(self._new_layouts(operands), key=worn_score, default=present)
-            if present and worn_score(best) > RESITE_IF_CHEAPER * worn_score(present):
+            outgrown = any(c.overflows for c in present) and not any(c.overflows for c in best)
+            if present and not outgrown and worn_score(best) > RESITE_IF_CHEAPER * worn_score(present):
                 best = present
         if best and (self._situation.forced or self.cost(best) < self.cost()):
             self.cells += best
@@ -122,12 +124,11 @@ class _Plan:
         """The group's running cells at today's sizes, if they can go on."""
         for cell in running:
             stations = {*cell.holders, *cell.toward_site.values()}
-            longest_ms = min(sum(operands.needed_ms(cell)), LONGEST_SITE_SHARE * self._tick_ms)
+            least_ms = RESITE_IF_CHEAPER * min(sum(operands.needed_ms(cell)), self._latest_close_ms)
             if (
                 cell.timing.round_ms != self._round_ms
                 or not stations.isdisjoint(self._situation.shunned)
-                or cell.timing.close_ms < RESITE_IF_CHEAPER * longest_ms
-                or not self._is_in_time([cell])
+                or not least_ms <= cell.timing.close_ms <= self._latest_close_ms
             ):
                 return []
         cells = [operands.priced(cell) for cell in running]
@@ -154,14 +155,12 @@ class _Plan:
 
     def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
         """Empty if they need more time than there is. A forced shape makes do at the shortest round."""
-        longest_ms = LONGEST_SITE_SHARE * self._tick_ms
-        needed_ms = max((sum(operands.needed_ms(cell)) for cell in cells), default=0)
-        if needed_ms <= longest_ms or (self._situation.forced and self._round_ms == self._tick_ms):
-            for stretch in STRETCHES:
-                if self._is_in_time(trial := [timed(operands, cell, stretch, longest_ms) for cell in cells]):
-                    return trial
+        makes_do = self._situation.forced and self._round_ms == self._tick_ms
+        if makes_do or slowest_ms(operands, cells) <= self._latest_close_ms:
+            return [timed(operands, cell, self._latest_close_ms) for cell in cells]
         return []
 
-    def _is_in_time(self, cells: Sequence[Cell]) -> bool:
-        close_ms = max((cell.timing.close_ms for cell in cells), default=0)
-        return self._situation.round_with(close_ms) >= self._round_ms
+    @cached_property
+    def _latest_close_ms(self) -> int:
+        closes_ms = range(int(LONGEST_SITE_SHARE * self._tick_ms), 0, -CLOSE_STEP_MS)
+        return next((ms for ms in closes_ms if self._situation.round_with(ms) >= self._round_ms), 0)

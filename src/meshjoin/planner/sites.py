@@ -28,12 +28,23 @@ HEADS_TRIED = 3  # shared among the cells of a group
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
 TAKEN_PRICE = 4  # two sites on one node share its memory
 UNREACHABLE_TRIES = 1e4
+SLOWED_BY_A_CELL = 0.2
+MOST_STRETCH = 2.5
 
 
-def timed(operands: Operands, cell: Cell, stretch: float, longest_ms: float) -> Cell:
-    """With `stretch` times the time that it needs, but closing by `longest_ms` whatever it needs."""
+def slowest_ms(operands: Operands, cells: Sequence[Cell]) -> float:
+    """The time that the slowest cell needs. A cell's own figure allows for one other in the same air."""
+    deployment = operands.mesh.deployment
+    heads = positions(deployment)[[cell.holders[0] for cell in cells]]
+    near = np.linalg.norm(heads[:, None] - heads, axis=2) <= 2 * deployment.settings.radio.range_m
+    slowed = 1 + SLOWED_BY_A_CELL * np.maximum(near.sum(axis=1) - 2, 0)
+    return float(np.max(slowed * [sum(operands.needed_ms(cell)) for cell in cells], initial=0))
+
+
+def timed(operands: Operands, cell: Cell, latest_ms: float) -> Cell:
+    """Waiting costs no energy, so a cell takes more time than it needs, but closes by `latest_ms`."""
     store_ms, route_ms = operands.needed_ms(cell)
-    stretch = min(stretch, longest_ms / (store_ms + route_ms))
+    stretch = min(MOST_STRETCH, latest_ms / (store_ms + route_ms))
     probe_ms, close_ms = (
         int(time_ms * stretch / TIME_STEP_MS) * TIME_STEP_MS for time_ms in (store_ms, store_ms + route_ms)
     )
