@@ -10,7 +10,7 @@ import sys
 
 import typer
 
-from meshjoin.cli import explain, fault, query, review, run, scenario, soak, status, swarm, verify
+from meshjoin.cli import bench, explain, fault, query, review, run, scenario, soak, status, swarm, verify
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
@@ -35,6 +35,7 @@ app.command()(review.report)
 app.command()(review.trace)
 app.command()(swarm.swarm)
 app.command()(soak.soak)
+app.command()(bench.bench)
 
 
 @app.callback()

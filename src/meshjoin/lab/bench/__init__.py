@@ -1,0 +1,1 @@
+"""`meshjoin bench`: suites of generated scenarios, each run verified, shown as tables and plots."""
