@@ -1,0 +1,134 @@
+"""Refusals as an operator meets them: on a running mesh, with a reason that says what would fit."""
+
+import re
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.deployment import Hardware, History, Table
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query
+
+ROAD = ("base", *["relay"] * 6)
+EVERYTHING = query("everything", where="s.saturation > r.mm")
+
+
+def mesh_with(history, *columns, must_last=True, period_ms=10_000, **options):
+    """`history` has one snapshot for each (mm, saturation) given, the same at every sensor."""
+    deployment = deployment_of(*ROAD, *columns, **options)
+    tables = {name: replace(table, period_ms=period_ms) for name, table in deployment.settings.tables.items()}
+    settings = replace(deployment.settings, must_last_season=must_last, tables=tables)
+    past = {name: snapshots(deployment, table, history) for name, table in tables.items()}
+    return Mesh(replace(deployment, settings=settings, history=past))
+
+
+def snapshots(deployment, table: Table, history):
+    nodes = [station.node for station in deployment.stations if station.kind == table.name]
+    rows = [(n, ts, 10 * levels[table.name == "soil"]) for ts, levels in enumerate(history) for n in nodes]
+    node, ts, values = zip(*rows, strict=True)
+    return History(node, ts, (values,))
+
+
+def numbers(pattern, reason):
+    found = re.search(pattern.replace("#", r"([\d,.]*\d)"), reason)
+    assert found, reason
+    return [float(number.replace(",", "")) for number in found.groups()]
+
+
+def submit(mesh, sql):
+    return mesh.base.submit(mesh.simulation.now_ms, sql)
+
+
+DRY_SEASON = [(0, 40)] * 20
+CROWD = "rain " * 10 + "soil " * 10
+
+
+def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on():
+    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000)).running(FLASH_FLOOD)
+    refusal = submit(mesh, EVERYTHING)
+    node, needed, days, available, fitting_days = numbers(
+        "energy: node # would need # J to last # days, and has # J. A season of # days would fit",
+        refusal.reason,
+    )
+    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 12_000 and days == 180
+    assert [
+        str(violation) for violation in mesh.verdict().violations if "everything" not in str(violation)
+    ] == []
+    assert {report.query for report in mesh.reports()} == {"flash_flood"}
+    assert all(not report.missing for report in mesh.reports())
+
+    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000))
+    settings = replace(shorter.deployment.settings, season_days=fitting_days - 5)
+    shorter.deployment = replace(shorter.deployment, settings=settings)
+    assert submit(shorter.running(FLASH_FLOOD), EVERYTHING).admitted
+
+
+def test_dropping_a_query_frees_its_budget():
+    near, far = (
+        query(name, where=f"s.saturation > r.mm AND s.x = {x} AND r.x = {x}")
+        for name, x in (("near", 180 * len(ROAD)), ("far", 180 * (len(ROAD) + 2)))
+    )
+
+    def mesh_on(battery_j, must_last):
+        hardware = Hardware(battery_j=battery_j)
+        return mesh_with(DRY_SEASON, CROWD, "relay", CROWD, must_last=must_last, hardware=hardware).running(
+            until_s=1
+        )
+
+    def needed_j(*queries):
+        weak = mesh_on(6_000, must_last=False)
+        return numbers("would need # J", [submit(weak, sql) for sql in queries][-1].warning)[0]
+
+    mesh = mesh_on((max(needed_j(near), needed_j(far)) + needed_j(near, far)) / 2, must_last=True)
+    assert submit(mesh, near).admitted
+    assert submit(mesh, far).reason.startswith("energy")
+    mesh.base.drop(mesh.simulation.now_ms, "near")
+    assert submit(mesh, far).admitted
+
+
+def test_a_query_that_needs_more_air_than_there_is_is_refused_only_if_the_season_must_be_met():
+    def decide(must_last):
+        mesh = mesh_with(
+            DRY_SEASON, CROWD, must_last=must_last, period_ms=100, hardware=Hardware(battery_j=1e7)
+        )
+        return submit(mesh.running(until_s=1), EVERYTHING)
+
+    refusal, warned = decide(must_last=True), decide(must_last=False)
+    _, needed, _, available, cut = numbers(
+        "air time: node #, the base, would need # s of air in every # .* has # s. .* send #% less",
+        refusal.reason,
+    )
+    assert not refusal.admitted and needed > available and 0 < cut < 100
+    assert warned.admitted and warned.warning == refusal.reason
+
+
+@pytest.mark.parametrize(("ram_bytes", "admitted"), [(1_280, False), (8_192, True)])
+def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_bytes, admitted):
+    mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=60, hardware=Hardware(ram_bytes=ram_bytes))
+    decision = submit(mesh.running(until_s=1), FLASH_FLOOD)
+    assert decision.admitted == admitted
+    if not admitted:
+        node, needed, crowd, available, fitting = numbers(
+            "memory: node # would need # bytes of RAM to queue the # rain .* and has #. At most # ",
+            decision.reason,
+        )
+        assert node == 1 and needed > available and fitting < crowd == 10
+
+
+def test_a_window_longer_than_the_log_is_refused_and_the_length_that_it_names_fits():
+    mesh = mesh_with(DRY_SEASON, "rain soil", hardware=Hardware(flash_bytes=1_200)).running(until_s=1)
+    _, needed, available, fitting_s = numbers(
+        "memory: node # would need # bytes of flash .* and has #. A window of at most # seconds",
+        submit(mesh, query(size_s=3_600)).reason,
+    )
+    assert needed > available == 1_200
+    assert not submit(mesh, query(size_s=int(fitting_s) + 1)).admitted
+    assert submit(mesh, query(size_s=int(fitting_s))).admitted
+
+
+@pytest.mark.parametrize(("weather", "warned"), [({}, False), (STORM, True)])
+def test_a_season_wetter_than_history_brings_a_warning(weather, warned):
+    mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, seconds=1_200, hardware=Hardware(battery_j=8_000))
+    mesh.noisy(9).running(FLASH_FLOOD)
+    mesh.measure(**weather)
+    warnings = mesh.run_to(1_400).base.desk.status(1_400_000)["warnings"]
+    assert any("will not last the season" in warning for warning in warnings) == warned
