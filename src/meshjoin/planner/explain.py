@@ -14,6 +14,8 @@ from meshjoin.planner.operands import Cell, Operands, round_mj
 from meshjoin.planner.sites import Siter
 from meshjoin.planner.strategy import Shape, Strategy
 
+MOST_SOURCES_PLANNED = 150  # for more, sites are only sketched, since an operator is waiting
+
 BOUNDS = "bounds"
 """Joined at the base, behind bands that keep most readings at their sources."""
 
@@ -28,8 +30,10 @@ def price_places(mesh: Mesh, demand: Demand, round_ms: int) -> list[dict[str, An
     }
     if len(demand.join.left):
         siter = Siter(Operands(mesh, [demand], round_ms), np.ones(mesh.size))
+        is_large = demand.join.sources.sum() > MOST_SOURCES_PLANNED
         for shape in Shape:
-            spent_mj[shape.value] = min((round_mj(mesh, cells) for cells in siter.layouts(shape)), key=score)
+            layouts = [siter.sketch(shape)] if is_large else siter.layouts(shape)
+            spent_mj[shape.value] = min((round_mj(mesh, cells) for cells in layouts), key=score)
     return [
         {
             "place": place,

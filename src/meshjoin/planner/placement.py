@@ -17,7 +17,7 @@ from meshjoin.planner.duties import fits
 from meshjoin.planner.energy import full_bits, score
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
-from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, slowest_ms, timed
+from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, slowest_ms, timed
 from meshjoin.planner.strategy import Shape
 from meshjoin.wire.cadence import Cadence
 
@@ -28,6 +28,7 @@ RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and lea
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
 POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
 WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
+LONGEST_BACKLOG_SHARE = 0.4  # of the time for sites, before running ones must be timed afresh
 CLOSE_STEP_MS = 500
 LONGEST_SITE_SHARE = 0.6  # of a tick
 
@@ -61,6 +62,7 @@ class _Plan:
         self.short_of_time = False
         self._mesh, self._demands, self._situation, self._round_ms = mesh, demands, situation, round_ms
         self._tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
+        self._makes_do = situation.forced and round_ms == self._tick_ms
         self._bits = full_bits(mesh.deployment, round_ms)
         self._price = self._wear_price()
         for group in grouped(demands, round_ms):
@@ -132,6 +134,11 @@ class _Plan:
             ):
                 return []
         cells = [operands.priced(cell) for cell in running]
+        if (
+            not self._makes_do
+            and backlog_ms(self._mesh, cells) > LONGEST_BACKLOG_SHARE * self._latest_close_ms
+        ):
+            return []
         return cells if cells and fits(self._mesh.deployment, [*self.cells, *cells]) else []
 
     def _new_layouts(self, operands: Operands) -> list[list[Cell]]:
@@ -155,10 +162,11 @@ class _Plan:
 
     def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
         """Empty if they need more time than there is. A forced shape makes do at the shortest round."""
-        makes_do = self._situation.forced and self._round_ms == self._tick_ms
-        if makes_do or slowest_ms(operands, cells) <= self._latest_close_ms:
+        if self._makes_do:
             return [timed(operands, cell, self._latest_close_ms) for cell in cells]
-        return []
+        latest_ms = self._latest_close_ms - backlog_ms(self._mesh, [*self.cells, *cells])
+        in_time = slowest_ms(operands, cells) <= latest_ms
+        return [timed(operands, cell, latest_ms) for cell in cells] if in_time else []
 
     @cached_property
     def _latest_close_ms(self) -> int:

@@ -15,14 +15,23 @@ from meshjoin.deployment import BASE
 from meshjoin.node.pools import Budget
 from meshjoin.planner.energy import score
 from meshjoin.planner.gathering import Gathering
-from meshjoin.planner.mesh import positions, route
-from meshjoin.planner.operands import PACKET_IN_BITS, SIFTED_CLAIM_BITS, Cell, Operands
+from meshjoin.planner.mesh import Mesh, positions, route
+from meshjoin.planner.operands import (
+    PACKET_IN_BITS,
+    SIFTED_CLAIM_BITS,
+    SLOW_WAVE,
+    Cell,
+    Operands,
+    round_mj,
+    traffic_of,
+)
+from meshjoin.planner.rounds import collect_ms
 from meshjoin.planner.strategy import Shape
 from meshjoin.wire.duty import TIME_STEP_MS, Timing
 
 FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
 SMALLEST_CUT = 4  # routed sources
-MOST_SOURCES_POLISHED = 200  # routed ones. More would keep the base from its reports for seconds
+MANY_SOURCES = 120  # routed ones. With more, only the most promising cut is planned with care
 CUTS_TRIED = 3
 HEADS_TRIED = 3  # shared among the cells of a group
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
@@ -30,6 +39,7 @@ TAKEN_PRICE = 4  # two sites on one node share its memory
 UNREACHABLE_TRIES = 1e4
 SLOWED_BY_A_CELL = 0.2
 MOST_STRETCH = 2.5
+BARE_WORD_BITS = 4 * PACKET_IN_BITS  # a few packets of empty claims
 
 
 def slowest_ms(operands: Operands, cells: Sequence[Cell]) -> float:
@@ -39,6 +49,13 @@ def slowest_ms(operands: Operands, cells: Sequence[Cell]) -> float:
     near = np.linalg.norm(heads[:, None] - heads, axis=2) <= 2 * deployment.settings.radio.range_m
     slowed = 1 + SLOWED_BY_A_CELL * np.maximum(near.sum(axis=1) - 2, 0)
     return float(np.max(slowed * [sum(operands.needed_ms(cell)) for cell in cells], initial=0))
+
+
+def backlog_ms(mesh: Mesh, cells: Sequence[Cell]) -> float:
+    """How much longer their matches take to reach the base than a bare word from each would."""
+    parent, (_, sifted) = mesh.tree(BASE, mesh.tries)[1], traffic_of(cells, mesh.size)
+    bare_bits = np.minimum(sifted.bits, BARE_WORD_BITS)
+    return SLOW_WAVE * (collect_ms(mesh, parent, sifted.bits) - collect_ms(mesh, parent, bare_bits))
 
 
 def timed(operands: Operands, cell: Cell, latest_ms: float) -> Cell:
@@ -72,10 +89,12 @@ class Siter:
         """The cut that costs least in all, then finer ones that halve the busiest cells. The cells are
         priced and not yet timed, and keep off the nodes that those `beside` them strain."""
         cuts = [self._parts(shape)]
-        polish = sum(map(len, cuts[0])) <= MOST_SOURCES_POLISHED
         while len(cuts) < CUTS_TRIED and (most := max(map(len, cuts[-1]))) >= SMALLEST_CUT:
             cuts.append([half for p in cuts[-1] for half in (self._halves(p) if 2 * len(p) > most else [p])])
-        return [self._lay_out(shape, cut, beside, polish) for cut in cuts]
+        if sum(map(len, cuts[0])) > MANY_SOURCES:
+            sketches = [[*beside, *self._lay_out(shape, cut, beside, polish=False)] for cut in cuts]
+            cuts = [cuts[int(np.argmin([score(round_mj(self._mesh, cells)) for cells in sketches]))]]
+        return [self._lay_out(shape, cut, beside, polish=True) for cut in cuts]
 
     def _parts(self, shape: Shape) -> list[np.ndarray]:
         return self._cut(shape, np.unique(self._operands.routed))[1]
