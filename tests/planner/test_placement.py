@@ -37,6 +37,17 @@ def test_a_site_is_not_worth_halving_the_round_for_unless_it_is_forced():
     assert {cell.timing.round_ms for cell in placed(replace(hurried, forced=Shape.PATH))} == {ROUND_MS // 2}
 
 
+@pytest.mark.parametrize(("burst", "sited"), [(1, True), (20, False)])
+def test_a_long_window_stays_off_sites_if_its_burst_could_not_be_fetched_in_time(burst, sited):
+    scenario = twins()
+    tables = scenario.deployment.settings.tables
+    tables["rain"] = replace(tables["rain"], burst=burst)
+    [query] = scenario.queries
+    five_minutes = replace(query, sql=query.sql.replace("30 SECONDS", "5 MINUTES"))
+    mesh, demand = measured(replace(scenario, queries=(five_minutes,)))
+    assert bool(place(mesh, [demand], replace(UNHURRIED, forced=Shape.PATH))) == sited
+
+
 def test_a_running_site_stays_until_it_is_worn_or_down():
     mesh, demand = measured(twins())
     cells = place(mesh, [demand], UNHURRIED)
@@ -79,15 +90,13 @@ def with_traces(scenario, change):
 def test_auto_moves_to_a_site_rotates_it_as_it_wears_and_returns_when_everything_matches(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(
-        placement, "WEAR_ROUNDS", placement.WEAR_ROUNDS // 4
-    )  # or the run would take four hours
+    monkeypatch.setattr(placement, "WEAR_ROUNDS", placement.WEAR_ROUNDS // 8)  # or the run would take all day
     turn_s = 3_600
 
     def agreeing_later(node, kind, trace):
         return Trace(trace.ts, np.where(trace.ts[:, None] < turn_s * 1000, trace.values, 0).astype(np.int16))
 
-    scenario = with_traces(twins(gauges=8, probes=36, duration_s=turn_s + 1_500), agreeing_later)
+    scenario = with_traces(twins(duration_s=turn_s + 1_500), agreeing_later)
     _, (sited_s, first), *rotations, (returned_s, last) = Diary(scenario, tmp_path).layouts
     assert first and sited_s < 900
     assert 1 <= len(rotations) <= 2 and all(layout and layout != first for _, layout in rotations)

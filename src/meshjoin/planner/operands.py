@@ -15,7 +15,7 @@ from meshjoin.node.site import MARKS_WAIT_MS, batch_bytes
 from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand
 from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, link_cost, spread_mj, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, Mesh
-from meshjoin.planner.rounds import collect_ms
+from meshjoin.planner.rounds import air_bits_per_s, collect_ms
 from meshjoin.planner.strategy import Shape
 from meshjoin.query.join import Join
 from meshjoin.wire.cadence import Cadence
@@ -28,6 +28,7 @@ SCATTERED_COST = 1.5  # readings picked out of a series take this many times the
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
 SLOW_WAVE = 1.5  # times what was expected: cells share the air, and must be in time in nearly every round
+FETCH_SHARE = 0.25  # of the deadline
 REMINDERS = 2  # that a hub may have to send before every member has answered
 
 
@@ -134,6 +135,18 @@ class Operands:
         )
         dealt = cell.shape == Shape.REGION and self.holders_needed(cell.shape, cell.sources[0]) > 1
         return store_ms, route_ms + dealt * REMINDERS * 2 * MARKS_WAIT_MS
+
+    def hoards(self, cell: Cell) -> bool:
+        """A site takes a long window all at once, at its end. If the site then fails, the base must be
+        able to fetch the whole cell before the deadline, even at the declared burst."""
+        deployment, members = self.mesh.deployment, list({*cell.sources[0], *cell.sources[1]})
+        settings = deployment.settings
+        bursts = [settings.tables[deployment.stations[source].kind].burst for source in members]
+        bits = np.maximum(
+            full_bits(deployment, self.size_ms)[members] * bursts, self._batch_bits[members]
+        ).sum()
+        fetch_ms = 1000 * bits / air_bits_per_s(settings.radio)
+        return self.size_ms > settings.deadline_ms and fetch_ms > FETCH_SHARE * settings.deadline_ms
 
     def priced(self, cell: Cell) -> Cell:
         """What fits nowhere goes to the base unjoined, and then so does all of the routed operand."""

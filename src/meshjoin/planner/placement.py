@@ -149,8 +149,9 @@ class _Plan:
         layouts = siter.layouts(forced or Shape.CENTROID, self.cells)
         if not forced and operands.holders_needed(Shape.CENTROID, operands.partners(operands.routed)) > 1:
             layouts += siter.layouts(Shape.PATH, self.cells) + siter.layouts(Shape.REGION, self.cells)
+        layouts = [cells for cells in layouts if not any(map(operands.hoards, cells))]
         in_time = [self._timed(operands, cells) for cells in layouts]
-        self.short_of_time |= not any(in_time) and self._round_ms > self._tick_ms
+        self.short_of_time |= bool(layouts) and not any(in_time) and self._round_ms > self._tick_ms
         return [cells for cells in in_time if cells and fits(self._mesh.deployment, [*self.cells, *cells])]
 
     def _is_promising(self, sketch: list[Cell]) -> bool:

@@ -44,6 +44,7 @@ class Inside:
     plan_s: float = math.nan  # the base's longest step, which is its first plan or a later re-plan
     place: str = ""  # of the first query, at the last forecast
     predicted_mw: float = math.nan  # all radios together: the mean of the forecasts
+    always_sited: bool = False
 
 
 @dataclass(frozen=True)
@@ -131,17 +132,19 @@ def worst_hour_delays_s(reports: Sequence[Report]) -> tuple[float, float]:
 def _simulate_here(scenario: Scenario, out: Path, strategy: str, forecasts: bool) -> Inside:
     settings, began_s = scenario.deployment.settings, time.process_time()
     simulation = Simulation(scenario, out, strategy, scenario.seed, Software(base=f"{__name__}:TimedBase"))
-    base, place, forecasts_mw = simulation.base, "", []
-    for time_ms in range(settings.warmup_ms, settings.duration_ms, FORECAST_MS) if forecasts else ():
+    base, place, forecasts_mw, sited = simulation.base, "", [], []
+    for time_ms in range(settings.warmup_ms, settings.duration_ms, FORECAST_MS):
         simulation.run_until(time_ms)
-        plan = base.desk.explain(scenario.queries[0].name)
-        prices = {price["place"]: price["radio_j_per_hour"] for price in plan["measured"]["places"]}
-        place = plan["place"]
-        forecasts_mw.append(prices[place] * 1e6 / HOUR_MS)
+        sited.append(bool(base.steering.siting.cells))
+        if forecasts:
+            plan = base.desk.explain(scenario.queries[0].name)
+            prices = {price["place"]: price["radio_j_per_hour"] for price in plan["measured"]["places"]}
+            place = plan["place"]
+            forecasts_mw.append(prices[place] * 1e6 / HOUR_MS)
     simulation.run_until(settings.finish_ms)
     simulation.finish()
     cpu_s, predicted_mw = time.process_time() - began_s, float(np.mean(forecasts_mw or math.nan))
-    return Inside(cpu_s, math.nan, base.admit_s, base.plan_s, place, predicted_mw)
+    return Inside(cpu_s, math.nan, base.admit_s, base.plan_s, place, predicted_mw, all(sited))
 
 
 def _simulate_apart(scenario: Scenario, out: Path, strategy: str, source: Path) -> Inside:

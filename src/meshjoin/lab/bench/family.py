@@ -88,10 +88,10 @@ def exhibits(outcomes: Mapping[Key, Figures]) -> Iterator[Exhibit]:
     for name, measure in MEASURES.items():
         yield Chart(f"family-{name}", [_panel(join, axis, points, *measure) for join, axis in swept])
     yield Table(
-        "The family's sweep: the planner's objective in mW (all radios, plus a multiple of the hottest)",
+        "The planner's objective, in mW († fell back to the base for a time, ! broke a promise)",
         ["join", "axis", "at", *Strategy, "auto joins", "auto / best fixed", "predicted / measured"],
         [
-            [join, axis.split(",")[0], label, *(figures.objective_mw for figures in runs.values()),
+            [join, axis.split(",")[0], label, *(_objective(*run) for run in runs.items()),
              runs[Strategy.AUTO].inside.place, f"{_regret(runs):.2f}", f"{_forecast(runs):.2f}"]
             for (join, axis, label), runs in points.items()
         ],
@@ -114,6 +114,11 @@ def _panel(join: str, axis: str, points: Points, label: str, measure: Callable[[
     along = {key[2]: runs for key, runs in points.items() if key[:2] == (join, axis)}
     series = {strategy.value: [measure(runs[strategy]) for runs in along.values()] for strategy in Strategy}
     return Panel(axis, label, list(along), series, title=join, log_y=True)
+
+
+def _objective(strategy: str, figures: Figures) -> str:
+    fell_back = Strategy(strategy).shape and not figures.inside.always_sited
+    return f"{figures.objective_mw:,.0f}" + "†" * bool(fell_back) + "!" * bool(figures.problems)
 
 
 def _regret(runs: Mapping[str, Figures]) -> float:
