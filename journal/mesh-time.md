@@ -23,10 +23,9 @@ On 61 nodes under faults at 100 times real time, real processes and virtual time
 The 30 ms do show. Through the storm, a frame's median wait for the air was 62 to 72 ms, against 50
 to 52 in virtual time.
 
-**Memory.** A node's process costs 4.4 MiB (proportional set size, 3,986 MiB for 900), of which 0.5
-is the page cache of its flash file. Booting a throwaway node before the first fork gave 3,894 MiB,
-and `malloc_trim` after boot on top of that 3,920. Neither was kept.
+**Memory** has [its own entry](process-memory.md).
 
-**A failed program is not an outage.** A process that dies by a signal is restarted and the outage
-recorded, which excuses the windows that it spoils. One that raises an exception stops the run, or
-the record of outages would excuse bugs too.
+**A failed program is restarted, and still counted.** At first an exception stopped the run, lest the
+record of outages excuse bugs. But a real board would be reset by its watchdog, and one node's bug should
+not end a run of a thousand. So it is now a crash and an outage, with the traceback in `failures.log` and
+exit code 1 at the end. In virtual time an exception still stops the run.

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from meshjoin.scenario.model import Scenario
 
 INTERRUPTED = 130
+NOTICEABLE_LAG_S = 2
 BOTTLENECKS = {
     "medium": "the medium's own work, on one core",
     "base": "waiting for the base",
@@ -142,6 +143,10 @@ def _own_up(live: LiveRun) -> None:
             f"The run could not keep up with --speed {live.pace.speed:g}, so the mesh's clock was slowed. "
             f"Most of the time went on {BOTTLENECKS[live.pace.bottleneck]}. "
             "To the nodes, that looked like no more than a slow CPU."
+        )
+    elif live.pace.most_behind_s > NOTICEABLE_LAG_S:
+        print(
+            f"The mesh's clock fell up to {live.pace.most_behind_s:.0f} real seconds behind, and caught up."
         )
     if live.failures:
         print(f"Programs failed, which is a bug. Restarts: {live.failures}. See {FAILURES_NAME} in the run.")

@@ -73,7 +73,7 @@ def test_a_machine_freezes_then_dies_and_returns_then_is_replaced_and_every_prom
         cluster.start(SPARE)
         until_it_says(run, "boot with empty flash")
         and_recovers(SPARE)
-        until_it_says(run, "The run is in")
+        until_it_says(run, "mesh's clock")  # it stood still for the failures, and the summary owns up
     assert run.returncode == 0
     outages = table(tmp_path / "outages.csv")
     assert [(row["kind"], row["nodes"]) for row in outages] == [

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.emulator.processes.host import LOOPBACK, ThisMachine
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
@@ -145,6 +146,15 @@ def test_a_program_that_raises_is_logged_and_restarted_and_what_it_had_synced_co
     assert saved_s(run, 2) == [2, 12, 22, 32, 42]
     assert "ValueError: unlucky" in (run / "failures.log").read_text()
     assert json.loads((run / "run.json").read_text())["program_failures"] == 1
+
+
+def test_a_machine_that_cannot_reach_the_medium_fails_the_start_instead_of_passing_for_an_outage(run):
+    class BehindAFirewall(ThisMachine):
+        def start(self, share, patience_s):
+            return super().start(replace(share, medium=replace(share.medium, address=(LOOPBACK, 9))), 0)
+
+    with pytest.raises(ConnectionError, match="cannot reach UDP"):
+        LiveRun(line(), run, replace(FAST, patience_s=1, machines=BehindAFirewall())).run()
 
 
 def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):

@@ -18,7 +18,7 @@ class Pace:
         self.speed = speed
         self._spent_s: dict[Account, float] = dict.fromkeys(get_args(Account), 0.0)
         self._charged_at_s = time.monotonic()
-        self._real_s = self._most_behind_s = 0.0
+        self._real_s = self.most_behind_s = 0.0
         self._now_ms = 0
         self._stretch_from = (0, 0.0)  # in mesh time, and in real time
         self._stretch_speeds: list[float] = []
@@ -47,7 +47,7 @@ class Pace:
         self._spent_s[account] += waited_s
         self._spent_s["medium"] += turn_s - waited_s
         self._real_s, self._now_ms = self._real_s + turn_s, now_ms
-        self._most_behind_s = max(self._most_behind_s, self._real_s - now_ms / 1000 / self.speed)
+        self.most_behind_s = max(self.most_behind_s, self._real_s - now_ms / 1000 / self.speed)
         from_ms, from_s = self._stretch_from
         if now_ms >= from_ms + STRETCH_MS:
             self._stretch_speeds.append((now_ms - from_ms) / 1000 / (self._real_s - from_s))
@@ -58,6 +58,6 @@ class Pace:
         return {
             "achieved_speed": round(self.achieved_speed, 2),
             "slowest_speed": round(min(self._stretch_speeds, default=self.achieved_speed), 2),
-            "most_behind_s": round(self._most_behind_s, 1),
+            "most_behind_s": round(self.most_behind_s, 1),
             "real_s": {account: round(spent_s, 1) for account, spent_s in self._spent_s.items()},
         }
