@@ -32,7 +32,7 @@ def test_a_message_means_the_same_however_long_it_was_on_its_way(message, delay_
 def test_a_bundle_keeps_its_facts_in_whatever_order(bundle, delay_ms):
     arrived = carried(bundle, delay_ms)
     assert arrived._replace(facts=[]) == bundle._replace(facts=[])
-    assert Counter(map(repr, arrived.facts)) == Counter(map(repr, bundle.facts))
+    assert Counter(map(repr, arrived.facts)) == Counter(set(map(repr, bundle.facts)))  # each once
 
 
 def test_the_quiet_sources_under_one_relay_take_a_few_bytes():

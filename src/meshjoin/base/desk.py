@@ -62,7 +62,9 @@ class Desk:
         record, entry = self._judge(record, running)
         with self._store.transaction():
             if entry and running:
-                catalogue.update(running._replace(dropped_ms=entry.next_start_ms))
+                old = catalogue.entry(running.id).join.query
+                overlap_ms = max(0, old.size_ms - old.advance_ms)  # its last windows end after the change
+                catalogue.update(running._replace(dropped_ms=entry.next_start_ms + overlap_ms))
             catalogue.add(record, entry)
             if entry and record.submitted_ms < now_ms:
                 self._shorten_rounds(now_ms)

@@ -53,7 +53,8 @@ class Intake:
                 self._take_sifted(station, fact)
             case Claim():
                 self._take_claim(now_ms, station, fact, muster)
-                muster.by_tree[station] |= lane == Lane.ROUND
+                if lane == Lane.ROUND and fact.topic.end_ms == muster.end_ms:
+                    muster.by_tree[station], muster.took_ms = True, now_ms - muster.end_ms
             case Logged() | Bounded() | Hole():
                 self._take_answer(station, fact, muster)
             case Hello():

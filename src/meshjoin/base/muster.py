@@ -8,6 +8,7 @@ from meshjoin.wire.cadence import Cadence
 QUIET_MS = 700  # with no frame for this long, the air has emptied
 SLOW_ROUND = 1.4  # times what was expected
 FEW_HOPS = 2  # more, for a detour
+LAST_HOP_MS = 1_500  # for what the relays send when they give up waiting
 LONGEST_SHARE = 0.45  # of the time to the deadline. The rest is for repair
 
 
@@ -23,6 +24,7 @@ class Muster:
     ) -> None:
         self.end_ms, self.round_ms = end_ms, round_ms
         self.next_end_ms = end_ms + round_ms
+        self.took_ms = 0  # until its last claim came up the tree, even if that was after collecting
         self.due = due
         self.collecting = True
         self.spoke = np.zeros(len(due), bool)
@@ -44,8 +46,14 @@ class Muster:
         self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
     ) -> bool:
         silent = (self.due & ~self.spoke & ~doubted).sum()
-        longest_ms = max(LONGEST_SHARE * self._time_left_ms, sites_close_ms + QUIET_MS * 3)
+        longest_ms = max(
+            LONGEST_SHARE * self._time_left_ms,
+            min(self._expected_ms, 0.8 * self._time_left_ms),
+            sites_close_ms + QUIET_MS * 3,
+        )
         if now_ms >= self.end_ms + longest_ms or not (silent or sites_close_ms):
             return True
-        wait_ms = max(sites_close_ms + self._expected_ms, roll.patience_ms * bool(roll.awaited))
-        return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS)
+        wait_ms = max(
+            sites_close_ms + self._expected_ms, (roll.patience_ms + LAST_HOP_MS) * bool(roll.awaited)
+        )
+        return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS * (2 if roll.awaited else 1))

@@ -178,9 +178,7 @@ class Base:
         if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms):
             return
         muster.collecting = False
-        self._rallies.after_collecting(
-            now_ms, muster.silent & (reach.heard_ms >= muster.end_ms - muster.round_ms)
-        )
+        self._rallies.after_collecting(now_ms, muster)
         reach.fence(now_ms, np.flatnonzero(muster.silent & reach.fenced(now_ms)))
         steering.revise(now_ms, muster)
         self._open_windows(now_ms)
@@ -202,7 +200,7 @@ class Base:
         self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.collect_ms, left_ms)
         self._muster.collecting = listening
         self._roll.begin(end_ms)
-        self._rallies.begin_round()
+        self._rallies.start_afresh()
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)
         self._due = due

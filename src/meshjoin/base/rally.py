@@ -30,13 +30,20 @@ class Rallies:
         self._close_call_ms = CLOSE_CALL_SHARE * deadline_ms
         self._called_ms = -NEVER
         self._count_at_ms = NEVER
-        self._doubted = reach.doubted.copy()  # when the round began, or at the latest rally
+        self.start_afresh()
 
-    def begin_round(self) -> None:
+    def start_afresh(self) -> None:
+        """At each round and each rally: only what happens from now on is a reason for the next."""
         self._doubted = self._reach.doubted.copy()
+        self._newly_silent = np.zeros(len(self._doubted), bool)
 
-    def after_collecting(self, now_ms: int, newly_silent: np.ndarray) -> None:
-        if (newly_silent & ~self._reach.doubted).sum() >= NEWLY_SILENT_SOURCES:
+    def after_collecting(self, now_ms: int, muster: Muster) -> None:
+        """A silent branch may only be slow, so by itself it is a reason only if it is most of the mesh."""
+        reach = self._reach
+        self._newly_silent = (
+            muster.silent & ~reach.doubted & (reach.heard_ms >= muster.end_ms - muster.round_ms)
+        )
+        if self._newly_silent.sum() >= max(NEWLY_SILENT_SOURCES, muster.due.sum() / 2):
             self._call(now_ms)
 
     def while_repairing(
@@ -50,7 +57,9 @@ class Rallies:
         if deadline_ms is None:
             return
         unfenced = self._count_at_ms == NEVER and not reach.fenced(now_ms).any()
-        spreading = unfenced and (reach.doubted & ~self._doubted).sum() >= NEWLY_DOUBTED_NODES
+        failed = (reach.doubted & ~self._doubted).sum()
+        lost = (self._newly_silent & muster.silent).sum() >= NEWLY_SILENT_SOURCES and failed >= 2
+        spreading = lost or (unfenced and failed >= NEWLY_DOUBTED_NODES)
         caution_ending = self._neighbours.schedule.cautious_for_ms(now_ms) < CAUTION_MS // 4
         if spreading or (deadline_ms - now_ms < self._close_call_ms and caution_ending):
             self._call(now_ms)
@@ -59,4 +68,4 @@ class Rallies:
         if now_ms - self._called_ms >= SHORTEST_GAP_MS:
             self._neighbours.rally(now_ms)
             self._called_ms, self._count_at_ms = now_ms, now_ms + self._answers_within_ms
-            self._doubted = self._reach.doubted.copy()
+            self.start_afresh()

@@ -68,6 +68,7 @@ class Steering:
         self._crowded_rounds = 0
         self._site_failures = 0.0
         self._retreats = self._no_sites_until = 0
+        self._recent: list[Muster] = []
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
         self._was_silent = np.zeros(self.mesh.size, bool)
@@ -240,7 +241,10 @@ class Steering:
         tree = self._mended_tree(now_ms)
         tree.adjust(rollout.owed)
         self.price = tree.price
-        self.collect_ms = collect_ms(self.mesh, np.array(tree.parent), bits)
+        # The model knows nothing of roads that share their air. One slow round, though, may be a fault.
+        self._recent = [*self._recent[-2:], muster]
+        measured_ms = min(earlier.took_ms for earlier in self._recent[:2])
+        self.collect_ms = max(collect_ms(self.mesh, np.array(tree.parent), bits), measured_ms)
         rollout.set_parents(tree.parent)
 
     def mend_tree(self, now_ms: int) -> None:

@@ -14,18 +14,23 @@ from meshjoin.wire.seal import Opened
 HEADER_BYTES = 1
 MAX_FRAMES = 32
 LAST = 0x80
-GAP_LIST = (
-    0x40  # in place of a number: two bytes of the packet's counter follow, then a bit for each frame lacked
-)
+GAP_LIST = 0x40  # in place of a number: the packet's name follows, then a bit for each frame that is lacking
+NAME_BYTES = 3  # of its counter. Two would repeat every 1,024 ms, while the sender still keeps the packet
 
 STALE_MS = 15_000  # a packet that has been held back this long is dropped: its times could be misread
 _PART_BYTES = 2
 _PARTIAL_BYTES = 16
 
 
+def name_of(counter: int) -> int:
+    return counter % (1 << 8 * NAME_BYTES)
+
+
 def read_gap_list(payload: bytes) -> tuple[int, list[int]]:
-    lacking = int.from_bytes(payload[3:])
-    return int.from_bytes(payload[1:3]), [number for number in range(MAX_FRAMES) if lacking >> number & 1]
+    lacking = int.from_bytes(payload[1 + NAME_BYTES :])
+    return int.from_bytes(payload[1 : 1 + NAME_BYTES]), [
+        number for number in range(MAX_FRAMES) if lacking >> number & 1
+    ]
 
 
 @dataclass(slots=True)
@@ -63,7 +68,9 @@ class Assembly:
         if frame.wants_ack:
             lacking = sum(1 << number for number in range(partial.total) if number not in partial.parts)
             if lacking and frame.dst != BROADCAST:
-                gap_list = (key[2] & 0xFFFF).to_bytes(2) + lacking.to_bytes((lacking.bit_length() + 7) // 8)
+                gap_list = name_of(key[2]).to_bytes(NAME_BYTES) + lacking.to_bytes(
+                    (lacking.bit_length() + 7) // 8
+                )
         packets = self._take_ready(now_ms, key)
         if key in self._partials:
             self._charge(key, len(part) + _PART_BYTES + (0 if partial.size_bytes else _PARTIAL_BYTES))

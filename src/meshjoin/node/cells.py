@@ -43,12 +43,14 @@ class Cells:
             self._install(now_ms, [])
             pool.give_back(pool.used_bytes)
             self._arriving_version, self._parts = part.version, {}
-        if part.data and part.number not in self._parts and pool.take(len(part.data)):
+        if part.data and part.number not in self._parts and pool.take(_held_bytes(part)):
             self._parts[part.number] = part.data
         if len(self._parts) != part.total:
             return False
-        roles = decode_duty(b"".join(data for _, data in sorted(self._parts.items())))
-        if not all(map(_can_run, roles)) or not pool.take(len(roles) * ROLE_BYTES):
+        duty = b"".join(data for _, data in sorted(self._parts.items()))
+        roles = decode_duty(duty)
+        installed_bytes = len(duty) + len(roles) * ROLE_BYTES  # in place of the parts
+        if not all(map(_can_run, roles)) or not pool.take(installed_bytes - pool.used_bytes):
             return False
         self._version, self._parts = part.version, {}
         self._install(now_ms, roles)
@@ -135,6 +137,11 @@ class Cells:
     def _rearm(self) -> None:
         times = [*self._feed_at_ms.values(), *(share.wake_at_ms for share in self._shares.values())]
         self.wake_at_ms = min(times, default=NEVER)
+
+
+def _held_bytes(part: DutyPart) -> int:
+    """Its data and its number."""
+    return len(part.data) + part.number.bit_length() // 8 + 1
 
 
 def _can_run(role: Role) -> bool:

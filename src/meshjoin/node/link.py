@@ -10,7 +10,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from meshjoin.deployment import Radio
-from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, LAST, MAX_FRAMES, Assembly, read_gap_list
+from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, LAST, MAX_FRAMES, Assembly, name_of, read_gap_list
 from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import PACKET_LIFE_MS, frame_ms, retry_pause_ms
@@ -140,10 +140,10 @@ class Link:
             self._send_next(now_ms, packet.dst, flow)
         return True
 
-    def _repeat(self, now_ms: int, dst: int, counter_bits: int, numbers: list[int]) -> None:
+    def _repeat(self, now_ms: int, dst: int, name: int, numbers: list[int]) -> None:
         flow = self._flows.get(dst)
         for packet in (*(flow.packets if flow else ()), *(packet for _, packet in self._kept)):
-            if packet.dst == dst and packet.counter is not None and packet.counter & 0xFFFF == counter_bits:
+            if packet.dst == dst and packet.counter is not None and name_of(packet.counter) == name:
                 again = [number for number in numbers if number * self.room_bytes < len(packet.data)]
                 if again and not packet.is_gap_list:  # under another header, it would reuse its nonce
                     copy = _Packet(dst, packet.data, packet.expires_ms, False, packet.counter, again)

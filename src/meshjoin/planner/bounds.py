@@ -24,7 +24,7 @@ from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING, Band
 
-PATIENCE_ROUNDS = 4  # a band that will not last is given only to a source that has long sent in vain
+PATIENCE_ROUNDS = 10  # a band that will not last is given only to a source that has long sent in vain
 
 Bands = list[Band | None]
 
@@ -104,7 +104,9 @@ class Bounds:
         trial = box.pick(open_ & ~fits & box.overlap(wanted, new), box.hull(wanted, new), trial)
         at_risk = pairs.touching(fits).that_may_match(box.pick(fits, limit, trial))
         fits &= ~at_risk.clashing(trial)
-        return box.pick(fits, box.widen(trial, fits, limit, at_risk.clashing), new), open_ & ~fits
+        return box.pick(
+            fits, box.widen(trial, fits, limit, at_risk.clashing, self._leads), new
+        ), open_ & ~fits
 
     def _fit_beside_matches(
         self, new: Boxes, matching: np.ndarray, unsafe: np.ndarray, outlook: Outlook, far: Boxes

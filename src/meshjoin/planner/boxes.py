@@ -89,31 +89,35 @@ class Pairs:
         return found
 
 
-def widen(boxes: Boxes, movers: np.ndarray, limit: Boxes, clashing: Clashing) -> Boxes:
+def widen(
+    boxes: Boxes, movers: np.ndarray, limit: Boxes, clashing: Clashing, first: np.ndarray | None = None
+) -> Boxes:
     """Pushes each edge of the movers' boxes outward, up to `limit`, for as long as they do not clash.
 
     All move together, in steps that start at a box's own width, so two partners share the room
     between them in proportion to how much each is expected to move. A box that clashes steps back,
-    which is safe for its partners too, since they were tried against the larger box.
+    which is safe for its partners too, since they were tried against the larger box. Those in `first`
+    take turns with the rest, so that neither is blamed for a clash that the other has caused.
     """
     edges = np.stack([boxes.lo, boxes.hi])
     limits, outward = np.stack([limit.lo, limit.hi]), (-1, 1)
     step = np.stack([np.maximum((boxes.hi - boxes.lo) // 2, 1)] * 2) * movers[:, None]
     growing = np.ones(edges.shape, bool)
+    groups = (
+        [np.flatnonzero(movers)] if first is None else [np.flatnonzero(movers & g) for g in (first, ~first)]
+    )
+    moves = [(side, column, group) for side, column in np.ndindex(2, edges.shape[2]) for group in groups]
     for turn in range(MOST_STEPS):
-        for side, column in np.ndindex(2, edges.shape[2]):
-            at = (side, slice(None), column)
+        for side, column, group in moves:
+            at = (side, group, column)
             room = (limits[at] - edges[at]) * outward[side]
-            leap = np.where(
-                growing[at] & (turn == DOUBLINGS) & (step[at] > 0), room, np.minimum(step[at], room)
-            )
-            if not (leap := np.maximum(leap, 0)).any():
-                step[at] = 0
-                continue
-            edges[at] += leap * outward[side]
-            failed = clashing(Boxes(edges[0], edges[1])) & (leap > 0)
-            edges[at] -= failed * leap * outward[side]
-            growing[at] &= ~failed
+            all_the_way = growing[at] & (turn == DOUBLINGS) & (step[at] > 0)
+            leap = np.maximum(np.where(all_the_way, room, np.minimum(step[at], room)), 0)
+            if leap.any():
+                edges[at] += leap * outward[side]
+                failed = clashing(Boxes(edges[0], edges[1]))[group] & (leap > 0)
+                edges[at] -= failed * leap * outward[side]
+                growing[at] &= ~failed
             step[at] = np.where(growing[at], 2 * leap, leap // 2)
         if not step.any():
             break

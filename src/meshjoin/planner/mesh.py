@@ -16,6 +16,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 DOUBTFUL = 0.25  # the quality given to a link that only one end, or only the map, speaks for
+CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 NO_PARENT = -1
 
@@ -111,5 +112,7 @@ def _shrink(heard: np.ndarray, length_m: np.ndarray) -> np.ndarray:
         mean = alike.mean()
         by_chance = mean * (1 - mean) / QUALITY_STEPS
         trust = max(0.15, 1 - by_chance / max(alike.var(), 1e-9))
-        heard[bins == number] = mean + trust * (alike - mean)
+        likely = mean + trust * (alike - mean)
+        # The planner picks whichever links look best, and so those that were lucky. Doubt is charged for.
+        heard[bins == number] = likely - CAUTION * trust * np.sqrt(likely * (1 - likely) / QUALITY_STEPS)
     return heard

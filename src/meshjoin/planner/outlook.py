@@ -23,7 +23,7 @@ class Reach(NamedTuple):
 
 NEAR = Reach(1.5, 1.3, 0)
 FAR = Reach(4, 2.2, 1)
-REMOTE = (Reach(30, 6, 6), Reach(12, 4, 3))
+REMOTE = (Reach(60, 12, 20), Reach(25, 6, 6), Reach(10, 3.5, 3))
 
 
 class Outlook:

@@ -17,10 +17,11 @@ from meshjoin.deployment import BASE
 from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, TRAIN_SHARE, LinkCost, frame_bits, link_cost
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 
-HORIZON_ROUNDS = 12
+HORIZON_ROUNDS = 8
 SOFTNESS = 0.15  # of the busiest node's round: nodes within about this much of the hottest also count
 ORDER_WORTH_MJ = 0.08 * HOTTEST_WORTH  # gain in a round that repays one order, with room for error
-FREE_ORDER_WORTH_MJ = 0.3  # the same, for a node that is being sent an order anyway
+ADDED_ORDER_WORTH_MJ = 2.5  # the same, for a node that is being sent an order anyway
+FIRST_ORDER_WORTH_MJ = 0.3  # and while the first tree is planned
 REROUTES = 6
 REROUTE_CANDIDATES = 14
 RESHUFFLED_NODES = 24
@@ -48,6 +49,7 @@ class Tree:
         battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
         self._weakness = np.median(battery_j) / battery_j
         self._past = spent_mj / HORIZON_ROUNDS
+        self._added_order_mj = ADDED_ORDER_WORTH_MJ
         self._links: dict[tuple[int, int], LinkCost] = {}
         self._carried = [0] * mesh.size
         self._energy = [0.0] * mesh.size
@@ -66,7 +68,7 @@ class Tree:
 
     def grow(self) -> None:
         """Improves the tree for as long as that helps, as if orders were free."""
-        everyone = range(1, self._mesh.size)
+        everyone, self._added_order_mj = range(1, self._mesh.size), FIRST_ORDER_WORTH_MJ
         for _ in range(5):
             self._reshuffle([node for node in everyone if self._carried[node]], everyone)
             self._reroute(everyone, 3 * REROUTES)
@@ -77,6 +79,8 @@ class Tree:
 
     def adjust(self, ordered: Collection[int]) -> None:
         """Makes the few changes that are worth an order. Nodes in `ordered` get one anyway."""
+        if len(ordered) > self._mesh.size // 4:  # the whole mesh is being told anyway
+            self._added_order_mj = FIRST_ORDER_WORTH_MJ
         self._reshuffle([node for node in sorted(ordered) if self._carried[node]], ordered)
         self._reroute(ordered, REROUTES)
         hottest = set(np.argsort(self._heat)[-RESHUFFLED_NODES // 3 :].tolist())
@@ -163,7 +167,7 @@ class Tree:
                 self._reach(n) > max(self._deepest, r) for (n, _), r in zip(moves, reach_before, strict=True)
             )
             gain = -math.inf if too_deep else -self._change()
-            gain -= sum(FREE_ORDER_WORTH_MJ if node in ordered else ORDER_WORTH_MJ for node, _ in moves)
+            gain -= sum(self._added_order_mj if node in ordered else ORDER_WORTH_MJ for node, _ in moves)
             for move in undo:
                 self._move(*move)
             if gain > best_gain:

@@ -36,6 +36,7 @@ CUTS_TRIED = 3
 HEADS_TRIED = 3  # shared among the cells of a group
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
 TAKEN_PRICE = 4  # two sites on one node share its memory
+CRAMPED_PRICE = 4  # a hub with too few neighbours spills, and then nothing is sifted
 UNREACHABLE_TRIES = 1e4
 SLOWED_BY_A_CELL = 0.2
 MOST_STRETCH = 2.5
@@ -106,7 +107,7 @@ class Siter:
         load_mj = sum((cell.inside_mj for cell in beside), np.zeros(self._mesh.size))
         taken = {holder for cell in beside for holder in cell.holders}
         for routed in parts:
-            heads = self._heads(routed, taken)[: max(1, polish * HEADS_TRIED // len(parts))]
+            heads = self._heads(shape, routed, taken)[: max(1, polish * HEADS_TRIED // len(parts))]
             options = [self._cell(shape, head, routed, taken, load_mj, polish) for head in heads]
             if cell := min(options, key=lambda option: self._worth(option, load_mj), default=None):
                 cells.append(cell)
@@ -150,9 +151,13 @@ class Siter:
             return one + other, parts + more_parts
         return whole, [routed]
 
-    def _heads(self, routed: np.ndarray, taken: set[int]) -> list[int]:
+    def _heads(self, shape: Shape, routed: np.ndarray, taken: set[int]) -> list[int]:
         pull = self._pull(routed) * self._price
         pull[list(taken)] *= TAKEN_PRICE
+        if shape == Shape.REGION:
+            mesh, needed = self._mesh, self._operands.holders_needed(shape, self._operands.partners(routed))
+            members = np.bincount(mesh.src[self._usable[mesh.dst]], minlength=mesh.size)
+            pull[1 + members < min(needed, MOST_HOLDERS)] *= CRAMPED_PRICE
         return [head for head in np.argsort(pull, kind="stable")[:HEADS_TRIED].tolist() if self._usable[head]]
 
     def _cell(

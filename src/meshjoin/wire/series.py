@@ -13,15 +13,16 @@ from typing import NamedTuple
 from meshjoin.deployment import Values
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unzigzag, zigzag
 from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.predictor import residuals_of, restore
 
 MAX_READINGS = 4_096
 MAX_COLUMNS = 32
 
 Reading = tuple[int, Values]
 
-# How a list of residuals is coded. Modes from _RICE up stand for Rice codes of order 0, 1, ...
-_ALL_ZERO, _SPARSE, _RICE, _WIDE_RICE = 0, 1, 2, 7
-_WIDE_ORDER = _WIDE_RICE - _RICE
+# How a list of residuals is coded. Two bits give a Rice code's order, or _RARE and one of the rest.
+_RARE = 3
+_ALL_ZERO, _SPARSE, _WIDE_RICE = 0, 1, 2  # then Rice codes of order _RARE, _RARE + 1, ...
 
 
 class Series(NamedTuple):
@@ -62,7 +63,7 @@ def encode(
         past = [values[column] for _, values in known]
         if not anchored:
             out.signed(past[0], 8)
-        _write_residuals(out, _residuals(past, [values[column] for _, values in fresh]))
+        _write_residuals(out, residuals_of(past, [values[column] for _, values in fresh]))
     return Series(out.bits, out.length)
 
 
@@ -86,7 +87,7 @@ def decode(
     else:
         known = readings = [(start_ms + parts.first_offset_ms, tuple(parts.firsts))]
     columns = [
-        _restore([values[column] for _, values in known], residuals)
+        restore([values[column] for _, values in known], residuals)
         for column, residuals in enumerate(parts.residuals)
     ]
     ts = known[-1][0]
@@ -94,18 +95,6 @@ def decode(
         ts += gap_ms
         readings.append((ts, values))
     return readings
-
-
-def _residuals(past: list[int], values: list[int]) -> list[int]:
-    return [value - previous for previous, value in zip([past[-1], *values], values, strict=False)]
-
-
-def _restore(past: list[int], residuals: list[int]) -> list[int]:
-    values, value = [], past[-1]
-    for residual in residuals:
-        value += residual
-        values.append(value)
-    return values
 
 
 def _usual(span_ms: int, cadence: Cadence) -> tuple[list[int], int]:
@@ -155,7 +144,7 @@ def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
         return
     codes = [zigzag(residual) for residual in residuals]
     if not any(codes):
-        out.put(_ALL_ZERO, 3)
+        _write_rare(out, _ALL_ZERO)
         return
     guess = (sum(codes) // len(codes)).bit_length()
     rice_bits, order = min(
@@ -163,18 +152,21 @@ def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
         for order in range(max(0, guess - 2), guess + 1)
     )
     runs = _zero_runs(codes)
-    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 3 < rice_bits:
-        out.put(_SPARSE, 3)
+    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 5 < rice_bits:
+        _write_rare(out, _SPARSE)
         out.golomb(len(runs) - 1)
         for run, code in runs:
             out.golomb(run, 2)
             out.golomb(code - 1)
         return
-    out.put(min(_RICE + order, _WIDE_RICE), 3)
-    if order >= _WIDE_ORDER:
-        out.golomb(order - _WIDE_ORDER, 1)
+    out.put(order, 2) if order < _RARE else _write_rare(out, _WIDE_RICE + order - _RARE)
     for code in codes:
         out.put(1 << order | code & (1 << order) - 1, (code >> order) + 1 + order)
+
+
+def _write_rare(out: BitWriter, mode: int) -> None:
+    out.put(_RARE, 2)
+    out.golomb(mode, 2)
 
 
 def _zero_runs(codes: list[int]) -> list[tuple[int, int]]:
@@ -189,7 +181,10 @@ def _zero_runs(codes: list[int]) -> list[tuple[int, int]]:
 
 def _read_residuals(source: BitReader, count: int) -> list[int]:
     residuals = [0] * count
-    mode = source.take(3) if count else _ALL_ZERO
+    if not count:
+        return residuals
+    order = source.take(2)
+    mode = source.count(2, 44) if order == _RARE else _WIDE_RICE
     if mode == _SPARSE:
         index = -1
         for _ in range(source.count(0, count) + 1):
@@ -198,7 +193,7 @@ def _read_residuals(source: BitReader, count: int) -> list[int]:
                 raise Malformed("residual beyond the series")
             residuals[index] = unzigzag(source.golomb() + 1)
     elif mode != _ALL_ZERO:
-        order = _WIDE_ORDER + source.count(1, 40) if mode == _WIDE_RICE else mode - _RICE
+        order += mode - _WIDE_RICE
         for index in range(count):
             high = source.zeros()
             residuals[index] = unzigzag(source.take(high + 1 + order) + (high - 1 << order))
