@@ -8,6 +8,7 @@ import pytest
 from meshjoin.planner import boxes as box
 from meshjoin.planner.bounds import Bounds, filter_only, ship_all
 from meshjoin.planner.outlook import Outlook
+from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
 from meshjoin.query.parse import parse
 from meshjoin.wire import band
@@ -54,15 +55,18 @@ class Rounds:
 def test_sources_that_the_new_bands_keep_quiet_cannot_match_each_other(where, seed):
     rounds, random = Rounds(where), Random(seed)
     levels, quiet = {station: int(TYPICAL[station, 0]) for station in (*GAUGES, *PROBES)}, 0
+    idle = 0  # rounds in which a source's readings matched nothing, so that it could have been quiet
     for _ in range(50):
         for station, level in levels.items():
             leap = random.randint(0, 1_000) if random.random() < 0.05 else level
             levels[station] = max(0, leap + random.randint(-6, 6))
         quiet += len(levels) - len(rounds.play(levels))
+        level = np.array([[levels.get(station, 0)] for station in range(8)])
+        idle += len(levels) - box.Pairs.of([rounds.join], 8).clashing(Boxes(level, level + 1)).sum()
         would_send = np.isin(range(8), list(rounds.senders(levels)))
         held = box.pick(would_send, box.empty((8, 1)), box.of_bands(rounds.bands, 1))
         assert not rounds.join.may_match(held, held, None).any(), rounds.bands
-    assert quiet > 50 and rounds.bands[RELAY] is None
+    assert quiet > max(50, 0.75 * idle) and rounds.bands[RELAY] is None
 
 
 def test_probes_sleep_under_dry_gauges_wake_for_rain_and_sleep_again():

@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshjoin.deployment import VALUE_MIN
+from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.planner import boxes as box
 from meshjoin.query.join import Join
 from meshjoin.query.parse import parse
@@ -16,14 +16,15 @@ ANY = box.unbounded((3, 1))
 
 def widened(gauge, probe, movers, limit=ANY):
     boxes = box.of_bands([(), (gauge,), (probe,)], 1)
-    wider = box.widen(boxes, np.isin(range(3), movers), limit, PAIRS.clashing)
+    wider = box.widen(boxes, np.isin(range(3), movers), limit, PAIRS.clashing, np.arange(3) == GAUGE)
     return [box.band_of(wider, station, 1)[0] for station in (GAUGE, PROBE)]
 
 
 @given(st.lists(st.integers(-2_000, 2_000), min_size=4, max_size=4, unique=True).map(sorted))
 def test_partners_that_widen_together_keep_what_they_had_and_never_meet(edges):
     gauge, probe = widened(tuple(edges[:2]), tuple(edges[2:]), [GAUGE, PROBE])
-    assert gauge[0] <= edges[0] and edges[1] <= gauge[1] < probe[0] <= edges[2] and edges[3] <= probe[1]
+    assert edges[1] <= gauge[1] < probe[0] <= edges[2]
+    assert (gauge[0], probe[1]) == (VALUE_MIN, VALUE_MAX), "an edge that faces away can go all the way"
 
 
 def test_a_lone_mover_takes_the_room_up_to_its_partner():

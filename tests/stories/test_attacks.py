@@ -11,6 +11,7 @@ from meshjoin.wire import packet, series
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.duty import Feed, Hold, Match, Role, Timing, encode_duty
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.seal import COUNTS_PER_MS, FRESH_MS
 from tests.node.census import overdrafts
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
 
@@ -49,14 +50,17 @@ ATTACKS = {
 def test_frames_from_an_outsider_are_dropped_and_counted_and_change_nothing(attack):
     mesh, untouched, random, recorded = stormy_mesh(), stormy_mesh(), Random(1), []
     mesh.simulation.eavesdrop(recorded.append)
-    injected = 0
+    injected = retries = 0
     for quiet_s in range(325, 720, 60):
         mesh.run_to(quiet_s)
-        latest = {frame[:2]: frame.counter for frame in sorted(recorded)}  # a copy of that is only a retry
-        for frame in (f for f in recorded if f.dst != BROADCAST and f.counter < latest[f[:2]]):
+        latest = {frame[:2]: frame.counter for frame in sorted(recorded)}
+        fresh_from = (1000 * quiet_s - FRESH_MS) * COUNTS_PER_MS
+        for frame in [f for f in recorded if f.dst != BROADCAST]:
             mesh.simulation.inject_frame(frame.dst, ATTACKS[attack](frame, random))
             injected += 1
-    assert rejected(mesh) - rejected(untouched.run_to(quiet_s)) == injected > 100
+            # A fresh copy of a link's latest frame is what a lost acknowledgement causes: dropped uncounted.
+            retries += attack == "replayed" and fresh_from <= frame.counter == latest[frame[:2]]
+    assert rejected(mesh) - rejected(untouched.run_to(quiet_s)) == injected - retries > 100
     assert outcome(mesh) == outcome(untouched)
 
 
@@ -154,7 +158,7 @@ def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
     while mesh.now_s < 480:
         mesh.run_to(mesh.now_s + insider.random.random() / 2)
         insider.say(*insider.random.sample(nodes, 2), insider.nonsense())
+        assert not any(overdrafts(mesh.node(node)) for node in nodes[1:])
     mesh.run_to(660)
-    # The census counts the numbers of a half-received duty's parts, which a buffer would not store.
-    assert all(overdrafts(mesh.node(node)).keys() <= {"duty"} for node in nodes[1:])
+    assert not any(overdrafts(mesh.node(node)) for node in nodes[1:])
     assert mesh.reports(540), "the base has stopped reporting"

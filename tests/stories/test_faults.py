@@ -28,11 +28,11 @@ def test_a_storm_is_reported_complete_and_dry_weather_empty():
     assert mesh.story_of(390) == [complete(rows=0)]
 
 
-def test_a_dead_relay_is_routed_around():
+@pytest.mark.parametrize("relay", [1, 2, 3, 4])
+def test_a_dead_relay_is_routed_around(relay):
     mesh = columns_of("base", "relay relay", "relay relay", "rain soil").running(FLASH_FLOOD)
     mesh.measure(**STORM)
-    relays = {mesh.run_to(359).parent_of(source) for source in (5, 6)} & {3, 4}
-    mesh.fault("crash", min(relays))
+    mesh.run_to(359).fault("crash", relay)
     mesh.keeps_every_promise()
     assert [mesh.story_of(start_s) for start_s in range(300, 720, 30)] == [[complete(rows=9)]] * 14
 

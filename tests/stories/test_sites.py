@@ -8,12 +8,12 @@ from meshjoin.deployment import Hardware
 from meshjoin.wire.messages import ROUTED, STORED, Leg
 from tests.stories.mesh import WETTER, Mesh, complete, deployment_of
 
-GAUGES, WET_PROBE, DRY_PROBE = range(5, 8), 8, 9
+GAUGES, WET_PROBE, DRY_PROBE = range(5, 9), 9, 10
 BURST_S = 300, 420
 
 
 def cluster(strategy, declared_burst=20):
-    """Three gauges that burst to twenty times their rate, among nodes with room for one of them."""
+    """Four gauges that burst to twenty times their rate, among nodes with room for one of them."""
     columns = "base", "relay relay", "relay relay", "rain " * len(GAUGES) + "soil soil"
     deployment = deployment_of(*columns, burst=20, hardware=Hardware(ram_bytes=2_900))
     mesh = Mesh(deployment).bursting(*BURST_S)
@@ -62,13 +62,13 @@ def test_a_path_that_overflows_sends_the_excess_and_the_routed_operand_on_unjoin
 
 
 def test_after_the_storm_the_first_node_of_the_path_holds_everything_again():
-    mesh, used = cluster("path"), {"storm": set(), "after": set()}
+    mesh, used, heads = cluster("path"), {"storm": set(), "after": set()}, {}
     for phase, from_s in (("storm", 359), ("after", 539)):
-        mesh.run_to(from_s)
+        heads[phase] = mesh.run_to(from_s).site()[0]
         mesh.simulation.run_until(
             (from_s + 60) * 1000, lambda p=phase: used[p].update(holders_with_tuples(mesh))
         )
-    assert len(used["storm"]) >= 3 and used["after"] == {mesh.site()[0]}
+    assert len(used["storm"]) >= 3 and used["after"] == {heads["after"]}
     mesh.keeps_every_promise()
 
 
