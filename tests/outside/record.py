@@ -1,0 +1,71 @@
+"""What the clients sent and got back, and what was done to the mesh meanwhile.
+
+A record is a folder: `scenario/`, `record.jsonl` with one event to a line, and `rows/N.parquet`, which
+holds report N's rows exactly as they were first downloaded. The checker reads nothing else.
+
+    outage   a fault. It began between `start_ms[0]` and `start_ms[1]`, and ended within `end_ms`
+    order    a change to a query: when it was sent and answered, the answer, and the query afterwards
+    report   an event of the stream, and which `client` got it
+    rows     a digest of a report's rows, each time that they were downloaded
+    head     the newest report's number, asked for once the clock had shown `now_ms`
+    denial   the answer to a request that has to be turned away
+    listing  the queries, at the `first` and at the `last`
+    end      all reports as they were read back at last, the nodes' memory, and what the run logged
+"""
+
+import json
+import threading
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import pyarrow.parquet
+
+Event = dict[str, Any]
+Row = tuple[Any, ...]
+
+EVENTS_NAME = "record.jsonl"
+
+
+class Pen:
+    """Writes a record, for any number of threads."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._lock = folder, threading.Lock()
+        (folder / "rows").mkdir()
+
+    def note(self, event: str, **fields: object) -> None:
+        with self._lock, (self._folder / EVENTS_NAME).open("a") as file:
+            print(json.dumps({"event": event, **fields}), file=file)
+
+    def keep_rows(self, report: int, parquet: bytes) -> None:
+        (self._folder / "rows" / f"{report}.parquet").write_bytes(parquet)
+
+
+@dataclass
+class Record:
+    scenario: Path
+    events: dict[str, list[Event]]
+    rows: dict[int, list[Row]]
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        events = defaultdict(list)
+        for event in map(json.loads, (folder / EVENTS_NAME).read_text().splitlines()):
+            events[event["event"]].append(event)
+        rows = {int(path.stem): _read_rows(path) for path in (folder / "rows").iterdir()}
+        return cls(folder / "scenario", events, rows)
+
+    @property
+    def end(self) -> Event:
+        return self.events["end"][0]
+
+    @property
+    def reports(self) -> list[Event]:
+        return self.end["reports"]
+
+
+def _read_rows(path: Path) -> list[Row]:
+    columns = pyarrow.parquet.read_table(path).columns
+    return list(zip(*(column.to_pylist() for column in columns), strict=True))

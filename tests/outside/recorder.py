@@ -1,0 +1,140 @@
+"""Generates a storm, runs it with real processes, sets the clients and the saboteur on it, and records.
+
+The system is met only through its command and its API. The run is given a very long drain and is
+stopped from here, so that however slow the clients are, they can read everything back.
+"""
+
+import re
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from tests.outside import clients
+from tests.outside.api import RETRY_S, Api
+from tests.outside.record import Event, Pen
+from tests.outside.saboteur import Saboteur
+
+MESHJOIN = (sys.executable, "-m", "meshjoin.cli.main")
+WARMUP_S, LAST_FAULT_S, DURATION_S = 240, 1_000, 1_500
+SETTLE_MS = 610_000  # after the last fault: a little more than the 600 s in which all must be caught up
+DRAIN_MS = 90_000
+SPARE_QUERIES = 18
+WATCHED = "flash_flood"
+
+
+@dataclass(frozen=True)
+class Trial:
+    seed: int
+    nodes: int
+    speed: float
+    queries: int = 16
+    operators: int = 4
+    strategy: str = "auto"
+    weather: str = "storm"
+    long_stop: bool = True  # a SIGSTOP that outlasts the clock's patience, which takes 20 real seconds
+
+
+def record(trial: Trial, folder: Path) -> None:
+    texts, pen = _generate(trial, folder), Pen(folder)
+    with _running(trial, folder) as pid:
+        api = Api(folder / "run")
+        api.wait_until(WARMUP_S * 1000 // 4)
+        pen.note("listing", when="first", queries=api.get("/queries"))
+        clients.try_the_doors(api, pen, WATCHED)
+        _play(trial, api, pen, folder, pid, texts)
+        pen.note("listing", when="last", queries=api.get("/queries"))
+        reports = _read_back(api, pen)
+        memory, now_ms = api.get("/emulator")["memory"], api.now_ms()
+    failures = folder / "run" / "failures.log"
+    pen.note("end", now_ms=now_ms, reports=reports, memory=memory,
+             failures=failures.read_text() if failures.exists() else "")  # fmt: skip
+
+
+def _generate(trial: Trial, folder: Path) -> list[str]:
+    """Returns statements for the operators: every part of the SQL, on the same map."""
+    common = f"--preset storm --seed {trial.seed} --nodes {trial.nodes} --warmup-s {WARMUP_S}"
+    for name, more in (
+        ("scenario", f"--queries {trial.queries}"),
+        ("spare", f"--queries {SPARE_QUERIES} --workload varied --repeated-rows"),
+    ):
+        options = f"{common} --duration-s {DURATION_S} --weather {trial.weather} {more}".split()
+        subprocess.run(
+            [*MESHJOIN, "scenario", "new", folder / name, *options], check=True, capture_output=True
+        )
+    manifest = folder / "scenario" / "scenario.toml"
+    manifest.write_text(re.sub(r"drain_s = \d+", "drain_s = 36000", manifest.read_text()))
+    return [text.strip() for text in (folder / "spare" / "queries.sql").read_text().split(";")[:-1]]
+
+
+@contextmanager
+def _running(trial: Trial, folder: Path) -> Iterator[int]:
+    options = f"--speed {trial.speed} --strategy {trial.strategy}".split()
+    command = [*MESHJOIN, "run", str(folder / "scenario"), "--out", str(folder / "run"), *options]
+    with (folder / "run.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            while not (folder / "run" / "api.json").exists():
+                if process.poll() is not None:
+                    raise ChildProcessError(f"the run did not start: see {log.name}")
+                time.sleep(RETRY_S)
+            yield process.pid
+        finally:
+            process.terminate()
+
+
+def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[str]) -> None:
+    def dice(name: str) -> Random:
+        return Random(f"{trial.seed}/{name}")
+
+    def operator(name: str) -> clients.Operator:
+        return clients.Operator(api, pen, name, dice(name).sample(texts, len(texts)), dice(name))
+
+    saboteur = Saboteur(api, pen, folder, pid, operator("doomed"), dice("faults"))
+    over = threading.Event()
+
+    def harm_then_heal() -> None:
+        saboteur.work(WARMUP_S * 1000, LAST_FAULT_S * 1000, trial.long_stop)
+        ends_ms = [api.later_ms(), *(fault["end_ms"] or 0 for fault in api.get("/emulator")["faults"])]
+        api.wait_until(max(max(ends_ms) + SETTLE_MS, DURATION_S * 1000 + DRAIN_MS))
+        saboteur.kill_the_base()  # so that all is read back from its disk
+        over.set()
+
+    shifts_ms = WARMUP_S * 1000 // 2, (DURATION_S - 100) * 1000
+    jobs: list[Callable[[], None]] = [
+        harm_then_heal,
+        *(partial(operator(f"desk_{n}").work, *shifts_ms) for n in range(trial.operators)),
+        partial(clients.Watcher(api, pen, "steady").work, over),
+        partial(clients.Watcher(api, pen, "restless", restless=dice("restless")).work, over),
+        partial(clients.Watcher(api, pen, "choosy", WATCHED, dice("choosy")).work, over),
+        partial(clients.collect_rows, api, pen, over),
+        partial(clients.watch_the_head, api, pen, over),
+    ]
+    _together(jobs, [over, api.given_up])
+
+
+def _together(jobs: Sequence[Callable[[], None]], alarms: list[threading.Event]) -> None:
+    """If one job fails, the alarms end the others."""
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        try:
+            for future in wait([pool.submit(job) for job in jobs], return_when=FIRST_EXCEPTION).done:
+                future.result()
+        except BaseException:
+            for alarm in alarms:
+                alarm.set()
+            raise
+
+
+def _read_back(api: Api, pen: Pen) -> list[Event]:
+    reports: list[Event] = []
+    while page := api.get("/reports", after=reports[-1]["report"] if reports else 0):
+        reports += page
+    for report in reports:
+        clients.download(api, pen, report["report"])
+    return reports

@@ -1,0 +1,87 @@
+"""Which text ran under which id, and over which span, going by the changes that the base confirmed.
+
+The base says when it took each change. That is believed only if it lies between the moment when the
+request was sent and the moment when it was answered.
+"""
+
+from dataclasses import dataclass
+
+from tests.outside.outages import Outages
+from tests.outside.record import Event, Record
+from tests.outside.truth import Question
+
+INSTALL_MS = 120_000
+STATE_AFTER = {
+    "add": "running",
+    "replace": "running",
+    "resume": "running",
+    "pause": "paused",
+    "drop": "dropped",
+}
+
+
+@dataclass
+class Term:
+    """One text's time in office. Replacing or resuming a query begins a new one."""
+
+    question: Question
+    from_ms: int
+    until_ms: int
+
+    @property
+    def owed_starts_ms(self) -> list[int]:
+        return list(range(self.from_ms, self.until_ms - self.question.size_ms + 1, self.question.advance_ms))
+
+
+class Terms:
+    def __init__(self, record: Record, outages: Outages) -> None:
+        self.by_id: dict[int, Term] = {}
+        self.breaches: list[str] = []
+        self._settings = outages.settings
+        first, last = ({query["name"]: query for query in e["queries"]} for e in record.events["listing"])
+        for sql in (record.scenario / "queries.sql").read_text().split(";")[:-1]:
+            question = Question(sql)
+            self._begin(question, first[question.name], 0, 0)
+        for order in record.events["order"]:
+            self._follow(order)
+        expected = first | {o["name"]: o["after"] for o in record.events["order"] if o["status"] < 300}
+        self.breaches += [
+            f"{name} was confirmed as {_gist(query)}, and ended as {_gist(last.get(name, {}))}"
+            for name, query in expected.items()
+            if _gist(query) != _gist(last.get(name, {}))
+        ]
+
+    def _follow(self, order: Event) -> None:
+        name, verb, after = order["name"], order["verb"], order["after"]
+        if order["status"] >= 300:
+            self.breaches.append(f"a proper {verb} of {name} got {order['status']}: {order['answer']}")
+            return
+        if after.get("state") != STATE_AFTER[verb]:
+            self.breaches.append(f"after a confirmed {verb}, {name} is {after.get('state')}")
+            return
+        earlier = [term for term in self.by_id.values() if term.question.name == name]
+        if STATE_AFTER[verb] == "running":
+            question = Question(order["sql"]) if order["sql"] else earlier[-1].question
+            until_ms = self._begin(question, after, order["sent_ms"], order["answered_ms"]).from_ms
+        else:
+            until_ms = after["dropped_ms"]
+            self._in_time(name, until_ms, order["sent_ms"], order["answered_ms"])
+        for term in earlier:
+            term.until_ms = min(term.until_ms, until_ms)
+
+    def _begin(self, question: Question, query: Event, sent_ms: int, answered_ms: int) -> Term:
+        if (query["sql"].strip(" \n;"), query["state"]) != (question.sql, "running"):
+            self.breaches.append(f"{question.name} is not running the text that was sent")
+        self._in_time(question.name, query["submitted_ms"], sent_ms, answered_ms)
+        ready_ms = max(self._settings["warmup_s"] * 1000, query["submitted_ms"] + INSTALL_MS)
+        from_ms = ready_ms + -ready_ms % question.advance_ms
+        term = self.by_id[query["query_id"]] = Term(question, from_ms, self._settings["duration_s"] * 1000)
+        return term
+
+    def _in_time(self, name: str, taken_ms: int, sent_ms: int, answered_ms: int) -> None:
+        if not sent_ms <= taken_ms <= answered_ms:
+            self.breaches.append(f"a change to {name} is dated {taken_ms}, not in {sent_ms}-{answered_ms}")
+
+
+def _gist(query: Event) -> list[object]:
+    return [query.get(key) for key in ("query_id", "state", "sql", "submitted_ms", "dropped_ms")]
