@@ -14,6 +14,7 @@ import numpy as np
 from meshjoin.deployment import BASE
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
+from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, days_left, full_bits, spread_mj, tree_mj
 from meshjoin.planner.mesh import Mesh, depths, positions, route
@@ -26,6 +27,7 @@ ENERGY_MARGIN = 1.9  # history shows neither a sensor's noise nor how often its 
 NEAR_MISSES = 2  # a source is near enough to matching to be sent this many times as often as history says
 WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
 COLLECTING_SHARE = 0.23  # of a tick. Beyond it, rounds began to miss their deadlines
+PIECEMEAL_COST = 1.25  # for a source whose round is too long for one claim
 BURST_VALUE_BITS = 5
 QUEUE_REFILLS = 15  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
@@ -132,8 +134,11 @@ def _energy(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Obje
 
 
 def _air(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
-    tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
-    bits = in_any([profile.sends for profile in profiles]) * full_bits(mesh.deployment, tick_ms)
+    deployment, tick_ms = mesh.deployment, Cadence.of(mesh.deployment.settings).tick_ms
+    tables = deployment.settings.tables.values()
+    in_pieces = {t.name for t in tables if 2 * tick_ms / t.period_ms * len(t.columns) > PIECE_VALUES}
+    cost = [PIECEMEAL_COST if station.kind in in_pieces else 1 for station in deployment.stations]
+    bits = in_any([profile.sends for profile in profiles]) * full_bits(deployment, tick_ms) * cost
     worst_bits = bits[np.argsort(bits.sum(axis=1))[round(WORST_WEATHER * (len(bits) - 1))]]
     needed_ms, available_ms = collect_ms(mesh, parent, worst_bits), COLLECTING_SHARE * tick_ms
     if needed_ms <= available_ms:

@@ -41,7 +41,8 @@ class Inside:
     cpu_s: float
     peak_mib: float = math.nan
     admit_s: float = math.nan  # for the last query submitted
-    plan_s: float = math.nan  # the base's longest step, which is its first plan or a later re-plan
+    first_plan_s: float = math.nan  # from nothing, at start-up
+    replan_s: float = math.nan  # the base's longest step after that
     place: str = ""  # of the first query, at the last forecast
     predicted_mw: float = math.nan  # all radios together: the mean of the forecasts
     always_sited: bool = False
@@ -103,7 +104,7 @@ class Case:
 
 
 class TimedBase(Base):
-    admit_s = plan_s = 0.0
+    admit_s = first_plan_s = replan_s = 0.0
 
     def submit(self, *args: Any, **kwargs: Any) -> Decision:
         began_s = time.process_time()
@@ -112,9 +113,12 @@ class TimedBase(Base):
         return decision
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
-        began_s = time.process_time()
+        began_s, had_a_plan = time.process_time(), self.steering.rollout.commissioned
         super().on_timer(now_ms, battery_mj)
-        self.plan_s = max(self.plan_s, time.process_time() - began_s)
+        if had_a_plan:
+            self.replan_s = max(self.replan_s, time.process_time() - began_s)
+        else:
+            self.first_plan_s = time.process_time() - began_s
 
 
 def worst_hour_delays_s(reports: Sequence[Report]) -> tuple[float, float]:
@@ -144,7 +148,9 @@ def _simulate_here(scenario: Scenario, out: Path, strategy: str, forecasts: bool
     simulation.run_until(settings.finish_ms)
     simulation.finish()
     cpu_s, predicted_mw = time.process_time() - began_s, float(np.mean(forecasts_mw or math.nan))
-    return Inside(cpu_s, math.nan, base.admit_s, base.plan_s, place, predicted_mw, all(sited))
+    return Inside(
+        cpu_s, math.nan, base.admit_s, base.first_plan_s, base.replan_s, place, predicted_mw, all(sited)
+    )
 
 
 def _simulate_apart(scenario: Scenario, out: Path, strategy: str, source: Path) -> Inside:

@@ -39,11 +39,11 @@ def growth_jobs(options: Options) -> dict[Recipe, Case]:
 def growth_exhibits(outcomes: Mapping[Recipe, Figures]) -> Iterator[Exhibit]:
     yield Table(
         "Growth, in a storm",
-        ["nodes", "queries", "radio mW a node", "hottest mW", "days", "admitting, s", "planning, s",
-         "times real time", "complete at first", "p99 s", "promises"],
+        ["nodes", "queries", "radio mW a node", "hottest mW", "days", "admitting, s",
+         "first plan, s", "re-plan, s", "times real time", "complete at first", "p99 s", "promises"],
         [
             [recipe.nodes, recipe.queries - 1, float(f.radio_mw.mean()), f.hottest_mw, f.days,
-             f.inside.admit_s, f.inside.plan_s, _speed(recipe, f),
+             f.inside.admit_s, f.inside.first_plan_s, f.inside.replan_s, _speed(recipe, f),
              f"{f.complete_share:.1%}", f.delay_p99_s, f.promises]
             for recipe, f in outcomes.items()
         ],
@@ -71,7 +71,8 @@ def speed_exhibits(outcomes: Mapping[Recipe, Figures]) -> Iterator[Exhibit]:
             ],
             ["its peak memory, MiB", command.inside.peak_mib, "under 2,048"],
             ["admit one more query, s", usual.inside.admit_s, "under 1"],
-            ["longest plan or re-plan, s", usual.inside.plan_s, "under 5"],
+            ["longest re-plan while running, s", usual.inside.replan_s, "under 5"],
+            ["the first plan, from nothing, s", usual.inside.first_plan_s, "under 5"],
         ],
     )
 

@@ -25,6 +25,7 @@ from meshjoin.scenario.generate.recipe import Recipe, Shape, Weather, Workload
 CASES = {"energy": 120, "air time": 50, "memory": 50}
 QUICK_SHRINK = 30
 SPARE = 0.8
+MOST_TIMES_FASTER = 40  # rows grow with its square, and each has to be verified
 BATTERY_RANGE = (0.6, 1.5)  # times what the run turns out to need
 WEATHERS = (Weather.DRY, Weather.STORM, Weather.STORM, Weather.FRONT, Weather.STEADY)
 
@@ -48,7 +49,8 @@ class NearLimit:
 
     @property
     def effort(self) -> float:
-        return self.case().effort
+        case = self.case()
+        return case.effort * (case.edit.times if isinstance(case.edit, Faster) else 1)
 
     def case(self) -> Case:
         dice = Random(f"{self.budget} {self.seed}")
@@ -76,7 +78,8 @@ class NearLimit:
             radio = Radio(bitrate=dice.choice((9_600, 20_000)))
             recipe = replace(recipe, radio=radio, weather=dice.choice(WEATHERS[2:4]), workload=Workload.FLOOD)
             recipe = replace(recipe, shape=dice.choice((Shape.GORGE, Shape.REGIONS)))
-            return Case(recipe, edit=Faster(round(radio.bitrate / recipe.nodes / dice.uniform(4, 14))))
+            times = round(radio.bitrate / recipe.nodes / dice.uniform(4, 14))
+            return Case(recipe, edit=Faster(min(times, MOST_TIMES_FASTER)))
         hardware = Hardware(ram_bytes=round(SMALLEST_RAM_BYTES / SPARE * 3 ** dice.random()))
         recipe = replace(recipe, hardware=hardware, weather=Weather.CLOUDBURST, burst=dice.randint(5, 60))
         return Case(replace(recipe, workload=Workload.FLOOD, shape=Shape.REGIONS), edit=with_own_history)
