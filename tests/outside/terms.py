@@ -32,6 +32,11 @@ class Term:
     def owed_starts_ms(self) -> list[int]:
         return list(range(self.from_ms, self.until_ms - self.question.size_ms + 1, self.question.advance_ms))
 
+    def give_way_to(self, successor: "Term") -> None:
+        """It still owes the windows that start before its successor's first, so no moment is left out."""
+        starts_ms = [start_ms for start_ms in self.owed_starts_ms if start_ms < successor.from_ms]
+        self.until_ms = starts_ms[-1] + self.question.size_ms if starts_ms else self.from_ms
+
 
 class Terms:
     def __init__(self, record: Record, outages: Outages) -> None:
@@ -62,12 +67,13 @@ class Terms:
         earlier = [term for term in self.by_id.values() if term.question.name == name]
         if STATE_AFTER[verb] == "running":
             question = Question(order["sql"]) if order["sql"] else earlier[-1].question
-            until_ms = self._begin(question, after, order["sent_ms"], order["answered_ms"]).from_ms
+            successor = self._begin(question, after, order["sent_ms"], order["answered_ms"])
+            if verb == "replace":
+                earlier[-1].give_way_to(successor)
         else:
-            until_ms = after["dropped_ms"]
-            self._in_time(name, until_ms, order["sent_ms"], order["answered_ms"])
-        for term in earlier:
-            term.until_ms = min(term.until_ms, until_ms)
+            self._in_time(name, after["dropped_ms"], order["sent_ms"], order["answered_ms"])
+            for term in earlier:
+                term.until_ms = min(term.until_ms, after["dropped_ms"])
 
     def _begin(self, question: Question, query: Event, sent_ms: int, answered_ms: int) -> Term:
         if (query["sql"].strip(" \n;"), query["state"]) != (question.sql, "running"):

@@ -48,7 +48,7 @@ class Desk:
         self, now_ms: int, sql: str, submitted_ms: int | None = None, replace: bool = False
     ) -> Decision:
         """Submitting a running query again changes nothing. With `replace`, a running query of the same
-        name goes on until the first window of the new one, and goes on for good if that is refused."""
+        name owes every window that starts before the new one's first, or goes on if that is refused."""
         catalogue = self._catalogue
         record = self._record(sql, now_ms if submitted_ms is None else submitted_ms)
         known = catalogue.latest(record.name)
@@ -63,8 +63,8 @@ class Desk:
         with self._store.transaction():
             if entry and running:
                 old = catalogue.entry(running.id).join.query
-                overlap_ms = max(0, old.size_ms - old.advance_ms)  # its last windows end after the change
-                catalogue.update(running._replace(dropped_ms=entry.next_start_ms + overlap_ms))
+                last_start_ms = (entry.next_start_ms - 1) // old.advance_ms * old.advance_ms
+                catalogue.update(running._replace(dropped_ms=last_start_ms + old.size_ms))
             catalogue.add(record, entry)
             if entry and record.submitted_ms < now_ms:
                 self._shorten_rounds(now_ms)
