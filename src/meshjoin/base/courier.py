@@ -35,8 +35,8 @@ HURRIED_FRAMES = 2
 LONGEST_ASK_MS = 1_200_000
 NOTE_BITS = 60
 CLAIM_BITS = 25
-MANY_ORDERS = 60  # so many would crowd one cheap route, so they follow the balanced tree
-HIGHEST_PRICE = 6.0
+MANY_ORDERS = 120  # so many would crowd one cheap route, so they follow the balanced tree
+HIGHEST_PRICE = 16.0
 
 
 class _Sent(NamedTuple):
@@ -226,7 +226,8 @@ class Courier:
         if many:
             cost = mesh.tries * np.where(parent[mesh.dst] == mesh.src, 0.6, 1.0)
         else:
-            cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE))
+            # An order that fails costs far more than its retries, so poor links count for more than those.
+            cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
         return self._reach.routes(now_ms, cost, parent, muster)
 
     def _charge(self, now_ms: int, parent: np.ndarray, orders: dict[int, Order], bits: np.ndarray) -> None:
