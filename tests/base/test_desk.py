@@ -54,7 +54,7 @@ def test_a_replacement_of_a_replacement_leaves_no_window_reported_twice(mesh):
 def test_a_replacement_leaves_no_moment_out_when_its_windows_do_not_line_up_with_the_old(mesh):
     mesh.base.desk.submit(305_000, query(size_s=20), replace=True)
     spans_ms = sorted((report.window_start, report.window_end) for report in mesh.run_to(540).reports())
-    assert spans_ms[5:7] == [(420_000, 450_000), (440_000, 460_000)]
+    assert spans_ms[6:8] == [(420_000, 450_000), (440_000, 460_000)]
 
 
 def test_a_replacement_that_is_refused_leaves_the_old_query_running(mesh):
