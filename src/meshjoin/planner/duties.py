@@ -62,20 +62,18 @@ def _predicate(join: Join, stored_side: int, cell: Cell) -> Expr:
 
 
 def _holds(deployment: Deployment, cell: Cell, slots: Sequence[int]) -> dict[int, Hold]:
-    stored, routed = (set(sources) for sources in cell.sources)
     relevant = [
         (join.query, _predicate(join, side, cell), side)
         for join, side in zip(cell.joins, cell.stored_sides, strict=True)
-        if not routed.isdisjoint((join.right, join.left)[side].tolist())
+        if cell.serves(join)
     ]
     columns = static_columns_of(*(predicate for _, predicate, _ in relevant))
     matches = tuple(
         Match(compile_predicate(predicate, columns), side == 0, query.size_ms, query.advance_ms)
         for query, predicate, side in relevant
     )
-    statics = {
-        slots[station]: cell.joins[0].static_row(station, columns) for station in sorted(stored | routed)
-    }
+    sources = sorted({*cell.sources[0], *cell.sources[1]})
+    statics = {slots[station]: cell.joins[0].static_row(station, columns) for station in sources}
     hold = Hold(matches, statics, Budget.of(deployment.settings.hardware.ram_bytes).tuples_bytes)
     nodes = [deployment.stations[station].node for station in cell.holders]
     if cell.shape == Shape.REGION:

@@ -47,6 +47,13 @@ class Cell:
     outbound_bits: float = field(compare=False, default=0)  # from its last holder to the base
     overflows: bool = field(compare=False, default=False)
 
+    def serves(self, join: Join) -> bool:
+        """Whether it has any pair of this query. A cell is cut for a whole group, so it may have none."""
+        if join not in self.joins:
+            return False
+        routed = (join.right, join.left)[self.stored_sides[self.joins.index(join)]]
+        return bool(np.isin(self.sources[1], routed).any())
+
 
 def traffic_of(cells: Sequence[Cell], stations: int) -> tuple[np.ndarray, Traffic]:
     """By station: what a round of these cells costs up to their sites, and what then goes to the base."""

@@ -18,5 +18,10 @@ class Strategy(StrEnum):
     REGION = "region"
 
     @property
+    def is_baseline(self) -> bool:
+        """Everything is joined at the base, and bands take no account of a source's partners."""
+        return self in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
+
+    @property
     def shape(self) -> Shape | None:
         return Shape(self.value) if self.value in tuple(Shape) else None

@@ -139,12 +139,7 @@ class Backend:
 
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     counts = {"incomplete_windows": base.reporter.incomplete_windows, "rejected_frames": base.rejected_frames}
-    status = base.desk.status(now_ms)
-    in_cells = {node for cell in status["cells"] for node in (*cell["stored"], *cell["routed"])}
-    for node in status["nodes"]:
-        if node["state"] == "dormant" and node["node"] in in_cells:  # silent only toward the base
-            node["state"] = "joining"
-    return status | counts
+    return base.desk.status(now_ms) | counts
 
 
 def _state(record: QueryRecord) -> schemas.QueryState:
