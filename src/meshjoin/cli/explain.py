@@ -96,7 +96,10 @@ def _show(explanation: Explanation, analyze: bool) -> None:
         return
     print(f"Place    {plan.place}: joined {PLACES.get(plan.place, 'inside the mesh')}")
     print(f"Pairs    {plan.pairs:,} pairs of sources, in rounds of {plan.round_ms / 1000:g} s")
-    print(f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without")
+    print(
+        f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without"
+        + ("" if plan.place == "bounds" else ", if every query were joined behind bands instead")
+    )
     _show_cells(plan)
     _show_costs("Expected over the season, for this query alone", plan, plan.place)
     if analyze and plan.measured:

@@ -223,7 +223,9 @@ class Plan(Costs):
     pairs: int
     round_ms: int
     season_days_without: Days
-    season_days_with: Days
+    season_days_with: Days = Field(
+        description="Both suppose every query behind bands, whatever the strategy."
+    )
     measured: Costs | None = Field(None, description="From the rounds that have run, once there are some.")
 
 

@@ -22,6 +22,7 @@ export function planView(plan) {
       figure(number(plan.season_days_with), "days with it"),
       figure(number(plan.season_days_without), "days without"),
     ),
+    plan.place !== "bounds" && h("p.faint", "These days suppose that every query is joined behind bands instead."),
     costDays < 0.05 &&
       h("p.faint", "It adds nothing at the weakest node: queries share the readings that they need."),
     section(
