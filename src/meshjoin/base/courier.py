@@ -31,6 +31,7 @@ SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
 BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
+OVER_FENCES_MS = 25_000  # this near a deadline, feeling along the edge is too slow
 HURRIED_FRAMES = 2
 LONGEST_ASK_MS = 1_200_000
 NOTE_BITS = 60
@@ -103,29 +104,19 @@ class Courier:
 
         There is a deadline as long as some window awaits its first report.
         """
-        live = deadline_ms is not None
-        reach, awaited = self._reach, self._awaited().keys()
-        issued_ms = now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
-        asked = {station for station, spans in needs.items() if spans} - awaited
-        pings = reach.worth_a_ping(now_ms) - awaited
+        live, issued_ms = deadline_ms is not None, now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
         # When something has gone wrong, short packets that carry nothing else cross the mesh soonest.
-        hurry = live and bool(
-            muster.collecting or (muster.silent | muster.asked | reach.doubted)[list(needs)].any()
-        )
-        owed = set[int]()
-        round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
-        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asked or not live))):
-            owed = self._rollout.owed - awaited - reach.in_the_way(now_ms)
-        if issued_ms <= self._issued_ms or not (asked or pings or owed):
+        trouble = muster.collecting or (muster.silent | muster.asked | self._reach.doubted)[list(needs)].any()
+        hurry = live and bool(trouble)
+        wishes = self._wishes(now_ms, needs, live, hurry, muster) if issued_ms > self._issued_ms else {}
+        if not wishes:
             return []
-        many = len(asked) + len(owed) > MANY_ORDERS
-        parent, fenced = self._routes(now_ms, many, muster), reach.fenced(now_ms)
-        if stranded := [station for station in asked if parent[station] == NO_PARENT]:
-            pings |= reach.in_the_way_of(now_ms, stranded) - awaited
-            reach.fence(now_ms, (station for station in stranded if fenced[station]))
-        routes = {s: route(parent, s)[-2::-1] for s in asked | pings | owed if parent[s] != NO_PARENT}
-        wishes = {s: Order(ask=self._ask(now_ms, s, needs[s], muster)) for s in asked & routes.keys()}
-        wishes = {s: wishes.get(s) or Order(ping=s in pings) for s in routes}
+        many, fenced = len(wishes) > MANY_ORDERS, self._reach.fenced(now_ms)
+        parent = self._routes(now_ms, wishes, many, deadline_ms, muster)
+        routes = {
+            station: route(parent, station)[-2::-1] for station in wishes if parent[station] != NO_PARENT
+        }
+        wishes = {station: wishes[station] for station in routes}
         orders, bits = self._choose(now_ms, wishes, routes, live)
         if not orders:
             return []
@@ -147,6 +138,21 @@ class Courier:
             muster.asked[station] |= bool(order.ask)
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits, hurry)
+
+    def _wishes(self, now_ms: int, needs: Needs, live: bool, hurry: bool, muster: Muster) -> dict[int, Order]:
+        """Whom to send to. The parts of the plan that each is owed are added once it has a route."""
+        reach, awaited = self._reach, self._awaited()
+        asks = {
+            station: Order(ask=self._ask(now_ms, station, spans, muster))
+            for station, spans in needs.items()
+            if spans and not (station in awaited and awaited[station].order.ask)
+        }
+        pings = set() if muster.collecting else reach.worth_a_ping(now_ms) - awaited.keys()
+        owed = set[int]()
+        round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
+        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not live))):
+            owed = self._rollout.owed - awaited.keys() - reach.in_the_way(now_ms)
+        return dict.fromkeys(owed, Order()) | dict.fromkeys(pings, Order(ping=True)) | asks
 
     def _round_trip_ms(
         self, orders: dict[int, Order], routes: dict[int, list[int]], bits: np.ndarray, packet_bits: int
@@ -221,14 +227,26 @@ class Courier:
         )
         return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
-    def _routes(self, now_ms: int, many: bool, muster: Muster) -> np.ndarray:
+    def _routes(
+        self, now_ms: int, wishes: dict[int, Order], many: bool, deadline_ms: int | None, muster: Muster
+    ) -> np.ndarray:
+        """A tree down from the base. Where an ask has no route, pings for what bars it join `wishes`."""
         mesh, parent = self._steering.mesh, np.array(self._rollout.parent)
         if many:
             cost = mesh.tries * np.where(parent[mesh.dst] == mesh.src, 0.6, 1.0)
         else:
             # An order that fails costs far more than its retries, so poor links count for more than those.
             cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
-        return self._reach.routes(now_ms, cost, parent, muster)
+        reach = self._reach
+        tree = reach.routes(now_ms, cost, parent, muster, over_fences=False)
+        stranded = [station for station, wish in wishes.items() if wish.ask and tree[station] == NO_PARENT]
+        if stranded:
+            for station in reach.in_the_way_of(now_ms, stranded) - self._awaited().keys():
+                wishes[station] = wishes[station] if wishes.get(station, Order()).ask else Order(ping=True)
+            reach.fence(now_ms, np.compress(reach.fenced(now_ms)[stranded], stranded))
+        if 0 < len(stranded) <= MANY_ORDERS and deadline_ms and deadline_ms - now_ms < OVER_FENCES_MS:
+            return reach.routes(now_ms, cost, parent, muster, over_fences=True)
+        return tree
 
     def _charge(self, now_ms: int, parent: np.ndarray, orders: dict[int, Order], bits: np.ndarray) -> None:
         mesh = self._steering.mesh

@@ -9,6 +9,7 @@ QUIET_MS = 700  # with no frame for this long, the air has emptied
 SLOW_ROUND = 1.4  # times what was expected
 FEW_HOPS = 2  # more, for a detour
 LAST_HOP_MS = 1_500  # for what the relays send when they give up waiting
+SLOWEST_SHARE = 0.65  # of the time to the deadline, for a round that is known to be slow
 LONGEST_SHARE = 0.45  # of the time to the deadline. The rest is for repair
 
 
@@ -48,7 +49,7 @@ class Muster:
         silent = (self.due & ~self.spoke & ~doubted).sum()
         longest_ms = max(
             LONGEST_SHARE * self._time_left_ms,
-            min(self._expected_ms, 0.8 * self._time_left_ms),
+            min(self._expected_ms, SLOWEST_SHARE * self._time_left_ms),
             sites_close_ms + QUIET_MS * 3,
         )
         if now_ms >= self.end_ms + longest_ms or not (silent or sites_close_ms):

@@ -42,7 +42,7 @@ GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is c
 LONGEST_GATHER_MS = 1_500
 STARVED_MS = 75_000  # catching up waits for the live windows, but no longer than this
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
-CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
+CLEAR_AIR_MS = 8_000  # before a round ends, nothing that can wait is sent
 
 
 class Base:
@@ -215,15 +215,15 @@ class Base:
     def _repair(self, now_ms: int, overdue: bool) -> None:
         reporter, courier = self.reporter, self._courier
         repaired_ms, self._repaired_ms = self._repaired_ms, now_ms
+        round_is_near = self._muster.collecting or self._muster.next_end_ms - now_ms < CLEAR_AIR_MS
         if reporter.waiting and (
             self._live_news or overdue or now_ms // IDLE_STEP_MS != repaired_ms // IDLE_STEP_MS
         ):
-            self._live_needs, self._live_news = reporter.settle(now_ms, self._muster.collecting), False
+            self._live_needs, self._live_news = reporter.settle(now_ms, round_is_near), False
         courier.expire(now_ms, self._muster)
         parent = np.array(self.steering.rollout.parent)
         self._rallies.while_repairing(now_ms, self._muster, parent, reporter.next_deadline_ms())
-        round_near = self._muster.next_end_ms - now_ms < CLEAR_AIR_MS
-        if not reporter.waiting and (round_near or self._muster.collecting):
+        if not reporter.waiting and round_is_near:
             return
         needs = self._live_needs if reporter.waiting else {}
         if not reporter.waiting or self._muster.next_end_ms - now_ms < MEND_BY_MS:

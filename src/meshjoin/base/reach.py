@@ -39,6 +39,7 @@ UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
 BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
 UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
 SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
+FENCED_HOPS = 10.0  # or, as a last resort, through one that is fenced
 DOUBTED_HOPS = 60.0  # or through one that has just failed someone: only if there is no other way
 FENCE_FROM_NODES = 12
 FENCE_LIFE_MS = 150_000
@@ -50,6 +51,7 @@ class Reach:
         size = mesh.size
         self.heard_ms = np.full(size, -1)
         self.troubled_ms = np.full(size, -1)  # the latest sign that it was down or cut off
+        self.cut_off_ms = np.full(size, -1)  # the end of the latest round that proved it so
         self.doubted = np.zeros(size, bool)  # it has failed someone, and has not been heard since
         self.poor_links: set[tuple[int, int]] = set()  # that keep failing between living nodes
         self._mesh = mesh
@@ -61,7 +63,6 @@ class Reach:
         self._fenced_until_ms = np.zeros(size, int)
         self._failed_ms: dict[tuple[int, int], int] = {}  # links, in this round
         self._link_failures: Counter[tuple[int, int]] = Counter()
-        self._verdict_ms = np.full(size, -1)
         self._out_of_reach: np.ndarray | None = None
 
     def use(self, mesh: Mesh) -> None:
@@ -154,7 +155,9 @@ class Reach:
         alive[BASE] = True
         return alive
 
-    def routes(self, now_ms: int, cost: np.ndarray, parent: np.ndarray, muster: Muster) -> np.ndarray:
+    def routes(
+        self, now_ms: int, cost: np.ndarray, parent: np.ndarray, muster: Muster, over_fences: bool
+    ) -> np.ndarray:
         """A tree down from the base that may end at a node that is down or fenced, but passes through none.
 
         It prefers nodes that have shown life in this round. Failures come in patches, so of the others it
@@ -172,7 +175,9 @@ class Reach:
         risk += SWALLOWED_HOPS * muster.swallowed
         cost = cost + risk[mesh.src] * mesh.tries
         cost += DOUBTED_HOPS * self.doubted[mesh.src]
-        no_transit = self.fenced(now_ms) & ~alive
+        fenced = self.fenced(now_ms) & ~alive
+        cost += FENCED_HOPS * fenced[mesh.src]
+        no_transit = fenced & (not over_fences)
         no_transit[self.down] = True
         cost[no_transit[mesh.src] | self._proved_down()[mesh.dst] | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]
@@ -195,14 +200,14 @@ class Reach:
     def _find_out_of_reach(self, now_ms: int) -> np.ndarray:
         mesh = self._mesh
         cut_off = self._unreached(self._proved_down()[mesh.dst] | (self._failed(now_ms) & (not self._bursty)))
-        self._verdict_ms[cut_off] = self._round_end_ms
+        self.cut_off_ms[cut_off] = self._round_end_ms
         self.troubled_ms[cut_off] = np.maximum(self.troubled_ms[cut_off], self._round_end_ms)
         for station in np.flatnonzero(cut_off & (self._evidence > 0)).tolist():
             self._down_since_ms.setdefault(station, now_ms)
         if self._down_since_ms:
             cut_off |= self._unreached(np.isin(mesh.dst, self.down))
         return np.where(
-            cut_off & (self._round_end_ms - self._verdict_ms < VERDICT_LIFE_MS), self._verdict_ms, -1
+            cut_off & (self._round_end_ms - self.cut_off_ms < VERDICT_LIFE_MS), self.cut_off_ms, -1
         )
 
     def _unreached(self, closed: np.ndarray) -> np.ndarray:

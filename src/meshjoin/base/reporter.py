@@ -22,6 +22,7 @@ HORIZON_MS = 24 * 3_600_000
 DEADLINE_MARGIN_MS = 1_500
 LAST_ASKS_SHARE = 0.4  # of the deadline: with less left than this, there may be time for only one more ask
 MOST_PARTNERS_WOKEN = 40
+LONGEST_UNREVISED_MS = 150_000
 KEPT_MS = 600_000  # of the ledger, beyond what windows need: series are anchored on it
 CACHED_VIEWS = 64
 
@@ -38,6 +39,7 @@ class Window:
     gaps: Gaps | None = None
     wanted: np.ndarray = field(default_factory=lambda: np.zeros(0, int))  # stations that may yet fill gaps
     judged_at: int = -1  # the ledger's version
+    revised_ms: int = 0
     published: bool = False  # as last judged
 
 
@@ -55,7 +57,13 @@ class Reporter:
         self._reach = steering.reach
         self._live: dict[Entry, list[Window]] = {}
         self._open = [
-            Window(catalogue.entry(report.query_id), report.window_start, report.window_end, report)
+            Window(
+                catalogue.entry(report.query_id),
+                report.window_start,
+                report.window_end,
+                report,
+                revised_ms=now_ms,
+            )
             for report in store.open_reports(now_ms - HORIZON_MS)
         ]
         self._views: dict[tuple[int, int], View] = {}
@@ -91,7 +99,7 @@ class Reporter:
         self._views.clear()
         self.ledger.forget_before(self._floor_ms(now_ms))
 
-    def settle(self, now_ms: int, collecting: bool) -> Needs:
+    def settle(self, now_ms: int, round_is_near: bool) -> Needs:
         """Publishes the first reports that are ready or due. Returns what the others are waiting for."""
         needs: dict[tuple[int, int], set[int]] = {}
         ready = []
@@ -112,7 +120,7 @@ class Reporter:
                         needs[window.start_ms, window.end_ms].update(self._partners_to_wake(window, asks))
         # After an outage the air may not carry everything. The present matters more than the past.
         present = {span: stations for span, stations in needs.items() if span[1] > self.back_ms and stations}
-        needs = present if present or collecting else needs
+        needs = present if present or round_is_near else needs
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
         for window in ready:
             self._live[window.entry].remove(window)
@@ -131,7 +139,8 @@ class Reporter:
                 continue
             if len(asks := self._judge(now_ms, window)):
                 needs.setdefault((window.start_ms, window.end_ms), set()).update(asks.tolist())
-            else:
+            # One source whose fate stays open must not keep all the others named.
+            if not len(asks) or now_ms - window.revised_ms > LONGEST_UNREVISED_MS:
                 ready.append(window)
         self._publish(now_ms, ready)
         finished = {window for window in ready if not len(window.wanted)}
@@ -167,6 +176,7 @@ class Reporter:
         with self._store.transaction():
             self.ledger.save()
             for window in windows:
+                window.revised_ms = now_ms
                 window.published = not len(self._to_ask(now_ms, window))
                 if report := self._report(now_ms, window):
                     self._store.add_report(report)
@@ -210,11 +220,16 @@ class Reporter:
         if window.gaps is None:
             return {}
         away = self._reach.out_of_reach(now_ms) >= window.end_ms
-        hopeless = np.zeros(len(away), bool)
-        hopeless[window.gaps.wanted] = True
-        hopeless &= away | ~view.askable
+        wanted = np.isin(np.arange(len(away)), window.gaps.wanted)
+        hopeless = wanted & (away | ~view.askable)
         troubled = self._reach.troubled_ms >= window.start_ms
-        named = window.gaps.name([hopeless, troubled, np.ones(len(away), bool)])
+        if window.latest:  # a revision names nobody new without proof
+            stations = [self._deployment.index_of[node] for node in window.latest.missing]
+            before = np.isin(np.arange(len(away)), stations)
+            choices = [wanted & (before | (self._reach.cut_off_ms >= window.end_ms)), before]
+        else:
+            choices = [troubled]
+        named = window.gaps.name([hopeless, *choices, np.ones(len(away), bool)])
         return {
             self._deployment.stations[station].node: (
                 Cause.HOLE if hopeless[station] and not view.askable[station]

@@ -18,11 +18,11 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.planner import boxes as box
 from meshjoin.planner.bounds import Bands, Bounds, filter_only, ship_all
 from meshjoin.planner.demand import expected_demands, with_bounds
-from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
+from meshjoin.planner.energy import QUIET_BITS, Traffic, carried_by, full_bits, tree_mj
 from meshjoin.planner.mesh import DOUBTFUL, Mesh, depths, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import Situation, place
-from meshjoin.planner.rounds import collect_ms, longest_round_ms
+from meshjoin.planner.rounds import better_not_ask, collect_ms, is_harsh, longest_round_ms
 from meshjoin.planner.routes import Tree, number_slots
 from meshjoin.planner.season import choose_leads
 from meshjoin.planner.strategy import Strategy
@@ -179,7 +179,9 @@ class Steering:
 
     def _choose_round_ms(self) -> int:
         settings, queries = self._deployment.settings, [join.query for join in self._joins or ()]
-        share = self.collect_ms / self.rollout.round_ms
+        # A relay that dies holding a round loses its branch, which then has to cross the mesh again.
+        carried = carried_by(np.array(self.rollout.parent), self._bits)
+        share = (1 + carried[1:].max() / max(carried[BASE], 1)) * self.collect_ms / self.rollout.round_ms
         present_ms, repair_ms = self.rollout.round_ms, self._repair_ms()
         fitting_ms = longest_round_ms(settings, queries, share, repair_ms)
         self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0
@@ -199,7 +201,9 @@ class Steering:
         )
 
     def _place(self, now_ms: int) -> None:
-        if self.strategy != Strategy.AUTO and not self.strategy.shape:
+        if is_harsh(self._deployment.settings.radio) or not (
+            self.strategy == Strategy.AUTO or self.strategy.shape
+        ):
             return
         situation = Situation(
             self._round_with,
@@ -215,7 +219,7 @@ class Steering:
         entries = [entry for entry in self._catalogue.owing if entry.join not in self.siting.sited]
         joins = [entry.join for entry in entries]
         changed, self._banded = joins != self._banded, joins
-        if self.strategy == Strategy.SHIP_ALL:
+        if self.strategy == Strategy.SHIP_ALL or better_not_ask(self.mesh, np.array(self.rollout.parent)):
             return ship_all(deployment, joins)
         typical = np.where(
             season.has_typical[:, None], season.typical, np.rint(self.outlook.level).astype(int)

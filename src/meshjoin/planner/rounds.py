@@ -7,13 +7,14 @@ import numpy as np
 
 from meshjoin.deployment import Radio, Settings
 from meshjoin.node.relay import PACKET_FRAMES
-from meshjoin.planner.energy import carried_by, frame_bits
+from meshjoin.planner.energy import carried_by, frame_bits, full_bits
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.query.model import Query
 from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms
 
 COLLECT_AND_REPAIR_MS = 30_000
 TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each further frame of a train
+HARSH_FRAME_MS = 300
 HOPS_SHARING_AIR = 2.2  # near the base, a frame takes the same air on its last hops
 
 
@@ -44,6 +45,20 @@ def collect_ms(mesh: Mesh, parent: np.ndarray, bits: np.ndarray) -> int:
     branch_ms = sums_to_root(parent, hop_ms).max()
     tail_ms = max(0, frames[senders].max(initial=0) - PACKET_FRAMES) * TRAIN_FRAME_SHARE * frame_ms(radio)
     return int(max(branch_ms + tail_ms, bits.sum() / air_bits_per_s(radio) * 1000))
+
+
+def is_harsh(radio: Radio) -> bool:
+    """Whether links fail for so long at a time that no join site could keep to its timetable."""
+    return radio.loss_burst_ms > 0 and frame_ms(radio) > HARSH_FRAME_MS
+
+
+def better_not_ask(mesh: Mesh, parent: np.ndarray) -> bool:
+    """In harsh air every ask risks the deadline. If each branch can carry all its readings, it should."""
+    settings = mesh.deployment.settings
+    if not is_harsh(settings.radio):
+        return False
+    busiest_bits = carried_by(parent, full_bits(mesh.deployment, Cadence.of(settings).tick_ms))[1:].max()
+    return busiest_bits <= PACKET_FRAMES * frame_bits(settings.radio)
 
 
 def longest_round_ms(

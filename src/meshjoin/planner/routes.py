@@ -22,6 +22,7 @@ SOFTNESS = 0.15  # of the busiest node's round: nodes within about this much of 
 ORDER_WORTH_MJ = 0.08 * HOTTEST_WORTH  # gain in a round that repays one order, with room for error
 ADDED_ORDER_WORTH_MJ = 2.5  # the same, for a node that is being sent an order anyway
 FIRST_ORDER_WORTH_MJ = 0.3  # and while the first tree is planned
+GROWING_PASSES = 4
 REROUTES = 6
 REROUTE_CANDIDATES = 14
 RESHUFFLED_NODES = 24
@@ -69,7 +70,7 @@ class Tree:
     def grow(self) -> None:
         """Improves the tree for as long as that helps, as if orders were free."""
         everyone, self._added_order_mj = range(1, self._mesh.size), FIRST_ORDER_WORTH_MJ
-        for _ in range(5):
+        for _ in range(GROWING_PASSES):
             self._reshuffle([node for node in everyone if self._carried[node]], everyone)
             self._reroute(everyone, 3 * REROUTES)
         _, best = self._cheapest_routes()
