@@ -1,0 +1,25 @@
+# Journal
+
+One entry for each key decision: the problem and how it showed, what was tried, what failed, and why one
+option was chosen. Figures belong to the commits that the entries name; docs/benchmarks.md has the present ones.
+
+| the engine | |
+|---|---|
+| [first-end-to-end.md](first-end-to-end.md) | the version that later ones are measured against |
+| [bands.md](bands.md) | what keeps readings at home, and what proves a window complete |
+| [placement.md](placement.md) | when a path, a region or a centroid beats the base |
+| [admission.md](admission.md) | refusing what would not fit, and only that |
+| [waves.md](waves.md) | gathering a round into full frames |
+| [trains.md](trains.md) | one acknowledgement for a packet |
+| [retries.md](retries.md) | hop by hop against end to end |
+| [coding.md](coding.md) | a minute of readings in three bytes |
+| [routes.md](routes.md) | spreading the load over the base's neighbours |
+| [repair.md](repair.md) | finding a way round damage in time, and where that still fails |
+
+| around it | |
+|---|---|
+| [strict-sql.md](strict-sql.md), [query-evaluation.md](query-evaluation.md) | the SQL front end, and its three evaluators |
+| [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
+| [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
+| [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
+| [serving.md](serving.md), [console.md](console.md) | the API and the console |

@@ -1,0 +1,44 @@
+# Finding a way round damage in time
+
+**Problem.** A reachable source must never be named, and a long round leaves 30 s. The first engine named
+reachable nodes 63 times on chaos, and failed 6 of its first 120 swarm seeds. No failure was a wrong row: the
+proof does not depend on any of this.
+
+**Four designs,** each built on the one before:
+
+| | chaos | 900-node swarm seeds 2 to 13 |
+|---|---|---|
+| ask along source routes, retry round each reported break (`b3210ec`) | 39 wrong names | not run |
+| weigh evidence; fence a silent area and feel along its edge (`e1fb024`, to `554e3ec`) | holds, 249 days | 5 of 12 fail |
+| a flood that finds all routes afresh (`2b587a1`) | holds, 245 days | 5 of 12 fail |
+| the flood also takes a census, and shortens rounds for 8 minutes (`aa38ee6`) | holds, 206 days | 2 of 12 fail, both in 1 s bursts of loss |
+
+Searching from the base costs 3 to 4 s a try, and a partition has dozens of wrong ways in. We expected the flood
+to cure that, and alone it did not: it brought claims up, but the base still had no way *down* to the dormant
+partners, and no more time. The census gave the first and short rounds the second. The price is a sixth of the
+battery days while nodes keep failing. A promise comes before days, so we pay it.
+
+**Smaller things that each cost a seed.**
+
+- Answers waited for each other on the way back, and so for a dead node's timeout. In a hurry they now wait
+  only while the link is busy.
+- Waits were constants fitted to one radio. They now scale with the time that a frame takes.
+- The tree was mended only before the next round's failures were known.
+- An ask that timed out was sent again by the same route, behind its own first copy.
+- A window that had been judged but not published was skipped for good once its last source was proved down.
+- After a restart, the windows of the outage crowded out the present ones.
+- A rally on silence alone was a false alarm in fault-free storms. It now needs failures as well.
+
+**Bursty loss.** Quick retries all fall in one bad spell, so they are spaced out, and rounds stay short. Where a
+frame takes over 300 ms a hop, sites are not used, and a mesh that can carry everything does, since every
+ask is a risk.
+
+**Not solved.** On 900 nodes, the air near the base is not enough for everything at once: a restart of the
+base during a partition, an area crash and a sudden storm, or a partition under one-second bursts of loss.
+Windows are then reported on time as incomplete and completed later, but they name reachable sources, with the
+cause `late`. `meshjoin swarm --full-size --seed N` shows it for N = 2, 4 and 18. Two things that might
+close it: sources that keep their last claims and repeat them on one flood, instead of being asked one by one;
+and downward routes that nodes mend for themselves.
+
+Probing dead sources every round, so that a return is never missed, is also dear when many are dead: with every
+fourth node of 1,000 down, the radios used 237 J against 22.

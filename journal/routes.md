@@ -1,0 +1,30 @@
+# Spreading the load
+
+**Problem.** The first battery to die is next to the base, which has seven neighbours, and a storm is on one
+side of it. Every change of parent is an order that those same neighbours carry.
+
+The tree is improved by local search on total energy plus a soft maximum of what each node will have spent.
+Moving one node at a time cannot take load across a branch that carries none, so whole branches are also
+tried on the route that is cheapest at present prices. On front the seven neighbours end within 0.50 to
+0.56 mW of each other, and on tarrow within 0.148 to 0.170.
+
+Days, with one change each from `aa39650`:
+
+| | tarrow (two seeds) | front | crosscheck | cloudburst | patchy | dry |
+|---|---|---|---|---|---|---|
+| as it was | 506, 499 | 283 | 375 | 411 | 450 | 632 |
+| battery reports every 150 mJ, not 400 | 498, 502 | 281 | 373 | 442 | 444 | 631 |
+| a softer maximum | 502, 506 | 272 | 365 | 426 | 453 | 626 |
+| orders steered harder round worn nodes: kept | 511, 515 | 282 | 389 | 451 | 442 | 634 |
+
+Orders are a fifth of the hottest nodes' energy and can take any route for free, which makes them the cheapest
+ballast. Steering them also pushed them on to poor links (patchy had a false alarm and used 227 J, not 121),
+so a poor link now counts double for them.
+
+**Link estimates.** Sixteen beacons measure a link to about 0.1, and a planner that picks the best-looking
+links picks the lucky ones: on patchy it relied on one that it took for 0.62 and that was 0.38. Estimates are
+pulled toward links of the same length, less one standard error. With the gap-list fault of
+[trains.md](trains.md) mended in the same commit, patchy went from 408 days to 448.
+
+**What is left.** Idling alone allows 758 days. In dry weather the hottest node is any relay with two
+children, and a one-hour run is too short for swapping those to repay the orders.
