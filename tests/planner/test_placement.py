@@ -48,6 +48,16 @@ def test_a_long_window_stays_off_sites_if_its_burst_could_not_be_fetched_in_time
     assert bool(place(mesh, [demand], replace(UNHURRIED, forced=Shape.PATH))) == sited
 
 
+def test_no_site_is_even_sketched_for_readings_that_another_query_brings_to_the_base(monkeypatch):
+    scenario = twins()
+    mesh, rare = measured(scenario)
+    [query] = twins(selectivity=0.5).queries
+    longer = replace(query, sql=query.sql.replace("30 SECONDS", "2 MINUTES"))
+    _, common = measured(replace(scenario, queries=(longer,)))
+    monkeypatch.delattr(placement.Siter, "sketch")
+    assert place(mesh, [rare, common], UNHURRIED) == []
+
+
 def test_a_running_site_stays_until_it_is_worn_or_down():
     mesh, demand = measured(twins())
     cells = place(mesh, [demand], UNHURRIED)

@@ -19,6 +19,7 @@ from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
 from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, slowest_ms, timed
 from meshjoin.planner.strategy import Shape
+from meshjoin.query.join import Join
 from meshjoin.wire.cadence import Cadence
 
 SITE_IF_CHEAPER = 0.98
@@ -26,6 +27,7 @@ LEAVE_IF_CHEAPER = 0.88
 UNEVEN_SPREAD = 1.08  # routes to the base are never rotated as finely as the model has it
 RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
+MOST_SHARE_LEFT = 0.85  # of the objective, if a group cost nothing: with more, no site for it can pay
 POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
 WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
 LONGEST_BACKLOG_SHARE = 0.4  # of the time for sites, before running ones must be timed afresh
@@ -76,8 +78,8 @@ class _Plan:
         inertia = SITE_IF_CHEAPER ** len(then - now) * LEAVE_IF_CHEAPER ** len(now - then)
         return score(self._round_mj(cells)) / self._round_ms / inertia
 
-    def _round_mj(self, cells: Sequence[Cell]) -> np.ndarray:
-        sited = {join for cell in cells for join in cell.joins}
+    def _round_mj(self, cells: Sequence[Cell], leaving: Sequence[Join] = ()) -> np.ndarray:
+        sited = {*leaving, *(join for cell in cells for join in cell.joins)}
         at_base = [demand for demand in self._demands if demand.join not in sited]
         return round_mj(self._mesh, cells, with_bounds(at_base, UNEVEN_SPREAD * self._bits))
 
@@ -144,7 +146,7 @@ class _Plan:
     def _new_layouts(self, operands: Operands) -> list[list[Cell]]:
         """A single node is the cheapest site for as long as the stored operand fits it."""
         forced, siter = self._situation.forced, Siter(operands, self._price, self._situation.shunned)
-        if not forced and not self._is_promising(siter.sketch(Shape.CENTROID, self.cells)):
+        if not forced and not self._is_promising(operands, siter):
             return []
         layouts = siter.layouts(forced or Shape.CENTROID, self.cells)
         if not forced and operands.holders_needed(Shape.CENTROID, operands.partners(operands.routed)) > 1:
@@ -154,12 +156,18 @@ class _Plan:
         self.short_of_time |= bool(layouts) and not any(in_time) and self._round_ms > self._tick_ms
         return [cells for cells in in_time if cells and fits(self._mesh.deployment, [*self.cells, *cells])]
 
-    def _is_promising(self, sketch: list[Cell]) -> bool:
+    def _is_promising(self, operands: Operands, siter: Siter) -> bool:
+        """Planning with care takes seconds on a large mesh, so two cheaper bounds come first. The base
+        must be spared something, which it is not if other queries want the same readings."""
+        now_score = score(self._round_mj(self.cells))
+        without_mj = self._round_mj(self.cells, leaving=operands.joins)
+        if score(without_mj) > MOST_SHARE_LEFT * now_score:
+            return False
+        sketch = siter.sketch(Shape.CENTROID, self.cells)
         if any(cell.overflows for cell in sketch):
-            return True
+            sketch = siter.sketch(Shape.PATH, self.cells)
         spent_mj = self._round_mj([*self.cells, *sketch])
-        hope_mj = score(np.minimum(spent_mj, POLISHED_SHARE * spent_mj.max()))
-        return hope_mj < score(self._round_mj(self.cells))
+        return score(np.minimum(spent_mj, max(POLISHED_SHARE * spent_mj.max(), without_mj.max()))) < now_score
 
     def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
         """Empty if they need more time than there is. A forced shape makes do at the shortest round."""
