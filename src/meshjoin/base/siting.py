@@ -1,8 +1,8 @@
 """The cells that are joined inside the mesh: installing them, and keeping what their sites have proved.
 
-A query leaves the care of bands only once every node of its cells has confirmed its duty. A site's
-word covers exactly the sources that it has sent a SIFTED claim for. All other pairs stay unsettled,
-and go the slow way.
+A query leaves the care of bands only once every node of its cells has confirmed its duty, or is in
+doubt. A site's word covers exactly the sources that it has sent a SIFTED claim for. All other pairs
+stay unsettled, and go the slow way.
 
 A site hides from the base the very sizes that made it the best place. So now and then, and at once when
 a source bursts, the base takes a *look*: for a few rounds the query is behind bands as well, and is
@@ -28,6 +28,9 @@ KEPT_MS = 900_000  # after this, a window that is still open is settled from the
 LOOK_ROUNDS = 5
 ROUNDS_BETWEEN_LOOKS = 180
 BURST_ROUNDS_BETWEEN_LOOKS = 25  # the end of a burst cannot be seen without one
+SITE_FAILURES = 3
+SITE_FAILURES_FORGIVEN = 0.5  # by each round without one
+RETREAT_ROUNDS = 30  # doubled at each further retreat
 
 
 class Siting:
@@ -36,6 +39,8 @@ class Siting:
         self.inside_mj, self.sifted = traffic_of([], len(deployment.stations))  # expected of each round
         self._serving: set[Join] = set()
         self._rounds_unseen = self._look_rounds_left = 0
+        self._failures = 0.0
+        self._retreats = self._retreat_rounds_left = 0
         self._deployment = deployment
         self._rollout = rollout
         self._retired: dict[int, Cell] = {}  # whose claims may still be on their way
@@ -50,6 +55,21 @@ class Siting:
     @property
     def close_ms(self) -> int:
         return max((cell.timing.close_ms for cell in self.cells.values()), default=0)
+
+    @property
+    def in_retreat(self) -> bool:
+        return self._retreat_rounds_left > 0
+
+    def retreat_if_failing(self, end_ms: int, doubted: np.ndarray) -> None:
+        """Once a round. Sites keep to a timetable, which harsh air can defeat round after round. The slow
+        path then carries their whole load as well, so even a forced strategy falls back on bands a while."""
+        self._retreat_rounds_left = max(0, self._retreat_rounds_left - 1)
+        failed = self.awaited_ms(end_ms, doubted) > 0
+        self._failures = max(0.0, self._failures + (1 if failed else -SITE_FAILURES_FORGIVEN))
+        if self._failures >= SITE_FAILURES:
+            self._retreat_rounds_left = RETREAT_ROUNDS * 2 ** min(self._retreats, 6)
+            self._failures, self._retreats = 0, self._retreats + 1
+            self.run([])
 
     def count_round(self, usage: Usage) -> bool:
         """Starts a look if one is due. True if one has just ended, so that there is news to plan with."""

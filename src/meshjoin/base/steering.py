@@ -1,14 +1,18 @@
 """Runs the planner after each round, and hands what it changes to the rollout.
 
-In order: the length of a round, where each query is joined, the bands, and last the tree, which is
+In order: where each query is joined, the length of a round, the bands, and last the tree, which is
 fitted to the traffic that those choices will make.
 """
 
+from functools import partial
+
 import numpy as np
 
+from meshjoin.base.banding import Banding
 from meshjoin.base.batteries import Batteries
 from meshjoin.base.catalogue import Catalogue
 from meshjoin.base.muster import Muster
+from meshjoin.base.pacing import Pacing, round_with_sites
 from meshjoin.base.reach import Reach
 from meshjoin.base.rollout import Rollout
 from meshjoin.base.siting import Siting
@@ -16,30 +20,22 @@ from meshjoin.base.store import Store
 from meshjoin.base.usage import Usage
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.planner import boxes as box
-from meshjoin.planner.bounds import Bands, Bounds, filter_only, ship_all
+from meshjoin.planner.bounds import ship_all
 from meshjoin.planner.demand import expected_demands, with_bounds
-from meshjoin.planner.energy import QUIET_BITS, Traffic, carried_by, full_bits, tree_mj
-from meshjoin.planner.mesh import DOUBTFUL, Mesh, depths, route
+from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
+from meshjoin.planner.mesh import DOUBTFUL, Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import Situation, place
-from meshjoin.planner.rounds import better_not_ask, collect_ms, is_harsh, longest_round_ms
+from meshjoin.planner.rounds import collect_ms, is_harsh, longest_round_ms
 from meshjoin.planner.routes import Tree, number_slots
-from meshjoin.planner.season import choose_leads
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.join import Join
+from meshjoin.query.model import Query
 from meshjoin.wire.band import NOTHING
-from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Hello
 
 REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
-CROWDED_ROUNDS = 2  # so long must the air be too full before rounds are shortened
-ROOM_TO_LENGTHEN = 1.5
-REPAIR_FRAMES_PER_HOP = 5  # to ask, find a relay dead, and ask again
 MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the reason
-SITE_FAILURES = 3
-SITE_FAILURES_FORGIVEN = 0.5  # by each round without one
-RETREAT_ROUNDS = 30
-SITE_TO_BASE_MS = 3_000
 
 
 class Steering:
@@ -55,23 +51,26 @@ class Steering:
         self.usage = Usage(deployment)
         self.outlook = Outlook(catalogue.season.typical, catalogue.season.has_typical)
         self.price = np.ones(self.mesh.size)
-        self.collect_ms = 0  # that the next round is expected to take
         self.sent_bits = np.zeros(self.mesh.size)  # by station, in the latest round that it spoke in
         self._deployment = deployment
         self._catalogue = catalogue
         self._joins: list[Join] | None = None
-        self._banded: list[Join] | None = None
-        self._bounds: Bounds | None = None
+        self._banding = Banding(strategy, catalogue.season, self.outlook)
+        self._pacing = Pacing()
         self._links_changed = False
         self._poor_links = 0
         self._rounds = 0
-        self._crowded_rounds = 0
-        self._site_failures = 0.0
-        self._retreats = self._no_sites_until = 0
-        self._recent: list[Muster] = []
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
         self._was_silent = np.zeros(self.mesh.size, bool)
+
+    @property
+    def collect_ms(self) -> int:
+        return self._pacing.collect_ms
+
+    @property
+    def _queries(self) -> list[Query]:
+        return [join.query for join in self._joins or ()]
 
     def on_hello(self, now_ms: int, station: int, hello: Hello) -> None:
         rollout = self.rollout
@@ -88,20 +87,21 @@ class Steering:
         self._refresh_mesh()
         self._follow_catalogue()
         joins = self._joins or []
-        round_ms = longest_round_ms(self._deployment.settings, [join.query for join in joins])
-        usual = with_bounds(list(self.usage.expected.values()), full_bits(self._deployment, round_ms))
-        if self.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY):
-            sending = np.array([band is not None for band in ship_all(self._deployment, joins)])
-            usual = Traffic(sending * full_bits(self._deployment, round_ms), sending)
+        round_ms = longest_round_ms(self._deployment.settings, self._queries)
+        bands, round_bits = ship_all(self._deployment, joins), full_bits(self._deployment, round_ms)
+        usual = with_bounds(list(self.usage.expected.values()), round_bits)
+        if self.strategy.is_baseline:
+            sending = np.array([band is not None for band in bands])
+            usual = Traffic(sending * round_bits, sending)
         shortest = self.mesh.tree(BASE, self.mesh.tries)[1].tolist()
         tree = Tree(
             self.mesh, shortest, usual.bits * (usual.speaks > 0.5), self.batteries.spent_mj(now_ms), ()
         )
         tree.grow()
         self.rollout.commission(number_slots(self.mesh, tree.parent))
-        self.collect_ms = collect_ms(self.mesh, np.array(tree.parent), full_bits(self._deployment, round_ms))
+        self._pacing.collect_ms = collect_ms(self.mesh, np.array(tree.parent), round_bits)
         self.rollout.set_parents(tree.parent)
-        self.rollout.set_bands(now_ms, ship_all(self._deployment, joins), round_ms)
+        self.rollout.set_bands(now_ms, bands, round_ms)
         self._joins = None
 
     def revise(self, now_ms: int, muster: Muster) -> None:
@@ -116,25 +116,22 @@ class Steering:
         changed = self._follow_catalogue()
         self.usage.note_round(muster, self.siting.sited)
         changed |= self.siting.count_round(self.usage) or self.siting.depends_on(self.reach.down)
-        if self._sites_keep_failing(muster):
-            self.siting.run([])
-        elif self._rounds >= self._no_sites_until and (changed or self._rounds % REPLACE_ROUNDS == 0):
+        self.siting.retreat_if_failing(muster.end_ms, self.reach.doubted)
+        if not self.siting.in_retreat and (changed or self._rounds % REPLACE_ROUNDS == 0):
             self._place(now_ms)
-        round_ms = min(self._choose_round_ms(), self._round_with(self.siting.close_ms))
-        rollout.set_bands(now_ms, self._choose_bands(muster), round_ms)
+        round_ms = min(
+            self._pacing.next_round_ms(self.mesh, self._queries, rollout, self._bits),
+            round_with_sites(self.mesh, self._queries, self.siting.close_ms),
+        )
+        at_base = [entry for entry in self._catalogue.owing if entry.join not in self.siting.sited]
+        rollout.set_bands(now_ms, self._banding.choose(self.mesh, at_base, rollout, muster.end_ms), round_ms)
         self._choose_parents(now_ms, muster)
         self.batteries.save()
 
-    def _sites_keep_failing(self, muster: Muster) -> bool:
-        """Sites keep to a timetable, which harsh air can defeat round after round. The slow path then
-        carries their whole load as well, so even a forced strategy falls back on bands for a while."""
-        failed = self.siting.awaited_ms(muster.end_ms, self.reach.doubted) > 0
-        self._site_failures = max(0.0, self._site_failures + (1 if failed else -SITE_FAILURES_FORGIVEN))
-        if self._site_failures < SITE_FAILURES:
-            return False
-        self._site_failures, self._retreats = 0, self._retreats + 1
-        self._no_sites_until = self._rounds + RETREAT_ROUNDS * 2 ** min(self._retreats - 1, 6)
-        return True
+    def mend_tree(self, now_ms: int) -> None:
+        """Finds new parents for the children of nodes that have failed since the tree was planned."""
+        if (self.reach.doubted & ~self._shunned).any():
+            self.rollout.set_parents(self._mended_tree(now_ms).parent)
 
     def _refresh_mesh(self) -> None:
         if self._links_changed or len(self.reach.poor_links) != self._poor_links:
@@ -177,59 +174,17 @@ class Steering:
         )
         return True
 
-    def _choose_round_ms(self) -> int:
-        settings, queries = self._deployment.settings, [join.query for join in self._joins or ()]
-        # A relay that dies holding a round loses its branch, which then has to cross the mesh again.
-        carried = carried_by(np.array(self.rollout.parent), self._bits)
-        share = (1 + carried[1:].max() / max(carried[BASE], 1)) * self.collect_ms / self.rollout.round_ms
-        present_ms, repair_ms = self.rollout.round_ms, self._repair_ms()
-        fitting_ms = longest_round_ms(settings, queries, share, repair_ms)
-        self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0
-        if self._crowded_rounds < CROWDED_ROUNDS and present_ms <= self._round_with(0):
-            return max(present_ms, longest_round_ms(settings, queries, ROOM_TO_LENGTHEN * share, repair_ms))
-        return fitting_ms
-
-    def _repair_ms(self) -> int:
-        hops = depths(self.mesh.tree(BASE, self.mesh.tries)[1]).max()
-        return REPAIR_FRAMES_PER_HOP * Cadence.of(self._deployment.settings).frame_ms * hops
-
-    def _round_with(self, close_ms: int) -> int:
-        """The longest round, if sites close this long after its end. They work while it is collected."""
-        busy_ms = self._repair_ms() + (close_ms and close_ms + SITE_TO_BASE_MS)
-        return longest_round_ms(
-            self._deployment.settings, [join.query for join in self._joins or ()], 0, busy_ms
-        )
-
     def _place(self, now_ms: int) -> None:
-        if is_harsh(self._deployment.settings.radio) or not (
-            self.strategy == Strategy.AUTO or self.strategy.shape
-        ):
+        if self.strategy.is_baseline or is_harsh(self._deployment.settings.radio):
             return
         situation = Situation(
-            self._round_with,
+            partial(round_with_sites, self.mesh, self._queries),
             self.strategy.shape,
             list(self.siting.cells.values()),
             self.batteries.spent_mj(now_ms),
             self.reach.down,
         )
         self.siting.run(place(self.mesh, list(self.usage.measured.values()), situation))
-
-    def _choose_bands(self, muster: Muster) -> Bands:
-        deployment, season = self._deployment, self._catalogue.season
-        entries = [entry for entry in self._catalogue.owing if entry.join not in self.siting.sited]
-        joins = [entry.join for entry in entries]
-        changed, self._banded = joins != self._banded, joins
-        if self.strategy == Strategy.SHIP_ALL or better_not_ask(self.mesh, np.array(self.rollout.parent)):
-            return ship_all(deployment, joins)
-        typical = np.where(
-            season.has_typical[:, None], season.typical, np.rint(self.outlook.level).astype(int)
-        )
-        if self.strategy == Strategy.FILTER_ONLY:
-            return filter_only(deployment, joins, typical) if changed else self.rollout.bands
-        if changed or self._bounds is None:
-            leads = choose_leads([entry.profile for entry in entries], self.mesh.size)
-            self._bounds = Bounds(deployment, joins, leads, typical)
-        return self._bounds.revise(self.rollout.bands, self.outlook, muster.end_ms)
 
     def _choose_parents(self, now_ms: int, muster: Muster) -> None:
         rollout = self.rollout
@@ -245,16 +200,8 @@ class Steering:
         tree = self._mended_tree(now_ms)
         tree.adjust(rollout.owed)
         self.price = tree.price
-        # The model knows nothing of roads that share their air. One slow round, though, may be a fault.
-        self._recent = [*self._recent[-2:], muster]
-        measured_ms = min(earlier.took_ms for earlier in self._recent[:2])
-        self.collect_ms = max(collect_ms(self.mesh, np.array(tree.parent), bits), measured_ms)
+        self._pacing.expect(collect_ms(self.mesh, np.array(tree.parent), bits), muster)
         rollout.set_parents(tree.parent)
-
-    def mend_tree(self, now_ms: int) -> None:
-        """Finds new parents for the children of nodes that have failed since the tree was planned."""
-        if (self.reach.doubted & ~self._shunned).any():
-            self.rollout.set_parents(self._mended_tree(now_ms).parent)
 
     def _mended_tree(self, now_ms: int) -> Tree:
         self._shunned = self.reach.doubted.copy()
