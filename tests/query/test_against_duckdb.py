@@ -8,9 +8,10 @@ import pytest
 from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
+from meshjoin.query.algebra import conjunction
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.code import Predicate
-from meshjoin.query.compile import compile_predicate, conjunction, static_columns_of
+from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.model import QueryError
 from tests.query import sample

@@ -5,8 +5,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from meshjoin.query.algebra import disjunction, on_left
 from meshjoin.query.code import MAX_DEPTH, TAG_BITS, Op, Predicate, Tag
-from meshjoin.query.compile import compile_predicate, disjunction, on_left, static_columns_of
+from meshjoin.query.compile import compile_predicate, static_columns_of
 from tests.query.sample import query, select_sql
 
 TS = bytes([Tag.LEFT])

@@ -3,8 +3,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshjoin.deployment import Deployment, Station
+from meshjoin.query.algebra import conjunction
 from meshjoin.query.code import Op, Predicate
-from meshjoin.query.compile import compile_predicate, conjunction, static_columns_of
+from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.model import TRUE, Constant, Measured, Operation, QueryError
 from meshjoin.query.parse import parse

@@ -9,7 +9,8 @@ from meshjoin.node.cells import ROLE_BYTES
 from meshjoin.node.pools import Budget
 from meshjoin.planner.operands import Cell
 from meshjoin.planner.strategy import Shape
-from meshjoin.query.compile import compile_predicate, conjunction, disjunction, on_left, static_columns_of
+from meshjoin.query.algebra import conjunction, disjunction, on_left
+from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.model import TRUE, Expr
 from meshjoin.wire.duty import Feed, Hold, Match, Role, encode_duty

@@ -1,15 +1,10 @@
-"""Turns a predicate into the bytes that `query.code` runs on a node.
-
-The base may first merge the predicates of many queries, so the means to do so are offered here too.
-"""
+"""Turns a predicate into the bytes that `query.code` runs on a node."""
 
 from collections.abc import Iterator
 
-from meshjoin.query.algebra import conjunction, disjunction, fields, on_left
+from meshjoin.query.algebra import fields
 from meshjoin.query.code import TAG_BITS, Tag
 from meshjoin.query.model import Constant, Expr, Measured, Operation, Static, Time
-
-__all__ = ["compile_predicate", "conjunction", "disjunction", "on_left", "static_columns_of"]
 
 
 def static_columns_of(*exprs: Expr) -> tuple[str, ...]:
