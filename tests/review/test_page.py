@@ -6,13 +6,13 @@ import pytest
 from meshjoin.review import joules
 from meshjoin.review.played import as_played
 from meshjoin.review.wiretap import Wiretap, frame_log
-from meshjoin.verify.verdict import measure_energy
+from meshjoin.verify.verdict import verify
 from tests.cli.test_scenario import meshjoin
 
 
 def test_both_accounts_of_the_joules_add_up_to_the_total(run):
     played = as_played(run, None)
-    energy = measure_energy(played, run)
+    energy = verify(played, run).energy
     kinds = joules.by_kind(played, run, Wiretap(run, played.deployment.settings).read(frame_log(run)))
     assert sum(sum(parts.values()) for parts in kinds.values()) == pytest.approx(energy.radio_j)
     assert sum(ring.radio_j for ring in joules.by_hops(played, energy)) == pytest.approx(energy.radio_j)

@@ -2,7 +2,6 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.verify.verdict import measure_energy
 from meshjoin.verify.violation import Promise
 from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE, Transmission
 
@@ -18,7 +17,6 @@ def test_the_accounts_match_a_sum_done_by_hand(run):
     assert energy.hottest_mw == pytest.approx(1000 * relay_j / SPAN_S)
     assert energy.days == pytest.approx(21_600 / (relay_j / SPAN_S + 0.00033) / 86_400)
     assert energy.first_to_die == GAUGE
-    assert measure_energy(run.scenario, run.folder) == energy
 
 
 def test_a_broadcast_costs_every_neighbour_that_is_awake_whether_it_hears_or_not(run):

@@ -76,13 +76,6 @@ def verify(scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), thr
     return Verdict(violations, energy, delivery_of(record.reports), len(frames.src), peak_ram_bytes)
 
 
-def measure_energy(scenario: Scenario, run: Path) -> Energy:
-    """The energy figures alone, which is much quicker than `verify`."""
-    deployment, outages = scenario.deployment, Outages(scenario, scenario.faults, SLACK_MS)
-    charges = charges_for(read_frames(run, deployment), deployment, delivery_ratios(scenario), outages)
-    return energy_of(charges, deployment)
-
-
 def delivery_of(reports: Sequence[Report]) -> Delivery:
     firsts = [report for report in reports if report.revision == 0]
     delays_ms = [report.reported_at - report.window_end for report in firsts] or [0]
