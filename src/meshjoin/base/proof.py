@@ -1,8 +1,9 @@
 """Whether a window is complete, and if not, whose readings it lacks.
 
 A pair of sources is *settled* if nothing that either may still be holding back could match anything
-that the other has, seen or unseen. A window is complete when all its pairs are. This rests on the
-ledger and the predicate alone, never on the plan, so a plan cannot change an answer.
+that the other has, seen or unseen. So is a pair that one site has vouched for. A window is complete when
+all its pairs are. This rests on what has arrived, never on what was planned, so a plan cannot change an
+answer.
 """
 
 from collections.abc import Iterable

@@ -4,12 +4,13 @@ Everything that grows is charged to one pool, at its packed size, before it is k
 up to `ram_bytes`, so a node cannot pass it. No pool holds the only copy of anything: whatever a
 full pool turns away, the base can still fetch from the source's log.
 
-    registers    timers, the place, the watch, the log's head      fixed
-    neighbours   link qualities, replay filter, last round's roll   the weakest link is forgotten
+    pool         holds                                              when it is full
+    registers    timers, the place, the watch, the log's head       (its size is fixed)
+    neighbours   link qualities, replay filter, the round's roll    the weakest or oldest is forgotten
     reassembly   packets that are partly received                   the oldest is given up
-    queue        facts and packets on their way                     the newcomer is dropped
-    duty         this node's roles in cells                         the duty is not installed
-    tuples       a join site's share of the stored operand          passed on, at last unjoined
+    queue        facts and packets on their way, and sent trains    those trains go, then the newcomer
+    duty         this node's roles in cells, and their rolls        the duty is not installed
+    tuples       a site's stored share, and a hub's routed batches  passed on, at last unjoined; unclaimed
 """
 
 from typing import NamedTuple
@@ -41,7 +42,6 @@ class Pool:
         self._memory = memory
         self.capacity_bytes = capacity_bytes
         self.used_bytes = 0
-        self.refusals = 0
 
     @property
     def free_bytes(self) -> int:
@@ -49,7 +49,6 @@ class Pool:
 
     def take(self, size_bytes: int) -> bool:
         if self.used_bytes + size_bytes > self.capacity_bytes:
-            self.refusals += 1
             return False
         self.used_bytes += size_bytes
         memory = self._memory

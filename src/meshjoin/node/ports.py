@@ -1,7 +1,7 @@
 """The seam between a program (a node's or the base's) and whatever drives it.
 
 A program does no I/O and reads no clock. The driver calls it with events, in time order, and after
-each call takes the frames from `outbox` and notes `wake_at_ms`.
+each call takes the frames from `outbox` and notes `wake_at_ms`. A node has one more event, `on_sample`.
 """
 
 from typing import Protocol
@@ -32,10 +32,11 @@ class Program(Protocol):
         """`battery_mj` is what the fuel gauge shows. An early or needless call does no harm."""
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        """A frame was heard. If it asked for it, the radio has already acknowledged it."""
+        """A frame was heard. If it `wants_ack`, the radio has already acknowledged it."""
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         """The radio is done with the frame for `dst`, after one attempt or none (it was off).
 
         There is one call for each frame. Frames for one `dst` go out, and are reported, in order.
+        A broadcast, or a frame that wants no acknowledgement, is never `acked`.
         """

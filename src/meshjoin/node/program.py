@@ -1,4 +1,8 @@
-"""The node: events in, frames out. It only hands each event to the part that it concerns."""
+"""The node: events in, frames out.
+
+It hands each event to the part that it concerns, and itself keeps only its standing in the mesh: its
+place, the hellos that ask for one, its enrolment with a parent, and news of its battery.
+"""
 
 from random import Random
 
