@@ -1,7 +1,7 @@
 # Finding a way round damage in time
 
 **Problem.** A reachable source must never be named, and a long round leaves 30 s. The first engine named
-reachable nodes 63 times on chaos, and failed 6 of its first 120 swarm seeds. No failure was a wrong row: the
+reachable nodes 63 times on chaos, and `e1fb024` failed 6 of the first 120 swarm seeds. No failure was a wrong row: the
 proof does not depend on any of this.
 
 **Four designs,** each built on the one before:

@@ -5,8 +5,8 @@ side of it. Every change of parent is an order that those same neighbours carry.
 
 The tree is improved by local search on total energy plus a soft maximum of what each node will have spent.
 Moving one node at a time cannot take load across a branch that carries none, so whole branches are also
-tried on the route that is cheapest at present prices. On front the seven neighbours end within 0.50 to
-0.56 mW of each other, and on tarrow within 0.148 to 0.170.
+tried on the route that is cheapest at present prices. On front the seven neighbours draw between 0.50 and
+0.56 mW, and on tarrow between 0.148 and 0.170.
 
 Days, with one change each from `aa39650`:
 
@@ -24,7 +24,7 @@ so a poor link now counts double for them.
 **Link estimates.** Sixteen beacons measure a link to about 0.1, and a planner that picks the best-looking
 links picks the lucky ones: on patchy it relied on one that it took for 0.62 and that was 0.38. Estimates are
 pulled toward links of the same length, less one standard error. With the gap-list fault of
-[trains.md](trains.md) mended in the same commit, patchy went from 408 days to 448.
+[trains.md](trains.md) mended and other tuning in the same commit, patchy went from 408 days to 448.
 
 **What is left.** Idling alone allows 758 days. In dry weather the hottest node is any relay with two
 children, and a one-hour run is too short for swapping those to repay the orders.

@@ -33,6 +33,7 @@ BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
 OVER_FENCES_MS = 25_000  # this near a deadline, feeling along the edge is too slow
 HURRIED_FRAMES = 2
+SHORT_ASK_MS = 150_000  # readings for this long are not much dearer than their bounds
 LONGEST_ASK_MS = 1_200_000
 NOTE_BITS = 60
 CLAIM_BITS = 25
@@ -143,7 +144,7 @@ class Courier:
         """Whom to send to. The parts of the plan that each is owed are added once it has a route."""
         reach, awaited = self._reach, self._awaited()
         asks = {
-            station: Order(ask=self._ask(now_ms, station, spans, muster))
+            station: Order(ask=self._ask(now_ms, station, spans, live, muster))
             for station, spans in needs.items()
             if spans and not (station in awaited and awaited[station].order.ask)
         }
@@ -175,6 +176,7 @@ class Courier:
         bits, load = np.zeros(len(self._tick_bits)), Counter[int]()  # load is by first hop
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
+        with_duty = not (live and any(wish.ask for wish in wishes.values()))  # duties are bulky
         # A trickle of small batches would be mostly routes, so a busy branch is left to drain.
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
@@ -188,14 +190,14 @@ class Courier:
                 or first_hop in draining
             ):
                 continue
-            owed = self._rollout.take_order(now_ms, station, with_duty=not (live and wish.ask))
+            owed = self._rollout.take_order(now_ms, station, with_duty)
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
                 bits[station] = self._packer.bits(order, now_ms) + self._answer_bits(station, order.ask)
                 load[first_hop] += int(bits[station])
         return orders, bits
 
-    def _ask(self, now_ms: int, station: int, spans: list[Span], muster: Muster) -> Ask:
+    def _ask(self, now_ms: int, station: int, spans: list[Span], live: bool, muster: Muster) -> Ask:
         """One span of whole ticks. Of a long absence, the newest part comes first."""
         end_ms = -(-max(span.end_ms for span in spans) // self._tick_ms) * self._tick_ms
         spans = [span for span in spans if span.end_ms > end_ms - LONGEST_ASK_MS]
@@ -204,14 +206,16 @@ class Courier:
             // self._tick_ms
             * self._tick_ms
         )
+        is_late = now_ms - muster.end_ms > SECOND_TRY_MS
         if start_ms < muster.end_ms - muster.round_ms:
-            return Ask(start_ms, end_ms, exact=muster.collecting or bool(muster.answered[station]))
+            no_second_try = muster.collecting or (is_late and live and end_ms - start_ms <= SHORT_ASK_MS)
+            return Ask(start_ms, end_ms, exact=no_second_try or bool(muster.answered[station]))
         # Within the latest round, the source's usual claim will do, unless it has made that already.
         band, anything = self._rollout.bands[station], self._ledger.anything[station]
         futile = band is None or any(
             span.unseen is not anything and contains(band, span.unseen) for span in spans
         )
-        if futile or muster.asked[station] or now_ms - muster.end_ms > SECOND_TRY_MS:
+        if futile or muster.asked[station] or is_late:
             return Ask(start_ms, end_ms, exact=True)
         return Ask(muster.end_ms - muster.round_ms, muster.end_ms, exact=False)
 

@@ -69,7 +69,7 @@ class Desk:
         latest = self._admitted(name)
         with self._store.transaction():
             for record in self._catalogue.records:
-                if record.admitted and record.name == latest.name:
+                if record.admitted and record.name.lower() == latest.name.lower():
                     until_ms = dropped_ms if record.dropped_ms is None else min(record.dropped_ms, dropped_ms)
                     self._catalogue.update(
                         record._replace(dropped_ms=until_ms, paused=paused and record is latest)

@@ -40,9 +40,10 @@ FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 SURVEY_QUIET_MS = 6_000
 GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
 LONGEST_GATHER_MS = 1_500
-STARVED_MS = 75_000  # catching up waits for the live windows, but no longer than this
+STARVED_MS = 45_000  # catching up waits for the live windows, but no longer than this
+STARVED_SOURCES = 20
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
-CLEAR_AIR_MS = 8_000  # before a round ends, nothing that can wait is sent
+CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
 
 class Base:
@@ -213,28 +214,35 @@ class Base:
         self.reporter.open_windows(now_ms, self._muster.end_ms, self._due)
 
     def _repair(self, now_ms: int, overdue: bool) -> None:
-        reporter, courier = self.reporter, self._courier
-        repaired_ms, self._repaired_ms = self._repaired_ms, now_ms
-        round_is_near = self._muster.collecting or self._muster.next_end_ms - now_ms < CLEAR_AIR_MS
-        if reporter.waiting and (
-            self._live_news or overdue or now_ms // IDLE_STEP_MS != repaired_ms // IDLE_STEP_MS
-        ):
-            self._live_needs, self._live_news = reporter.settle(now_ms, round_is_near), False
-        courier.expire(now_ms, self._muster)
+        reporter, courier, muster = self.reporter, self._courier, self._muster
+        is_stale = now_ms // IDLE_STEP_MS != self._repaired_ms // IDLE_STEP_MS
+        self._repaired_ms, round_in_ms = now_ms, muster.next_end_ms - now_ms
+        if reporter.waiting and (self._live_news or overdue or is_stale):
+            self._live_needs, self._live_news = reporter.settle(now_ms, muster.collecting), False
+        courier.expire(now_ms, muster)
         parent = np.array(self.steering.rollout.parent)
-        self._rallies.while_repairing(now_ms, self._muster, parent, reporter.next_deadline_ms())
-        if not reporter.waiting and round_is_near:
+        self._rallies.while_repairing(now_ms, muster, parent, reporter.next_deadline_ms())
+        if not reporter.waiting and (muster.collecting or round_in_ms < CLEAR_AIR_MS):
             return
-        needs = self._live_needs if reporter.waiting else {}
-        if not reporter.waiting or self._muster.next_end_ms - now_ms < MEND_BY_MS:
+        if not reporter.waiting or round_in_ms < MEND_BY_MS:
             self.steering.mend_tree(now_ms)
-        if not (reporter.waiting or courier.is_asking(now_ms)) or now_ms - self._caught_up_ms > STARVED_MS:
-            if self._old_news:
-                self._old_needs, self._old_news = reporter.catch_up(now_ms), False
-            self._caught_up_ms = now_ms
-            needs = {s: needs.get(s, []) + self._old_needs.get(s, []) for s in {*needs, *self._old_needs}}
+        needs = self._with_catching_up(now_ms, self._live_needs if reporter.waiting else {})
         dispatches = courier.next_batch(now_ms, needs, reporter.next_deadline_ms(), self._muster)
         if dispatches:
             self.steering.rollout.save()
         for node, dispatch in dispatches:
             self._link.send(now_ms, node, packet.encode(dispatch, now_ms, self._cadence))
+
+    def _with_catching_up(self, now_ms: int, needs: Needs) -> Needs:
+        """Older windows get the air when it is free. If it never is, they get a little of it anyway."""
+        is_free = not (self.reporter.waiting or self._courier.is_asking(now_ms))
+        if not is_free and (now_ms - self._caught_up_ms < STARVED_MS or self._muster.collecting):
+            return needs
+        if self._old_news:
+            self._old_needs, self._old_news = self.reporter.catch_up(now_ms), False
+        self._caught_up_ms = now_ms
+        old = [station for station in self._old_needs if station not in needs]
+        old.sort(key=lambda station: bool(self.steering.reach.doubted[station]))
+        return needs | {
+            station: self._old_needs[station] for station in (old if is_free else old[:STARVED_SOURCES])
+        }

@@ -17,7 +17,8 @@ from meshjoin.wire.schedule import CAUTION_MS
 
 NEWLY_SILENT_SOURCES = 8
 NEWLY_DOUBTED_NODES = 6
-CLOSE_CALL_SHARE = 0.2  # of the deadline: a window that has only this much left came too near
+CLOSE_CALL_SHARE = 0.2  # of the deadline: a window that has only this much left came too near.
+# If no node has failed, it is only a busy round, and half as much will do
 ANSWERS_WITHIN_HOPS = 14  # worth of patience, for beacons to go out and detours to come back
 SHORTEST_GAP_MS = 25_000
 
@@ -61,7 +62,8 @@ class Rallies:
         lost = (self._newly_silent & muster.silent).sum() >= NEWLY_SILENT_SOURCES and failed >= 2
         spreading = lost or (unfenced and failed >= NEWLY_DOUBTED_NODES)
         caution_ending = self._neighbours.schedule.cautious_for_ms(now_ms) < CAUTION_MS // 4
-        if spreading or (deadline_ms - now_ms < self._close_call_ms and caution_ending):
+        close_call = deadline_ms - now_ms < self._close_call_ms / (1 if failed >= 2 else 2)
+        if spreading or (close_call and caution_ending):
             self._call(now_ms)
 
     def _call(self, now_ms: int) -> None:

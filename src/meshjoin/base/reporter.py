@@ -21,6 +21,7 @@ HORIZON_MS = 24 * 3_600_000
 
 DEADLINE_MARGIN_MS = 1_500
 LAST_ASKS_SHARE = 0.4  # of the deadline: with less left than this, there may be time for only one more ask
+FEW_PRESSING_SOURCES = 25
 MOST_PARTNERS_WOKEN = 40
 LONGEST_UNREVISED_MS = 150_000
 KEPT_MS = 600_000  # of the ledger, beyond what windows need: series are anchored on it
@@ -95,32 +96,40 @@ class Reporter:
             while start_ms + query.size_ms <= until_ms and self._catalogue.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + query.size_ms))
                 start_ms += query.advance_ms
+        expired = [window for window in self._open if window.end_ms <= now_ms - HORIZON_MS]
+        for window in expired:
+            self._judge(now_ms, window)
+            window.wanted = window.wanted[:0]  # so that its last revision says that no more will follow
+        self._publish(now_ms, expired)
         self._open = [window for window in self._open if window.end_ms > now_ms - HORIZON_MS]
         self._views.clear()
         self.ledger.forget_before(self._floor_ms(now_ms))
 
-    def settle(self, now_ms: int, round_is_near: bool) -> Needs:
-        """Publishes the first reports that are ready or due. Returns what the others are waiting for."""
+    def settle(self, now_ms: int, collecting: bool) -> Needs:
+        """Publishes the first reports that are ready or due. Returns what the others are waiting for.
+
+        After an outage the air may not carry everything. What the outage itself kept back can follow
+        in a revision, so it is asked for only while little else is.
+        """
         needs: dict[tuple[int, int], set[int]] = {}
+        pressing: dict[tuple[int, int], set[int]] = {}
         ready = []
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalogue.owes(entry, window.start_ms)]
             in_turn = True
             for window in windows:
-                asks = self._judge(now_ms, window)
-                in_turn = in_turn and (not len(asks) or now_ms >= self._deadline_ms(window))
+                asks, left_ms = self._judge(now_ms, window), self._deadline_ms(window) - now_ms
+                in_turn = in_turn and (not len(asks) or left_ms <= 0)
                 if in_turn:
                     ready.append(window)
-                else:
-                    needs.setdefault((window.start_ms, window.end_ms), set()).update(asks.tolist())
-                    if (
-                        self._deadline_ms(window) - now_ms
-                        < self._deployment.settings.deadline_ms * LAST_ASKS_SHARE
-                    ):
-                        needs[window.start_ms, window.end_ms].update(self._partners_to_wake(window, asks))
-        # After an outage the air may not carry everything. The present matters more than the past.
-        present = {span: stations for span, stations in needs.items() if span[1] > self.back_ms and stations}
-        needs = present if present or round_is_near else needs
+                    continue
+                span, stations = (window.start_ms, window.end_ms), set(asks.tolist())
+                if left_ms < LAST_ASKS_SHARE * self._deployment.settings.deadline_ms:
+                    stations.update(self._partners_to_wake(window, asks))
+                needs.setdefault(span, set()).update(stations)
+                pressing.setdefault(span, set()).update(self._not_kept_back(window, stations))
+        if collecting or len(set().union(*pressing.values())) > FEW_PRESSING_SOURCES:
+            needs = pressing
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
         for window in ready:
             self._live[window.entry].remove(window)
@@ -157,6 +166,15 @@ class Reporter:
             wanted = window.gaps.wanted if window.gaps else np.zeros(0, int)
             window.wanted, window.judged_at = wanted[view.askable[wanted]], self.ledger.version
         return self._to_ask(now_ms, window)
+
+    def _not_kept_back(self, window: Window, stations: set[int]) -> set[int]:
+        """Those that are wanted for some pair that no outage during the window can account for."""
+        gaps = window.gaps
+        if gaps is None or window.end_ms <= self.back_ms:
+            return set()
+        was_cut_off = self._reach.cut_off_ms >= self._excused_from_ms(window)
+        unexcused = ~was_cut_off[gaps.left] & ~was_cut_off[gaps.right]
+        return stations & {*gaps.left[unexcused].tolist(), *gaps.right[unexcused].tolist()}
 
     def _partners_to_wake(self, window: Window, asks: np.ndarray) -> list[int]:
         """Those that may be needed once these answer, when there would be no time left to ask them."""
@@ -228,7 +246,8 @@ class Reporter:
             before = np.isin(np.arange(len(away)), stations)
             choices = [wanted & (before | (self._reach.cut_off_ms >= window.end_ms)), before]
         else:
-            choices = [troubled]
+            never_spoke = wanted & self._due & (self._reach.heard_ms < window.end_ms)
+            choices = [self._reach.cut_off_ms >= self._excused_from_ms(window), never_spoke, troubled]
         named = window.gaps.name([hopeless, *choices, np.ones(len(away), bool)])
         return {
             self._deployment.stations[station].node: (
@@ -253,6 +272,11 @@ class Reporter:
                 del self._views[next(iter(self._views))]
             self._views[span] = View(self.ledger, *span, self._deployment.width)
         return self._views[span].refresh()
+
+    def _excused_from_ms(self, window: Window) -> int:
+        """A first report may name a source that has been cut off since this time."""
+        is_long = window.end_ms - window.start_ms > self._deployment.settings.deadline_ms
+        return window.start_ms if is_long else window.end_ms
 
     def _deadline_ms(self, window: Window) -> int:
         return max(window.end_ms, self.back_ms) + self._deployment.settings.deadline_ms - DEADLINE_MARGIN_MS

@@ -93,7 +93,8 @@ class Siting:
             for cell in cells
         }
         self.inside_mj, self.sifted = traffic_of(cells, len(self._deployment.stations))
-        if self.cells == old:
+        # Duties of version 0 are left from before the base restarted, and have to be replaced.
+        if self.cells == old and all(version for version, _ in self._rollout.duties.values()):
             return
         self._retired = {number: cell for number, cell in old.items() if number not in self.cells}
         self._serving &= {join for cell in cells for join in cell.joins}

@@ -35,6 +35,7 @@ from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Hello
 
 REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
+RAREST_REPLACE_ROUNDS = 32
 MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the reason
 
 
@@ -60,6 +61,7 @@ class Steering:
         self._links_changed = False
         self._poor_links = 0
         self._rounds = 0
+        self._place_at_round = self._place_gap = REPLACE_ROUNDS
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
         self._was_silent = np.zeros(self.mesh.size, bool)
@@ -117,8 +119,15 @@ class Steering:
         self.usage.note_round(muster, self.siting.sited)
         changed |= self.siting.count_round(self.usage) or self.siting.depends_on(self.reach.down)
         self.siting.retreat_if_failing(muster.end_ms, self.reach.doubted)
-        if not self.siting.in_retreat and (changed or self._rounds % REPLACE_ROUNDS == 0):
+        if not self.siting.in_retreat and (changed or self._rounds >= self._place_at_round):
             self._place(now_ms)
+            # Weighing sites takes seconds, so a search that keeps finding none is made more rarely.
+            self._place_gap = (
+                REPLACE_ROUNDS
+                if self.siting.cells or changed
+                else min(2 * self._place_gap, RAREST_REPLACE_ROUNDS)
+            )
+            self._place_at_round = self._rounds + self._place_gap
         round_ms = min(
             self._pacing.next_round_ms(self.mesh, self._queries, rollout, self._bits),
             round_with_sites(self.mesh, self._queries, self.siting.close_ms),

@@ -21,7 +21,7 @@ TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
 is found in under a second."""
 
-TRIES_IN_BURSTS = 20
+MORE_TRIES = 20  # in bursty air; and for a gap list, whose loss the sender of the train would never learn of
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 8_000  # if there is room, a train is kept so long in case part of it is asked for
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
@@ -82,7 +82,7 @@ class Link:
         given_up = []
         if acked or dst == BROADCAST:
             self._finish(now_ms, flow.packets.popleft())
-        elif flow.tries < (TRIES_IN_BURSTS if self._pause_ms else TRIES):
+        elif flow.tries < (MORE_TRIES if self._pause_ms or flow.packets[0].is_gap_list else TRIES):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
             self._retry(now_ms, flow)
             return []

@@ -184,6 +184,8 @@ class Relay:
         waiting = self._waiting[key]
         dst = self._next_hop(now_ms, key, waiting)
         if dst is None and lane == Lane.DETOUR and now_ms - waiting.since_ms < NO_ROUTE_HOLD_MS:
+            # By the time there is a route again, news of broken links would only mislead.
+            waiting.facts = [fact for fact in waiting.facts if not isinstance(fact, Broken)]
             waiting.due_ms = now_ms + HELLO_HOLD_MS
             return
         if dst is not None and self._link.is_sending_to(dst):
