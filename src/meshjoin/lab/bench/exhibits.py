@@ -6,7 +6,7 @@ from pathlib import Path
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from matplotlib.ticker import FormatStrFormatter, LogLocator, NullFormatter
+from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
 PANEL_INCHES = (4.2, 3.1)
 MOST_PANELS_ACROSS = 4
@@ -78,8 +78,10 @@ def _draw(axes: Axes, panel: Panel) -> None:
     axes.set(xlabel=panel.x_label, ylabel=panel.y_label, title=panel.title, axisbelow=True)
     if panel.log_y:
         axes.set_yscale("log")
-        axes.yaxis.set(major_locator=LogLocator(subs=(1, 2, 5)), minor_formatter=NullFormatter())
-        axes.yaxis.set_major_formatter(FormatStrFormatter("%g"))
+        low, high = axes.get_ylim()
+        steps = (1,) if high > 100 * low else (1, 1.5, 2, 3, 5, 7)
+        axes.yaxis.set(major_locator=LogLocator(subs=steps), minor_formatter=NullFormatter())
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.10g}"))
     else:
         axes.set_ylim(0, 1.05 * axes.get_ylim()[1])
     axes.grid(axis="y", alpha=0.3)
