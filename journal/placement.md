@@ -24,6 +24,8 @@ small packet from each neighbour, and each costs an acknowledgement. The classic
   as three rounds of the whole mesh, most of it next to the base. Wear now counts over 720 rounds.
 - *Pruning by a quick sketch, on the hope that care would cut its hottest node to 55%.* That kept `auto`
   at the base at the middle point: 174 against 131. The figure is now 35%.
+- *Searching whenever the sketch left hope.* In a 900-node storm the base spent 16 s on sites for queries whose
+  readings other queries were fetching anyway. It now first asks what it would be spared: 0.5 s for a re-plan.
 - *Timing each cell alone.* Four cells in the same air missed their timetable every few rounds, and each
   miss sends the base to ask the sources: 98 mW for two minutes, against 21. Cells now take all the time
   that the round allows, and a layout that needs more is not chosen.
