@@ -24,6 +24,7 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
+from meshjoin.node.ports import NEVER
 from meshjoin.node.roll import Roll
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
@@ -42,6 +43,8 @@ GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is c
 LONGEST_GATHER_MS = 1_500
 STARVED_MS = 45_000  # catching up waits for the live windows, but no longer than this
 STARVED_SOURCES = 20
+CALM_GAP_MS = 3_000  # or this, while the live windows wait for only a few sources and have time in hand
+CALM_SOURCES = 20
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
@@ -79,7 +82,7 @@ class Base:
         self._old_needs: Needs = {}
         self._caught_up_ms = self._listening_ms = now_ms
         self._schedule = self._neighbours.schedule
-        self._rallies = Rallies(self._neighbours, steering.reach, cadence, deployment.settings.deadline_ms)
+        self._rallies = Rallies(self._neighbours, steering.reach, cadence)
 
     @property
     def rejected_frames(self) -> int:
@@ -236,7 +239,10 @@ class Base:
     def _with_catching_up(self, now_ms: int, needs: Needs) -> Needs:
         """Older windows get the air when it is free. If it never is, they get a little of it anyway."""
         is_free = not (self.reporter.waiting or self._courier.is_asking(now_ms))
-        if not is_free and (now_ms - self._caught_up_ms < STARVED_MS or self._muster.collecting):
+        left_ms = (self.reporter.next_deadline_ms() or NEVER) - now_ms
+        is_calm = len(needs) <= CALM_SOURCES and left_ms > self._deployment.settings.deadline_ms / 2
+        gap_ms = CALM_GAP_MS if is_calm else STARVED_MS
+        if not is_free and (now_ms - self._caught_up_ms < gap_ms or self._muster.collecting):
             return needs
         if self._old_news:
             self._old_needs, self._old_news = self.reporter.catch_up(now_ms), False

@@ -77,16 +77,16 @@ class Gaps(NamedTuple):
     def wanted(self) -> np.ndarray:
         return np.union1d(self.left[self.waits_on_left], self.right[self.waits_on_right])
 
-    def name(self, preferences: Iterable[np.ndarray]) -> set[int]:
+    def name(self, preferences: Iterable[np.ndarray]) -> set[int] | None:
         """Sources that between them stand in every unsettled pair, taken from the masks in turn.
-        Within a mask, the source that a pair waits on goes first."""
+        Within a mask, the source that a pair waits on goes first. None if the masks are not enough."""
         named, left_over = np.zeros(0, int), np.ones(len(self.left), bool)
         for mask in preferences:
             for on_left, on_right in ((self.waits_on_left, self.waits_on_right), (True, True)):
                 chosen = (self.left[left_over & on_left], self.right[left_over & on_right])
                 named = reduce(np.union1d, (stations[mask[stations]] for stations in chosen), named)
                 left_over &= ~np.isin(self.left, named) & ~np.isin(self.right, named)
-        return set(named.tolist())
+        return None if left_over.any() else set(named.tolist())
 
 
 Joined = tuple[np.ndarray, np.ndarray]

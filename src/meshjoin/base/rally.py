@@ -17,18 +17,20 @@ from meshjoin.wire.schedule import CAUTION_MS
 
 NEWLY_SILENT_SOURCES = 8
 NEWLY_DOUBTED_NODES = 6
-CLOSE_CALL_SHARE = 0.2  # of the deadline: a window that has only this much left came too near.
-# If no node has failed, it is only a busy round, and half as much will do
+CLOSE_CALL_SHARE = 0.4
+"""Of a tick, which is what a long round leaves for repair. A window with only this much time left came
+too near its deadline. If no node has failed it is just a busy round, and half as much will do."""
+
 ANSWERS_WITHIN_HOPS = 14  # worth of patience, for beacons to go out and detours to come back
 SHORTEST_GAP_MS = 25_000
 
 
 class Rallies:
-    def __init__(self, neighbours: Neighbours, reach: Reach, cadence: Cadence, deadline_ms: int) -> None:
+    def __init__(self, neighbours: Neighbours, reach: Reach, cadence: Cadence) -> None:
         self._neighbours = neighbours
         self._reach = reach
         self._answers_within_ms = cadence.patience_ms(ANSWERS_WITHIN_HOPS)
-        self._close_call_ms = CLOSE_CALL_SHARE * deadline_ms
+        self._close_call_ms = CLOSE_CALL_SHARE * cadence.tick_ms
         self._called_ms = -NEVER
         self._count_at_ms = NEVER
         self.start_afresh()

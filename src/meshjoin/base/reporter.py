@@ -205,6 +205,8 @@ class Reporter:
         that restarts: it would otherwise reopen the window, long after its evidence was let go."""
         join, view, before = window.entry.join, self._view(window), window.latest
         causes = self._name_missing(now_ms, window, view)
+        if causes is None:
+            return None
         i, j = join.matches(view.readings, view.readings)
         total_rows = (
             len(join.project(view.readings, view.readings, i, j))
@@ -232,9 +234,10 @@ class Reporter:
             final=not len(window.wanted),
         )
 
-    def _name_missing(self, now_ms: int, window: Window, view: View) -> dict[int, Cause]:
+    def _name_missing(self, now_ms: int, window: Window, view: View) -> dict[int, Cause] | None:
         """One source of each unsettled pair, by node id. Where the deadline leaves a choice, it is the
-        source that was in trouble, not the partner that there was then no time to ask."""
+        source that was in trouble, not the partner that there was then no time to ask. None if a
+        revision would have to name a source that may be within reach."""
         if window.gaps is None:
             return {}
         away = self._reach.out_of_reach(now_ms) >= window.end_ms
@@ -247,8 +250,10 @@ class Reporter:
             choices = [wanted & (before | (self._reach.cut_off_ms >= window.end_ms)), before]
         else:
             never_spoke = wanted & self._due & (self._reach.heard_ms < window.end_ms)
-            choices = [self._reach.cut_off_ms >= self._excused_from_ms(window), never_spoke, troubled]
-        named = window.gaps.name([hopeless, *choices, np.ones(len(away), bool)])
+            choices = [self._reach.cut_off_ms >= self._excused_from_ms(window), never_spoke, troubled, wanted]
+        named = window.gaps.name([hopeless, *choices])
+        if named is None:
+            return None
         return {
             self._deployment.stations[station].node: (
                 Cause.HOLE if hopeless[station] and not view.askable[station]
