@@ -33,12 +33,27 @@ battery days while nodes keep failing. A promise comes before days, so we pay it
 frame takes over 300 ms a hop, sites are not used, and a mesh that can carry everything does, since every
 ask is a risk.
 
-**Not solved.** On 900 nodes, the air near the base is not enough for everything at once: a restart of the
-base during a partition, an area crash and a sudden storm, or a partition under one-second bursts of loss.
-Windows are then reported on time as incomplete and completed later, but they name reachable sources, with the
-cause `late`. `meshjoin swarm --full-size --seed N` shows it for N = 2, 4 and 18. Two things that might
-close it: sources that keep their last claims and repeat them on one flood, instead of being asked one by one;
-and downward routes that nodes mend for themselves.
+**Not solved.** A reachable source can still be named. The window is then reported on time as incomplete, and
+completed later. No seed has shown a false, repeated or silently missing row.
+
+| fresh seeds, each run once | 8 to 80 nodes | 900 nodes |
+|---|---|---|
+| at `0ba76f3` | 7 of 1,980 fail | 2 of 20 |
+| at `9584b69` | 3 of 1,980 | 4 of 20 |
+
+The small seeds that still fail are in `tests/lab/still_failing.txt`:
+
+- 10268, 11572, 11910: a forced site with windows that do not line up with rounds. The window waits for its round,
+  then up to 20 s for the site, and one try at repair is left. 11910 has no fault at all. Sites should not take such
+  windows, and the base should not wait for sites before it repairs the others.
+- 10844, 11974, 21862: bursty loss, with faults.
+- 20682: a revision names a reachable node on a 12-node mesh. The cause has not been traced.
+
+On 900 nodes (`meshjoin swarm --full-size --seed N`, for N = 18, 103, 203, 209, 216 and 218; 2, 4, 20 and 120
+have failed before) all are patchy or bursty but 18, and all have a dozen faults or more. In those that were
+traced, the air near the base was not enough for everything at once, such as a restart of the base during a
+partition, an area crash and a sudden storm. Two things that might close it: sources that keep their last claims
+and repeat them on one flood, instead of being asked one by one; and downward routes that nodes mend themselves.
 
 Probing dead sources every round, so that a return is never missed, is also dear when many are dead: with every
 fourth node of 1,000 down, the radios used 237 J against 22.

@@ -31,7 +31,7 @@ def test_every_promise_holds(seed):
 def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(seed):
     """These are open bugs, described in journal/repair.md. One that is mended moves to once_failed.txt."""
     outcome = run_seed(seed)
-    assert all(problem.startswith("on time") and "names" in problem for problem in outcome.problems)
+    assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     if not outcome.ok:
         pytest.xfail(outcome.problems[0])
 

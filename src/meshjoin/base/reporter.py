@@ -247,7 +247,8 @@ class Reporter:
         if window.latest:  # a revision names nobody new without proof
             stations = [self._deployment.index_of[node] for node in window.latest.missing]
             before = np.isin(np.arange(len(away)), stations)
-            choices = [wanted & (before | (self._reach.cut_off_ms >= window.end_ms)), before]
+            lately = self._reach.cut_off_ms >= max(window.end_ms, now_ms - LONGEST_UNREVISED_MS)
+            choices = [wanted & (before | lately), before]
         else:
             never_spoke = wanted & self._due & (self._reach.heard_ms < window.end_ms)
             choices = [self._reach.cut_off_ms >= self._excused_from_ms(window), never_spoke, troubled, wanted]

@@ -26,7 +26,6 @@ from meshjoin.verify.record import read_frames
 from meshjoin.verify.verdict import verify
 
 REHEARSED_SHARE = 0.5  # of trials with aimed faults; a rehearsal makes a trial about half as long again
-MOST_PROBLEMS_KEPT = 20
 
 
 @dataclass(frozen=True)
@@ -89,7 +88,7 @@ def run_seed(seed: int, full_size: bool = False, keep: Path | None = None) -> Ou
         except Exception:
             problems = [traceback.format_exc()]
         else:
-            problems = [str(violation) for violation in verdict.violations[:MOST_PROBLEMS_KEPT]]
+            problems = [str(violation) for violation in verdict.violations]
             windows, complete_at_first = verdict.delivery.windows, verdict.delivery.complete_at_first
     took_s = time.monotonic() - began_s
     return Outcome(seed, full_size, _summary(trial), tuple(problems), windows, complete_at_first, took_s)
