@@ -37,6 +37,11 @@ small packet from each neighbour, and each costs an acknowledgement. The classic
 - *Guessing noise from history.* The width of the densest quarter of a probe's snapshots was 22 tenths
   where readings differed by 2.8, and 5 where they differed by 11. Sizes are measured instead.
 
+**Time for repair.** Swarm seeds 10268, 11572 and 11910 named reachable sources. Each had a forced shape and a
+7-second window, which can wait 29 s for its round. At the shortest round, sites took 18 s more whatever the
+deadline, and one try at repair was left. Sites now get only what the most pressed window of *any* query can
+spare, by the rule that sets the round's length. A forced shape that needs more stays at the base.
+
 **Seeing through a site.** A site passes on only matches, so the base cannot see that a burst has ended, or
 that bands would now do. A size report from the site would need a new message and new state on the nodes.
 Instead the base takes a *look*: five rounds behind bands, with the sites still running. It does so when a

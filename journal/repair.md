@@ -43,9 +43,6 @@ completed later. No seed has shown a false, repeated or silently missing row.
 
 The small seeds that still fail are in `tests/lab/still_failing.txt`:
 
-- 10268, 11572, 11910: a forced site with windows that do not line up with rounds. The window waits for its round,
-  then up to 20 s for the site, and one try at repair is left. 11910 has no fault at all. Sites should not take such
-  windows, and the base should not wait for sites before it repairs the others.
 - 10844, 11974, 21862: bursty loss, with faults.
 - 20682: a revision names a reachable node on a 12-node mesh. The cause has not been traced.
 

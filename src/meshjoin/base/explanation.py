@@ -1,9 +1,11 @@
 """Where one query is joined and what that costs, as plain data: as expected, and as measured."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 from meshjoin.base.catalogue import Entry
+from meshjoin.base.pacing import time_for_sites_ms
 from meshjoin.base.steering import Steering
 from meshjoin.planner.admission import season_days, season_traffic
 from meshjoin.planner.demand import expected_demands
@@ -22,9 +24,8 @@ def expected_plan(steering: Steering, entry: Entry, others: Sequence[Entry]) -> 
         traffic, round_ms = season_traffic(mesh, profiles)
         days.append(round(float(season_days(mesh, spread_mj(mesh, traffic), round_ms).min()), 1))
     [demand] = expected_demands([entry.profile], mesh.size)
-    cells = (
-        [] if strategy.is_baseline else place(mesh, [demand], Situation(lambda _: round_ms, strategy.shape))
-    )
+    situation = Situation(round_ms, partial(time_for_sites_ms, mesh, [entry.join.query]), strategy.shape)
+    cells = [] if strategy.is_baseline else place(mesh, [demand], situation)
     return _placed(steering, cells) | {
         "sql": entry.record.sql,
         "pairs": len(entry.join.left),

@@ -11,7 +11,7 @@ from meshjoin.base.rollout import Rollout
 from meshjoin.deployment import BASE
 from meshjoin.planner.energy import carried_by
 from meshjoin.planner.mesh import Mesh, depths
-from meshjoin.planner.rounds import longest_round_ms
+from meshjoin.planner.rounds import WITH_SPARE, longest_round_ms, time_left_ms
 from meshjoin.query.model import Query
 from meshjoin.wire.cadence import Cadence
 
@@ -49,6 +49,12 @@ def round_with_sites(mesh: Mesh, queries: list[Query], close_ms: int) -> int:
     """The longest round, if sites close this long after its end. They work while it is collected."""
     busy_ms = _repair_ms(mesh) + (close_ms and close_ms + SITE_TO_BASE_MS)
     return longest_round_ms(mesh.deployment.settings, queries, 0, busy_ms)
+
+
+def time_for_sites_ms(mesh: Mesh, queries: list[Query], round_ms: int) -> int:
+    """How long after a round's end sites may close. Repair waits for them, whichever query it is for."""
+    left_ms = time_left_ms(mesh.deployment.settings, queries, round_ms)
+    return int(left_ms / WITH_SPARE) - _repair_ms(mesh) - SITE_TO_BASE_MS
 
 
 def _repair_ms(mesh: Mesh) -> int:

@@ -12,7 +12,7 @@ from meshjoin.base.banding import Banding
 from meshjoin.base.batteries import Batteries
 from meshjoin.base.catalogue import Catalogue
 from meshjoin.base.muster import Muster
-from meshjoin.base.pacing import Pacing, round_with_sites
+from meshjoin.base.pacing import Pacing, round_with_sites, time_for_sites_ms
 from meshjoin.base.reach import Reach
 from meshjoin.base.rollout import Rollout
 from meshjoin.base.siting import Siting
@@ -187,7 +187,8 @@ class Steering:
         if self.strategy.is_baseline or is_harsh(self._deployment.settings.radio):
             return
         situation = Situation(
-            partial(round_with_sites, self.mesh, self._queries),
+            round_with_sites(self.mesh, self._queries, 0),
+            partial(time_for_sites_ms, self.mesh, self._queries),
             self.strategy.shape,
             list(self.siting.cells.values()),
             self.batteries.spent_mj(now_ms),

@@ -8,7 +8,6 @@ for every query, so places are compared by the millisecond, each at the round th
 
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
@@ -37,7 +36,8 @@ LONGEST_SITE_SHARE = 0.6  # of a tick
 
 @dataclass(frozen=True)
 class Situation:
-    round_with: Callable[[int], int]  # how long a round can be, if sites close this long after its end
+    longest_round_ms: int
+    time_for_sites_ms: Callable[[int], int]  # after the end of a round of this length
     forced: Shape | None = None
     running: Sequence[Cell] = ()
     spent_mj: np.ndarray | float = 0.0  # by station, so far
@@ -49,7 +49,7 @@ def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[C
     tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
     if situation.forced and any(cell.timing.round_ms == tick_ms for cell in situation.running):
         return _Plan(mesh, demands, situation, tick_ms).cells  # they have been short of time before
-    plan = _Plan(mesh, demands, situation, situation.round_with(0))
+    plan = _Plan(mesh, demands, situation, situation.longest_round_ms)
     if not plan.short_of_time:
         return plan.cells
     shorter = _Plan(mesh, demands, situation, tick_ms)
@@ -64,7 +64,12 @@ class _Plan:
         self.short_of_time = False
         self._mesh, self._demands, self._situation, self._round_ms = mesh, demands, situation, round_ms
         self._tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
-        self._makes_do = situation.forced and round_ms == self._tick_ms
+        longest_ms, allowed_ms = (
+            int(LONGEST_SITE_SHARE * self._tick_ms),
+            situation.time_for_sites_ms(round_ms),
+        )
+        self._latest_close_ms = min(longest_ms, allowed_ms // CLOSE_STEP_MS * CLOSE_STEP_MS)
+        self._makes_do = situation.forced and round_ms == self._tick_ms and allowed_ms >= longest_ms
         self._bits = full_bits(mesh.deployment, round_ms)
         self._price = self._wear_price()
         for group in grouped(demands, round_ms):
@@ -170,14 +175,10 @@ class _Plan:
         return score(np.minimum(spent_mj, max(POLISHED_SHARE * spent_mj.max(), without_mj.max()))) < now_score
 
     def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
-        """Empty if they need more time than there is. A forced shape makes do at the shortest round."""
+        """Empty if they need more time than there is. A forced shape makes do at the shortest round,
+        unless some window has waited so long for that round that a failed site would make it late."""
         if self._makes_do:
             return [timed(operands, cell, self._latest_close_ms) for cell in cells]
         latest_ms = self._latest_close_ms - backlog_ms(self._mesh, [*self.cells, *cells])
         in_time = slowest_ms(operands, cells) <= latest_ms
         return [timed(operands, cell, latest_ms) for cell in cells] if in_time else []
-
-    @cached_property
-    def _latest_close_ms(self) -> int:
-        closes_ms = range(int(LONGEST_SITE_SHARE * self._tick_ms), 0, -CLOSE_STEP_MS)
-        return next((ms for ms in closes_ms if self._situation.round_with(ms) >= self._round_ms), 0)

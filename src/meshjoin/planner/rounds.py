@@ -13,6 +13,7 @@ from meshjoin.query.model import Query
 from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms
 
 COLLECT_AND_REPAIR_MS = 30_000
+WITH_SPARE = 1.5  # times what a round and its repair are expected to take
 TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each further frame of a train
 HARSH_FRAME_MS = 300
 HOPS_SHARING_AIR = 2.2  # near the base, a frame takes the same air on its last hops
@@ -69,7 +70,7 @@ def longest_round_ms(
     if settings.radio.loss_burst_ms:
         return tick_ms  # delays then have too long a tail to spend half the deadline on batching
     for round_ms in range(MAX_ROUND_TICKS * tick_ms, tick_ms, -tick_ms):
-        needed_ms = max(min(COLLECT_AND_REPAIR_MS, tick_ms), 1.5 * (busy_ms + busy_share * round_ms))
+        needed_ms = max(min(COLLECT_AND_REPAIR_MS, tick_ms), WITH_SPARE * (busy_ms + busy_share * round_ms))
         if time_left_ms(settings, queries, round_ms) >= needed_ms:
             return round_ms
     return tick_ms
