@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from meshjoin.deployment import Hardware
+from meshjoin.deployment import Hardware, Radio
 from meshjoin.node.link import Link
 from meshjoin.node.pools import SMALLEST_RAM_BYTES, Memory, Pool
 from tests.node.census import overdrafts, weigh
@@ -67,6 +67,35 @@ def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
 @pytest.mark.parametrize("ram_bytes", [SMALLEST_RAM_BYTES, 2_900, 32_768])
 def test_with_every_pool_full_a_node_is_still_within_its_ram(ram_bytes):
     memory = Memory(ram_bytes)
-    for pool in (part for part in vars(memory).values() if isinstance(part, Pool)):
-        assert pool.take(pool.capacity_bytes) and not pool.take(1)
-    assert 0.95 * ram_bytes < memory.peak_bytes <= ram_bytes
+    for pool in memory.pools:
+        assert pool.take(pool.capacity_bytes)
+    for pool in memory.pools:
+        fill(pool)
+    assert memory.peak_bytes == ram_bytes
+
+
+def fill(pool):
+    while pool.take(1):
+        pass
+    return pool.used_bytes
+
+
+def test_a_queue_borrows_what_is_unused_but_not_from_reassembly_or_a_site():
+    relay, site = Memory(4_096), Memory(4_096)
+    site.tuples.is_reserved = True
+    assert fill(relay.queue) > 2 * relay.queue.capacity_bytes
+    assert fill(relay.reassembly) == relay.reassembly.capacity_bytes
+    assert fill(site.queue) > site.queue.capacity_bytes
+    assert fill(site.tuples) == site.tuples.capacity_bytes
+    assert relay.peak_bytes == 4_096 >= site.peak_bytes
+
+
+def test_trains_that_are_only_kept_make_way_for_any_pool():
+    memory = Memory(SMALLEST_RAM_BYTES)
+    link = Link(1, bytes(16), Radio(), memory, now_ms=0)
+    assert link.send(0, 2, bytes(2 * link.room_bytes))
+    for _ in range(2):
+        link.on_sent(0, 2, acked=True)
+    assert memory.queue.used_bytes > 2 * link.room_bytes
+    fill(memory.reassembly)
+    assert memory.queue.used_bytes == 0

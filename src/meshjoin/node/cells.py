@@ -85,6 +85,7 @@ class Cells:
             share.close()
         self._installed_ms, self._shares = now_ms, {}
         self._roles = {role.cell: role for role in roles}
+        self._memory.tuples.is_reserved = any(role.hold for role in roles)
         self._feed_at_ms = {
             (role.cell, feed): next_multiple(now_ms, role.timing.round_ms) + feed.side * role.timing.probe_ms
             for role in roles

@@ -57,7 +57,7 @@ class Link:
         self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
         self._assembly = Assembly(memory.reassembly, REPAIR_FRAMES * frame_ms(radio))
-        self._pool = memory.queue
+        self._pool, memory.shed = memory.queue, self._shed
         self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
         self._pause_ms = retry_pause_ms(radio)
         self._flows: dict[int, _Flow] = {}
@@ -129,8 +129,8 @@ class Link:
     def _queue(self, now_ms: int, packet: _Packet, first: bool) -> bool:
         flow = self._flows.get(packet.dst)
         size_bytes = len(packet.data) + _PACKET_BYTES + (0 if flow else self._flow_bytes)
-        while self._kept and (self._kept[0][0] <= now_ms or size_bytes > self._pool.free_bytes):
-            self._release(self._kept.popleft()[1])
+        while self._kept and self._kept[0][0] <= now_ms:
+            self._shed()
         if not self._pool.take(size_bytes):
             return False
         if flow:
@@ -155,6 +155,12 @@ class Link:
             self._kept.append((now_ms + GAP_LIST_WAIT_MS, packet))
         else:
             self._release(packet)
+
+    def _shed(self) -> bool:
+        if not self._kept:
+            return False
+        self._release(self._kept.popleft()[1])
+        return True
 
     def _release(self, packet: _Packet) -> None:
         self._pool.give_back(len(packet.data) + _PACKET_BYTES)

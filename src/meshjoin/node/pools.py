@@ -1,8 +1,9 @@
 """A node's memory as an itemised sum.
 
-Everything that grows is charged to one pool, at its packed size, before it is kept. The pools add
-up to `ram_bytes`, so a node cannot pass it. No pool holds the only copy of anything: whatever a
-full pool turns away, the base can still fetch from the source's log.
+Everything that grows is charged to one pool, at its packed size, before it is kept, and nothing is
+granted that would take the sum past `ram_bytes`. Most nodes are no site and have little duty, so the
+two pools of traffic borrow what those leave unused. No pool holds the only copy of anything: whatever
+a full pool turns away, the base can still fetch from the source's log.
 
     pool         holds                                              when it is full
     registers    timers, the place, the watch, the log's head       (its size is fixed)
@@ -13,6 +14,7 @@ full pool turns away, the base can still fetch from the source's log.
     tuples       a site's stored share, and a hub's routed batches  passed on, at last unjoined; unclaimed
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 REGISTER_BYTES = 192
@@ -38,20 +40,23 @@ class Budget(NamedTuple):
 
 
 class Pool:
-    def __init__(self, memory: "Memory", capacity_bytes: int) -> None:
+    def __init__(self, memory: "Memory", capacity_bytes: int, borrows: bool) -> None:
         self._memory = memory
+        self._borrows = borrows
         self.capacity_bytes = capacity_bytes
+        self.is_reserved = borrows  # whether the others must leave its unused part alone
         self.used_bytes = 0
 
-    @property
-    def free_bytes(self) -> int:
-        return self.capacity_bytes - self.used_bytes
-
     def take(self, size_bytes: int) -> bool:
-        if self.used_bytes + size_bytes > self.capacity_bytes:
+        memory, is_within = self._memory, self.used_bytes + size_bytes <= self.capacity_bytes
+        if not (is_within or self._borrows):
             return False
+        while memory.used_bytes + size_bytes > (
+            memory.ram_bytes if is_within and self.is_reserved else memory.unreserved_bytes(self)
+        ):
+            if not memory.shed():
+                return False
         self.used_bytes += size_bytes
-        memory = self._memory
         memory.used_bytes += size_bytes
         if memory.used_bytes > memory.peak_bytes:
             memory.peak_bytes = memory.used_bytes
@@ -65,10 +70,19 @@ class Pool:
 class Memory:
     def __init__(self, ram_bytes: int) -> None:
         budget = Budget.of(ram_bytes)
+        self.ram_bytes = ram_bytes
         self.neighbours = budget.neighbours
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
         self.used_bytes = self.peak_bytes = REGISTER_BYTES + budget.neighbours * NEIGHBOUR_BYTES
-        self.reassembly = Pool(self, budget.reassembly_bytes)
-        self.queue = Pool(self, budget.queue_bytes)
-        self.duty = Pool(self, budget.duty_bytes)
-        self.tuples = Pool(self, budget.tuples_bytes)
+        self.reassembly = Pool(self, budget.reassembly_bytes, borrows=True)
+        self.queue = Pool(self, budget.queue_bytes, borrows=True)
+        self.duty = Pool(self, budget.duty_bytes, borrows=False)
+        self.tuples = Pool(self, budget.tuples_bytes, borrows=False)
+        self.pools = (self.reassembly, self.queue, self.duty, self.tuples)
+        self.shed: Callable[[], bool] = lambda: False
+        """Frees something that is kept only in case it is wanted. False if there is nothing left to free."""
+
+    def unreserved_bytes(self, asking: Pool) -> int:
+        """The RAM, less what the other pools have a right to and are not using."""
+        others = (pool for pool in self.pools if pool.is_reserved and pool is not asking)
+        return self.ram_bytes - sum(max(0, pool.capacity_bytes - pool.used_bytes) for pool in others)
