@@ -34,6 +34,7 @@ CHARGED_TO = {
     "Relay._toward_site": "duty",
     "Share._stored": "tuples",
     "Share._probing": "tuples",
+    "Share._gathered": "tuples",
 }
 NOT_RAM = (Chip, _Ring, Cadence, AESCCM, Memory, Pool)  # hardware, settings, and the accounts themselves
 RANDOM_BYTES = 8

@@ -22,8 +22,8 @@ TIMING = Timing(round_ms=60_000, size_ms=30_000, advance_ms=30_000, probe_ms=5_0
 START_MS, END_MS = SPAN = 60_000, 120_000
 ROUND = Topic(END_MS, TIMING.round_ms, cell=1)
 STORING_MS, PROBING_MS = END_MS + 1_000, END_MS + 6_000
-HOLD = Hold((Match(EQUAL, True, 30_000, 30_000),), dict.fromkeys(range(20), ()), batch_bytes(6, 1))
-"""Each node has room for one source's round."""
+HOLD = Hold((Match(EQUAL, True, 30_000, 30_000),), dict.fromkeys(range(20), ()), 4, batch_bytes(6, 1))
+"""Four sources are routed, and each node has room for one source's round."""
 
 PATH = [HOLD._replace(successor=1), HOLD._replace(successor=2), HOLD]
 REGION = [HOLD._replace(members=(1, 2, 3)), *[HOLD._replace(hub=0)] * 3]  # half a hub's room holds none
@@ -92,6 +92,19 @@ def test_a_batch_out_of_its_time_is_not_claimed():
     site.feed(ROUTED, 10, readings(1), now_ms=STORING_MS)
     site.feed(STORED, 0, readings(1), now_ms=PROBING_MS)
     assert site.close() == {}
+
+
+@pytest.mark.parametrize("holds", [PATH, CENTROID], ids=["path", "centroid"])
+def test_all_claims_leave_together_when_the_last_routed_source_has_passed(holds):
+    site = Site(holds)
+    site.feed(STORED, 0, readings(1, 2))
+    for slot in (10, 11, 11, 12):
+        site.feed(ROUTED, slot, readings(-1))
+    assert site.at_base == {}
+    site.carry(PROBING_MS, 99, [(0, Claim(ROUND._replace(side=ROUTED), 13))])
+    assert site.at_base == {0: [], 10: [], 11: [], 12: [], 13: []}
+    site.feed(ROUTED, 14, readings(1))
+    assert 14 not in site.close(), "it has met nothing, since the stored operand is gone"
 
 
 def test_a_hub_repeats_a_probe_to_the_member_that_missed_its_broadcast():

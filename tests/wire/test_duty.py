@@ -21,6 +21,7 @@ holds = st.builds(
     Hold,
     few(st.builds(Match, code, st.booleans(), times_ms, times_ms)),
     st.dictionaries(ids, statics, max_size=4),
+    st.integers(0, 1_000),
     st.integers(0, 10**6),
     nodes,
     few(ids),

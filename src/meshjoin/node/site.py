@@ -3,7 +3,8 @@
 Until the probe time, the stored operand arrives and is spread over the site: along a path, each
 node keeps what fits and passes the rest on; in a region, the hub deals it out to its neighbours.
 Then the routed operand goes past every share: down the path, or in one broadcast. Readings that
-meet a partner are marked, and only those go on to the base.
+meet a partner are marked, and only those go on to the base, together. A share closes as soon as
+the last routed source has passed it, and waits for its closing time only if one is missing.
 
 The base takes a pair of sources as joined only if it gets a SIFTED claim for both. That is sound
 because a node stores nothing after the probe time and probes nothing before it or after closing,
@@ -20,10 +21,12 @@ from meshjoin.wire import series
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.duty import Hold, Timing
 from meshjoin.wire.frame import BROADCAST
-from meshjoin.wire.messages import ROUTED, STORED, Claim, Leg, Topic
+from meshjoin.wire.messages import ROUTED, Claim, Leg, Topic
 
 MARKS_WAIT_MS = 700
+GATHERED_BYTES = 400  # more sifted claims than this fill their frames, and need not wait for company
 TO_BASE = -2
+_CLAIM_BYTES = 5
 
 Outgoing = list[tuple[int, Claim]]
 """Claims, each with where it goes: a neighbour, BROADCAST or TO_BASE."""
@@ -62,25 +65,26 @@ class Share:
         self._dealt_bytes: dict[int, int] = {}  # at a hub, by member
         self._probing: dict[int, _Batch] = {}  # at a hub
         self._remind_ms = NEVER
+        self._passed = 0  # a bit for each routed source that has come, in the order of `hold.statics`
+        self._gathered: list[Claim] = []  # sifted, and waiting to leave together
+        self._gathered_bytes = 0
 
     @property
     def wake_at_ms(self) -> int:
         return min(self.close_ms, self._remind_ms)
 
+    @property
+    def _is_done(self) -> bool:
+        return 0 < self._hold.routed <= self._passed.bit_count() and not self._probing
+
     def on_claim(self, now_ms: int, src: int, claim: Claim) -> Outgoing:
-        if claim.topic.leg == Leg.MARKED:
-            return self._on_marks(src, claim)
-        if claim.series is None:
-            return [(TO_BASE, _on_leg(claim, Leg.SIFTED))]
-        in_time = now_ms < self._probe_ms if claim.topic.side == STORED else self._probe_ms <= now_ms
-        if not in_time or claim.slot not in self._hold.statics:
+        if self._is_done:
             return []
-        readings = series.decode(claim.series, *self._span, self._cadence)
-        batch = _Batch(Claim(claim.topic, claim.slot), readings, claim.marks)
-        try:
-            return self._store(batch) if claim.topic.side == STORED else self._route(now_ms, batch)
-        except IndexError:
-            return []  # it is empty, or lacks a column that the code reads, so it is left unclaimed
+        onward = self._on_marks(src, claim) if claim.topic.leg == Leg.MARKED else self._join(now_ms, claim)
+        outgoing = [out for out in onward if out[0] != TO_BASE or not self._gather(out[1])]
+        if self._is_done:
+            return outgoing + self.close()
+        return outgoing + (self._send_gathered() if any(dst == TO_BASE for dst, _ in outgoing) else [])
 
     def remind(self, now_ms: int) -> Outgoing:
         """Sends each member of the region the batches whose broadcast it seems to have missed."""
@@ -93,7 +97,41 @@ class Share:
 
     def close(self) -> Outgoing:
         self._pool.give_back(self._stored_bytes + sum(batch.size_bytes for batch in self._probing.values()))
-        return [self._sift(batch) for batch in self._stored.values()]
+        sifted = [self._sift(batch) for batch in self._stored.values()]
+        self._stored, self._stored_bytes = {}, 0
+        return self._send_gathered() + sifted
+
+    def _join(self, now_ms: int, claim: Claim) -> Outgoing:
+        hold, is_routed = self._hold, claim.topic.side == ROUTED
+        if claim.slot not in hold.statics:
+            return []
+        if claim.series is not None and is_routed != (now_ms >= self._probe_ms):
+            return []
+        self._passed |= is_routed << list(hold.statics).index(claim.slot)
+        if claim.series is None:
+            if is_routed and hold.successor is not None:  # it too is counting them
+                return [(hold.successor, _on_leg(claim, Leg.ALONG))]
+            return [(TO_BASE, _on_leg(claim, Leg.SIFTED))]
+        readings = series.decode(claim.series, *self._span, self._cadence)
+        batch = _Batch(Claim(claim.topic, claim.slot), readings, claim.marks)
+        try:
+            return self._route(now_ms, batch) if is_routed else self._store(batch)
+        except IndexError:
+            return []  # it is empty, or lacks a column that the code reads, so it is left unclaimed
+
+    def _gather(self, claim: Claim) -> bool:
+        size_bytes = _CLAIM_BYTES + ((claim.series.length + 7) // 8 if claim.series else 0)
+        if self._gathered_bytes + size_bytes > GATHERED_BYTES or not self._pool.take(size_bytes):
+            return False
+        self._gathered.append(claim)
+        self._gathered_bytes += size_bytes
+        return True
+
+    def _send_gathered(self) -> Outgoing:
+        claims, self._gathered = self._gathered, []
+        self._pool.give_back(self._gathered_bytes)
+        self._gathered_bytes = 0
+        return [(TO_BASE, claim) for claim in claims]
 
     def _store(self, batch: _Batch) -> Outgoing:
         hold, size_bytes = self._hold, batch.size_bytes

@@ -75,7 +75,8 @@ def _holds(deployment: Deployment, cell: Cell, slots: Sequence[int]) -> dict[int
     )
     sources = sorted({*cell.sources[0], *cell.sources[1]})
     statics = {slots[station]: cell.joins[0].static_row(station, columns) for station in sources}
-    hold = Hold(matches, statics, Budget.of(deployment.settings.hardware.ram_bytes).tuples_bytes)
+    share_bytes = Budget.of(deployment.settings.hardware.ram_bytes).tuples_bytes
+    hold = Hold(matches, statics, len(cell.sources[1]), share_bytes)
     nodes = [deployment.stations[station].node for station in cell.holders]
     if cell.shape == Shape.REGION:
         hub = hold._replace(members=tuple(nodes[1:]))

@@ -49,6 +49,7 @@ class Hold(NamedTuple):
 
     matches: tuple[Match, ...]
     statics: dict[int, tuple[int, ...]]  # of every source of the cell, by slot
+    routed: int  # how many of them feed the routed operand
     share_bytes: int
     successor: int | None = None  # on a path: the next node
     members: tuple[int, ...] = ()  # at the hub of a region: the neighbours that share the load
@@ -107,6 +108,7 @@ def _write_hold(out: BitWriter, hold: Hold) -> None:
     for slot, statics in hold.statics.items():
         out.golomb(slot, 8)
         _write_numbers(out, statics)
+    out.golomb(hold.routed, 4)
     out.golomb(hold.share_bytes, 12)
     _write_node(out, hold.successor)
     _write_numbers(out, hold.members)
@@ -119,8 +121,9 @@ def _read_hold(source: BitReader) -> Hold:
         for _ in range(source.golomb())
     )
     statics = {source.golomb(8): _read_numbers(source) for _ in range(source.golomb(4))}
+    routed, share_bytes = source.golomb(4), source.golomb(12)
     return Hold(
-        matches, statics, source.golomb(12), _read_node(source), _read_numbers(source), _read_node(source)
+        matches, statics, routed, share_bytes, _read_node(source), _read_numbers(source), _read_node(source)
     )
 
 
