@@ -41,13 +41,12 @@ def running_plan(steering: Steering, join: Join) -> dict[str, Any]:
     """What to lay over the expected plan, once the query has run for a round."""
     if not (measured := steering.usage.measured.get(join)):
         return {}
-    site_rounds_ms = (cell.timing.round_ms for cell in steering.siting.cells.values() if join in cell.joins)
-    round_ms = next(site_rounds_ms, steering.rollout.round_ms)  # sites keep to their own rounds
+    cells = [cell for cell in steering.siting.cells.values() if cell.serves(join)]
+    round_ms = cells[0].timing.round_ms if cells else steering.rollout.round_ms  # sites keep their own rounds
     costs = {
         "operands": describe_operands(steering.mesh.deployment, measured),
-        "places": price_places(steering.mesh, measured, round_ms),
+        "places": price_places(steering.mesh, measured, round_ms, cells),
     }
-    cells = [cell for cell in steering.siting.cells.values() if cell.serves(join)]
     return _placed(steering, cells) | {"measured": costs}
 
 

@@ -25,6 +25,9 @@ from meshjoin.wire.duty import encode_duty
 from meshjoin.wire.messages import Claim
 
 KEPT_MS = 900_000  # after this, a window that is still open is settled from the sources' logs instead
+REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
+RAREST_REPLACE_ROUNDS = 32
+GROWN_LOAD = 1.15
 LOOK_ROUNDS = 5
 ROUNDS_BETWEEN_LOOKS = 180
 BURST_ROUNDS_BETWEEN_LOOKS = 25  # the end of a burst cannot be seen without one
@@ -39,6 +42,7 @@ class Siting:
         self.inside_mj, self.sifted = traffic_of([], len(deployment.stations))  # expected of each round
         self._serving: set[Join] = set()
         self._rounds_unseen = self._look_rounds_left = 0
+        self._rounds_unplaced, self._search_gap, self._placed_for_bits = 0, REPLACE_ROUNDS, 0.0
         self._failures = 0.0
         self._retreats = self._retreat_rounds_left = 0
         self._deployment = deployment
@@ -71,7 +75,23 @@ class Siting:
             self._failures, self._retreats = 0, self._retreats + 1
             self.run([])
 
-    def count_round(self, usage: Usage) -> bool:
+    def is_time_to_place(self, usage: Usage, changed: bool) -> bool:
+        """Once a round. Weighing sites takes seconds, so a search that keeps finding none is made more
+        rarely, unless the load that a site might spare the base has grown."""
+        changed |= self._count_round(usage)
+        self._rounds_unplaced += 1
+        load_bits = usage.load_bits()
+        has_grown = not self.cells and load_bits > GROWN_LOAD * self._placed_for_bits
+        gap = REPLACE_ROUNDS if self.cells else self._search_gap
+        if self.in_retreat or not (changed or has_grown or self._rounds_unplaced >= gap):
+            return False
+        self._search_gap = (
+            REPLACE_ROUNDS if self.cells or changed or has_grown else min(2 * gap, RAREST_REPLACE_ROUNDS)
+        )
+        self._rounds_unplaced, self._placed_for_bits = 0, load_bits
+        return True
+
+    def _count_round(self, usage: Usage) -> bool:
         """Starts a look if one is due. True if one has just ended, so that there is news to plan with."""
         sources = sources_of(list(self._serving), len(self._deployment.stations))
         surged = usage.take_surges()[sources].any()

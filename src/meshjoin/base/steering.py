@@ -34,8 +34,6 @@ from meshjoin.query.model import Query
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Hello
 
-REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
-RAREST_REPLACE_ROUNDS = 32
 MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the reason
 
 
@@ -60,8 +58,6 @@ class Steering:
         self._pacing = Pacing()
         self._links_changed = False
         self._poor_links = 0
-        self._rounds = 0
-        self._place_at_round = self._place_gap = REPLACE_ROUNDS
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
         self._was_silent = np.zeros(self.mesh.size, bool)
@@ -108,7 +104,6 @@ class Steering:
 
     def revise(self, now_ms: int, muster: Muster) -> None:
         rollout = self.rollout
-        self._rounds += 1
         self.sent_bits = np.where(muster.spoke, muster.bits, self.sent_bits)
         traffic = Traffic(*np.add((muster.bits, muster.spoke), self.siting.sifted))
         self.batteries.charge(now_ms, self.siting.inside_mj)
@@ -117,17 +112,10 @@ class Steering:
         self._chase(muster)
         changed = self._follow_catalogue()
         self.usage.note_round(muster, self.siting.sited)
-        changed |= self.siting.count_round(self.usage) or self.siting.depends_on(self.reach.down)
+        changed |= self.siting.depends_on(self.reach.down)
         self.siting.retreat_if_failing(muster.end_ms, self.reach.doubted)
-        if not self.siting.in_retreat and (changed or self._rounds >= self._place_at_round):
+        if self.siting.is_time_to_place(self.usage, changed):
             self._place(now_ms)
-            # Weighing sites takes seconds, so a search that keeps finding none is made more rarely.
-            self._place_gap = (
-                REPLACE_ROUNDS
-                if self.siting.cells or changed
-                else min(2 * self._place_gap, RAREST_REPLACE_ROUNDS)
-            )
-            self._place_at_round = self._rounds + self._place_gap
         round_ms = min(
             self._pacing.next_round_ms(self.mesh, self._queries, rollout, self._bits),
             round_with_sites(self.mesh, self._queries, self.siting.close_ms),

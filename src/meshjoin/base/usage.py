@@ -12,7 +12,7 @@ import numpy as np
 from meshjoin.base.muster import Muster
 from meshjoin.base.proof import View
 from meshjoin.deployment import Deployment
-from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand, Sizes
+from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand, Sizes, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, full_bits
 from meshjoin.query.join import Join
 
@@ -51,11 +51,12 @@ class Usage:
         self._note_bulk(muster, anchored=before.bits > QUIET_BITS if before else False)
         if before is None or self._rounds <= UNBANDED_ROUNDS:
             return
+        weight = max(NEWEST_WEIGHT, 1 / (1 + self._rounds - UNBANDED_ROUNDS))  # history counts as one round
         sent = (before.bits > QUIET_BITS) | before.answered
         for join, demand in self.measured.items():
             if join not in sited and join not in self._was_sited:
-                sends = _blend(demand.sends, sent & join.sources)
-                speaks = _blend(demand.speaks, before.spoke & join.sources)
+                sends = _blend(demand.sends, sent & join.sources, weight)
+                speaks = _blend(demand.speaks, before.spoke & join.sources, weight)
                 self.measured[join] = replace(demand, sends=sends, speaks=speaks)
         self._was_sited = set(sited)
 
@@ -79,6 +80,12 @@ class Usage:
             for may_pass in [join.may_pass(side, view.either) & join.sources]
         )
         self.measured[join] = replace(demand, matches=_blend(demand.matches, matches), passes=(left, right))
+
+    def load_bits(self) -> float:
+        """What a minute of joining every query at the base would bring there."""
+        return float(
+            with_bounds(list(self.measured.values()), full_bits(self._deployment, 60_000)).bits.sum()
+        )
 
     def take_surges(self) -> np.ndarray:
         """By station: whether it has sped up into a burst since the last call."""

@@ -24,9 +24,10 @@ from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import ROUTED, Claim, Leg, Topic
 
 MARKS_WAIT_MS = 700
-GATHERED_BYTES = 400  # more sifted claims than this fill their frames, and need not wait for company
+GATHERED_BYTES = 400  # more claims than this fill their frames, and need not wait for company
+GATHER_MS = 1_200  # at the head of a path, for the rest of the routed operand
 TO_BASE = -2
-_CLAIM_BYTES = 5
+_CLAIM_BYTES = 7
 
 Outgoing = list[tuple[int, Claim]]
 """Claims, each with where it goes: a neighbour, BROADCAST or TO_BASE."""
@@ -66,7 +67,7 @@ class Share:
         self._probing: dict[int, _Batch] = {}  # at a hub
         self._remind_ms = NEVER
         self._passed = 0  # a bit for each routed source that has come, in the order of `hold.statics`
-        self._gathered: list[Claim] = []  # sifted, and waiting to leave together
+        self._gathered: Outgoing = []  # waiting to leave together
         self._gathered_bytes = 0
 
     @property
@@ -81,14 +82,21 @@ class Share:
         if self._is_done:
             return []
         onward = self._on_marks(src, claim) if claim.topic.leg == Leg.MARKED else self._join(now_ms, claim)
-        outgoing = [out for out in onward if out[0] != TO_BASE or not self._gather(out[1])]
+        waits = {TO_BASE}
+        if (claim.topic.side, claim.topic.leg) == (ROUTED, Leg.INBOUND) and self._hold.successor is not None:
+            waits.add(self._hold.successor)
+            self._remind_ms = min(self._remind_ms, now_ms + GATHER_MS)
+        outgoing = [out for out in onward if out[0] not in waits or not self._gather(out)]
         if self._is_done:
             return outgoing + self.close()
-        return outgoing + (self._send_gathered() if any(dst == TO_BASE for dst, _ in outgoing) else [])
+        return outgoing + (self._send_gathered() if any(dst in waits for dst, _ in outgoing) else [])
 
     def remind(self, now_ms: int) -> Outgoing:
-        """Sends each member of the region the batches whose broadcast it seems to have missed."""
+        """Sends each member of the region the batches whose broadcast it seems to have missed.
+        The head of a path stops waiting for stragglers."""
         self._remind_ms = now_ms + 2 * MARKS_WAIT_MS if self._probing else NEVER
+        if self._hold.successor is not None:
+            return self._send_gathered()
         return [
             (member, self._whole(batch, Leg.ALONG))
             for batch in self._probing.values()
@@ -98,7 +106,7 @@ class Share:
     def close(self) -> Outgoing:
         self._pool.give_back(self._stored_bytes + sum(batch.size_bytes for batch in self._probing.values()))
         sifted = [self._sift(batch) for batch in self._stored.values()]
-        self._stored, self._stored_bytes = {}, 0
+        self._stored, self._stored_bytes, self._remind_ms = {}, 0, NEVER
         return self._send_gathered() + sifted
 
     def _join(self, now_ms: int, claim: Claim) -> Outgoing:
@@ -119,19 +127,19 @@ class Share:
         except IndexError:
             return []  # it is empty, or lacks a column that the code reads, so it is left unclaimed
 
-    def _gather(self, claim: Claim) -> bool:
-        size_bytes = _CLAIM_BYTES + ((claim.series.length + 7) // 8 if claim.series else 0)
+    def _gather(self, out: tuple[int, Claim]) -> bool:
+        size_bytes = _CLAIM_BYTES + ((out[1].series.length + 7) // 8 if out[1].series else 0)
         if self._gathered_bytes + size_bytes > GATHERED_BYTES or not self._pool.take(size_bytes):
             return False
-        self._gathered.append(claim)
+        self._gathered.append(out)
         self._gathered_bytes += size_bytes
         return True
 
     def _send_gathered(self) -> Outgoing:
-        claims, self._gathered = self._gathered, []
+        gathered, self._gathered = self._gathered, []
         self._pool.give_back(self._gathered_bytes)
         self._gathered_bytes = 0
-        return [(TO_BASE, claim) for claim in claims]
+        return gathered
 
     def _store(self, batch: _Batch) -> Outgoing:
         hold, size_bytes = self._hold, batch.size_bytes

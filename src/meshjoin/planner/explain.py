@@ -20,8 +20,10 @@ BOUNDS = "bounds"
 """Joined at the base, behind bands that keep most readings at their sources."""
 
 
-def price_places(mesh: Mesh, demand: Demand, round_ms: int) -> list[dict[str, Any]]:
-    """The query on its own, cheapest place first."""
+def price_places(
+    mesh: Mesh, demand: Demand, round_ms: int, running: Sequence[Cell] = ()
+) -> list[dict[str, Any]]:
+    """The query on its own, cheapest place first. A shape that is running is priced as it is laid out."""
     bits = full_bits(mesh.deployment, round_ms)
     spent_mj = {
         BOUNDS: spread_mj(mesh, with_bounds([demand], bits)),
@@ -32,7 +34,11 @@ def price_places(mesh: Mesh, demand: Demand, round_ms: int) -> list[dict[str, An
         siter = Siter(Operands(mesh, [demand], round_ms), np.ones(mesh.size))
         is_large = demand.join.sources.sum() > MOST_SOURCES_PLANNED
         for shape in Shape:
-            layouts = [siter.sketch(shape)] if is_large else siter.layouts(shape)
+            if running and running[0].shape == shape:
+                side = running[0].stored_sides[running[0].joins.index(demand.join)]
+                layouts = [list(map(Operands(mesh, [demand], round_ms, (side,)).priced, running))]
+            else:
+                layouts = [siter.sketch(shape)] if is_large else siter.layouts(shape)
             spent_mj[shape.value] = min((round_mj(mesh, cells) for cells in layouts), key=score)
     return [
         {

@@ -23,7 +23,7 @@ from meshjoin.wire.duty import Timing
 
 PACKET_IN_BITS = 250  # the fixed cost of one more packet, as the bits that would cost as much
 SIFTED_CLAIM_BITS = 5  # sources that arrive together are seldom a run of slots
-BRANCHES_PER_PACKET = 4  # routed batches move on as they come, so each few branches make a packet
+BRANCHES_PER_PACKET = 4  # a hub broadcasts routed batches as they come, so each few branches make a packet
 SCATTERED_COST = 1.5  # readings picked out of a series take this many times their share of its bits
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
@@ -57,11 +57,13 @@ class Cell:
 
 def traffic_of(cells: Sequence[Cell], stations: int) -> tuple[np.ndarray, Traffic]:
     """By station: what a round of these cells costs up to their sites, and what then goes to the base."""
-    inside_mj, bits = np.zeros(stations), np.zeros(stations)
+    inside_mj, bits, packets = np.zeros((3, stations))
     for cell in cells:
         inside_mj += cell.inside_mj
-        bits[cell.holders[-1 if cell.shape == Shape.PATH else 0]] += cell.outbound_bits
-    return inside_mj, Traffic(bits, np.minimum(bits / PACKET_IN_BITS, 1))
+        last = cell.holders[-1 if cell.shape == Shape.PATH else 0]
+        bits[last] += cell.outbound_bits
+        packets[last] += cell.timing.round_ms / cell.timing.advance_ms
+    return inside_mj, Traffic(bits, np.minimum(packets, 1))
 
 
 def round_mj(mesh: Mesh, cells: Sequence[Cell], at_base: Traffic | None = None) -> np.ndarray:
@@ -163,16 +165,17 @@ class Operands:
         for bits, members in zip(self.bits, (stored, routed), strict=True):
             speaks = np.bincount(members, minlength=mesh.size)
             inside_mj += tree_mj(mesh, parent, Traffic(speaks * (bits + QUIET_BITS), speaks))
-        packets = 1 + (parent == head).sum() / BRANCHES_PER_PACKET
         needed = self.holders_needed(cell.shape, stored)
         if cell.shape == Shape.PATH:
-            inside_mj += self._walk_mj(cell, needed, packets)
+            inside_mj += self._walk_mj(cell, needed)
         elif cell.shape == Shape.REGION and needed > 1:
-            inside_mj += self._broadcast_mj(cell, needed, packets)
+            inside_mj += self._broadcast_mj(cell, needed, 1 + (parent == head).sum() / BRANCHES_PER_PACKET)
         bits = self.match_bits[stored + routed].sum()
         if overflows := needed > len(cell.holders):
             bits = self.bits[1][routed].sum() + self.bits[0][stored].sum() * (1 - len(cell.holders) / needed)
-        bits += SIFTED_CLAIM_BITS * len(stored + routed) + PACKET_IN_BITS * packets
+        bits += SIFTED_CLAIM_BITS * len(stored + routed) + PACKET_IN_BITS * (
+            min(needed, len(cell.holders)) - 1
+        )
         firings = min(1.0, self.round_ms / self.advance_ms)
         return replace(cell, inside_mj=firings * inside_mj, outbound_bits=firings * bits, overflows=overflows)
 
@@ -196,11 +199,11 @@ class Operands:
         parent[list(cell.toward_site)] = list(cell.toward_site.values())
         return parent
 
-    def _walk_mj(self, cell: Cell, needed: int, packets: float) -> np.ndarray:
+    def _walk_mj(self, cell: Cell, needed: int) -> np.ndarray:
         """The routed operand visits every holder, and the stored one thins out along the way."""
         stored_bits, routed_bits = (self.bits[side][list(cell.sources[side])].sum() for side in (0, 1))
         left_over = np.maximum(0, 1 - np.arange(1, len(cell.holders)) / needed)
-        bits = routed_bits + stored_bits * left_over + PACKET_IN_BITS * packets * min(1, routed_bits / 200)
+        bits = routed_bits + stored_bits * left_over + PACKET_IN_BITS * (1 + (left_over > 0))
         return self._hops_mj(cell.holders[:-1], cell.holders[1:], bits)
 
     def _broadcast_mj(self, cell: Cell, needed: int, packets: float) -> np.ndarray:
