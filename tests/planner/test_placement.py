@@ -14,7 +14,7 @@ from meshjoin.scenario.model import Trace
 from meshjoin.verify.verdict import verify
 from tests.planner.twins import ROUND_MS, measured, twins
 
-UNHURRIED = Situation(ROUND_MS, lambda round_ms: round_ms)
+UNHURRIED = Situation(ROUND_MS, lambda round_ms, fetch_ms: round_ms)
 
 
 def placed(situation=UNHURRIED, **point):
@@ -32,14 +32,14 @@ def test_common_matches_near_sources_and_small_operands_are_joined_at_the_base(p
 
 
 def test_a_site_is_not_worth_halving_the_round_for_unless_it_is_forced():
-    hurried = Situation(ROUND_MS, lambda round_ms: ROUND_MS - round_ms)
+    hurried = Situation(ROUND_MS, lambda round_ms, fetch_ms: ROUND_MS - round_ms)
     assert placed(hurried) == []
     assert {cell.timing.round_ms for cell in placed(replace(hurried, forced=Shape.PATH))} == {ROUND_MS // 2}
 
 
 def test_not_even_a_forced_site_takes_the_time_that_repair_needs():
     def forced_within(time_ms):
-        return placed(Situation(ROUND_MS // 2, lambda round_ms: time_ms, Shape.PATH))
+        return placed(Situation(ROUND_MS // 2, lambda round_ms, fetch_ms: time_ms, Shape.PATH))
 
     assert 0 < max(cell.timing.close_ms for cell in forced_within(12_000)) <= 12_000
     assert forced_within(2_000) == []

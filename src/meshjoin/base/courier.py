@@ -66,7 +66,7 @@ class Courier:
         self._frame_bits = frame_bits(settings.radio)
         budget = Budget.of(settings.hardware.ram_bytes)
         self._packet_bits = min(PACKET_FRAMES * self._frame_bits, 8 * budget.reassembly_bytes)
-        self._relay_bits = 8 * budget.queue_bytes / 2
+        self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
         self._issued_ms = 0

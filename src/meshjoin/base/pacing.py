@@ -51,10 +51,11 @@ def round_with_sites(mesh: Mesh, queries: list[Query], close_ms: int) -> int:
     return longest_round_ms(mesh.deployment.settings, queries, 0, busy_ms)
 
 
-def time_for_sites_ms(mesh: Mesh, queries: list[Query], round_ms: int) -> int:
-    """How long after a round's end sites may close. Repair waits for them, whichever query it is for."""
-    left_ms = time_left_ms(mesh.deployment.settings, queries, round_ms)
-    return int(left_ms / WITH_SPARE) - _repair_ms(mesh) - SITE_TO_BASE_MS
+def time_for_sites_ms(mesh: Mesh, queries: list[Query], round_ms: int, fetch_ms: float) -> float:
+    """How long after a round's end sites may close. Repair waits for them, whichever query it is for.
+    If they have failed, it must also ask all their sources, whose answers take `fetch_ms`."""
+    left_ms, repair_ms = time_left_ms(mesh.deployment.settings, queries, round_ms), _repair_ms(mesh)
+    return min(int(left_ms / WITH_SPARE) - repair_ms, left_ms - repair_ms / 2 - fetch_ms) - SITE_TO_BASE_MS
 
 
 def _repair_ms(mesh: Mesh) -> int:

@@ -77,11 +77,11 @@ class Siting:
 
     def is_time_to_place(self, usage: Usage, changed: bool) -> bool:
         """Once a round. Weighing sites takes seconds, so a search that keeps finding none is made more
-        rarely, unless the load that a site might spare the base has grown."""
+        rarely, unless the load has grown since."""
         changed |= self._count_round(usage)
         self._rounds_unplaced += 1
         load_bits = usage.load_bits()
-        has_grown = not self.cells and load_bits > GROWN_LOAD * self._placed_for_bits
+        has_grown = load_bits > GROWN_LOAD * self._placed_for_bits
         gap = REPLACE_ROUNDS if self.cells else self._search_gap
         if self.in_retreat or not (changed or has_grown or self._rounds_unplaced >= gap):
             return False

@@ -32,6 +32,11 @@ class Budget(NamedTuple):
     duty_bytes: int
     tuples_bytes: int
 
+    @property
+    def relay_bytes(self) -> int:
+        """The queue of a node that has no duty, with what it can borrow."""
+        return self.queue_bytes + self.duty_bytes + self.tuples_bytes
+
     @classmethod
     def of(cls, ram_bytes: int) -> "Budget":
         neighbours = min(MOST_NEIGHBOURS, ram_bytes // 6 // NEIGHBOUR_BYTES)

@@ -27,7 +27,7 @@ MARKS_WAIT_MS = 700
 GATHERED_BYTES = 400  # more claims than this fill their frames, and need not wait for company
 GATHER_MS = 1_200  # at the head of a path, for the rest of the routed operand
 TO_BASE = -2
-_CLAIM_BYTES = 7
+_CLAIM_BYTES = 8
 
 Outgoing = list[tuple[int, Claim]]
 """Claims, each with where it goes: a neighbour, BROADCAST or TO_BASE."""
@@ -128,7 +128,10 @@ class Share:
             return []  # it is empty, or lacks a column that the code reads, so it is left unclaimed
 
     def _gather(self, out: tuple[int, Claim]) -> bool:
-        size_bytes = _CLAIM_BYTES + ((out[1].series.length + 7) // 8 if out[1].series else 0)
+        _, claim = out
+        size_bytes = (
+            _CLAIM_BYTES + (claim.marks.bit_length() + (claim.series.length if claim.series else 0)) // 8
+        )
         if self._gathered_bytes + size_bytes > GATHERED_BYTES or not self._pool.take(size_bytes):
             return False
         self._gathered.append(out)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.planner.energy import QUIET_BITS, Traffic
+from meshjoin.planner.energy import QUIET_BITS, VALUE_BITS, Traffic
 from meshjoin.planner.season import Profile, choose_leads, share_of_time
 from meshjoin.query.join import Join
 
@@ -25,8 +25,17 @@ class Sizes(NamedTuple):
     def unknown(cls, stations: int) -> "Sizes":
         return cls(np.full(stations, np.nan), np.full(stations, np.nan))
 
+    @property
+    def fresh_bits(self) -> np.ndarray:
+        """What a series gains without an anchor. The noisier it is, the less its first value stands out."""
+        value_bits = self.scaled(np.full(len(self.bulk), VALUE_BITS)) / np.fmax(self.pace, 1)
+        return FRESH_SERIES_BITS - np.clip(value_bits - VALUE_BITS, 0, FRESH_SERIES_BITS / 2)
+
     def scaled(self, usual_bits: np.ndarray) -> np.ndarray:
-        return usual_bits * np.nan_to_num(self.bulk, nan=1)
+        """A source that has never sent is taken to be as noisy as those that have."""
+        known = ~np.isnan(self.bulk)
+        noise = np.median(self.bulk[known] / np.fmax(self.pace[known], 1)) if known.any() else 1
+        return usual_bits * np.where(known, self.bulk, max(noise, 1))
 
 
 @dataclass(frozen=True, eq=False)

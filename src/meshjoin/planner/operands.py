@@ -10,13 +10,15 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from meshjoin.deployment import BASE, Table
 from meshjoin.node.pools import Budget
 from meshjoin.node.site import MARKS_WAIT_MS, batch_bytes
-from meshjoin.planner.demand import FRESH_SERIES_BITS, Demand
+from meshjoin.planner.demand import Demand, Sizes
 from meshjoin.planner.energy import QUIET_BITS, Traffic, frame_bits, full_bits, link_cost, spread_mj, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, Mesh
-from meshjoin.planner.rounds import air_bits_per_s, collect_ms
+from meshjoin.planner.rounds import air_bits_per_s
 from meshjoin.planner.strategy import Shape
+from meshjoin.planner.waves import air_ms, wave_ms
 from meshjoin.query.join import Join
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.duty import Timing
@@ -27,7 +29,7 @@ BRANCHES_PER_PACKET = 4  # a hub broadcasts routed batches as they come, so each
 SCATTERED_COST = 1.5  # readings picked out of a series take this many times their share of its bits
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
-SLOW_WAVE = 1.5  # times what was expected: cells share the air, and must be in time in nearly every round
+SLOW_WAVE = 1.25  # times what was expected: a cell must be in time in nearly every round
 FETCH_SHARE = 0.25  # of the deadline
 REMINDERS = 2  # that a hub may have to send before every member has answered
 
@@ -44,6 +46,7 @@ class Cell:
     holders: tuple[int, ...]  # the site, from the node where it starts
     toward_site: dict[int, int]
     inside_mj: np.ndarray = field(compare=False, repr=False, default_factory=lambda: np.zeros(1))
+    air_ms: np.ndarray = field(compare=False, repr=False, default_factory=lambda: np.zeros((2, 1)))  # by side
     outbound_bits: float = field(compare=False, default=0)  # from its last holder to the base
     overflows: bool = field(compare=False, default=False)
 
@@ -87,6 +90,12 @@ def grouped(demands: Sequence[Demand], round_ms: int) -> list[list[Demand]]:
     return list(groups.values())
 
 
+def _held_bytes(table: Table, sizes: Sizes, span_ms: int) -> np.ndarray:
+    """By station. Until a source's pace has been measured, there is room for its declared burst."""
+    readings = np.ceil(np.nan_to_num(sizes.pace, nan=table.burst) * span_ms / table.period_ms - 0.01)
+    return np.array([batch_bytes(int(count), len(table.columns)) for count in readings])
+
+
 class Operands:
     """`bits[side]` and `match_bits` are by station, for one firing. Side 0 is the stored operand."""
 
@@ -98,7 +107,7 @@ class Operands:
         _, self.size_ms, self.advance_ms = group_key(group[0].join, round_ms)
         settings, sizes = mesh.deployment.settings, group[0].sizes
         span_ms = self.size_ms + max(0, round_ms - self.advance_ms)
-        self._batch_bits = sizes.scaled(full_bits(mesh.deployment, span_ms)) + FRESH_SERIES_BITS
+        self._batch_bits = sizes.scaled(full_bits(mesh.deployment, span_ms)) + sizes.fresh_bits
         self.sides = sides or self._smaller_sides(group)
         sided = list(zip(group, self.sides, strict=True))
         self.bits = [self._passing_bits(group, [side ^ flip for side in self.sides]) for flip in (0, 1)]
@@ -107,10 +116,10 @@ class Operands:
         ends = [(d.join.left, d.join.right)[:: 1 - 2 * side] for d, side in sided]
         pairs = np.unique(np.concatenate([stored * mesh.size + routed for stored, routed in ends]))
         self._stored, self.routed = np.divmod(pairs, mesh.size)
-        table = settings.tables[self.joins[0].query.tables[self.sides[0]]]
-        # Until a source's pace has been measured, there is room for its declared burst.
-        readings = np.ceil(np.nan_to_num(sizes.pace, nan=table.burst) * span_ms / table.period_ms - 0.01)
-        self._batch_bytes = np.array([batch_bytes(int(count), len(table.columns)) for count in readings])
+        self._batch_bytes, self._routed_bytes = (
+            _held_bytes(settings.tables[self.joins[0].query.tables[self.sides[0] ^ flip]], sizes, span_ms)
+            for flip in (0, 1)
+        )
         self._share_bytes = Budget.of(settings.hardware.ram_bytes).tuples_bytes
 
     def partners(self, routed: np.ndarray) -> np.ndarray:
@@ -130,20 +139,25 @@ class Operands:
         lost_at_hub = math.ceil(per_node / 2) if shape == Shape.REGION else 0
         return max(1, math.ceil((sizes_bytes.sum() / largest_bytes + lost_at_hub) / per_node))
 
-    def needed_ms(self, cell: Cell) -> tuple[float, float]:
-        """For each operand to arrive and cross the site, if all of it passes its predicates."""
+    def needed_ms(self, cell: Cell, among: Sequence[Cell]) -> tuple[float, float]:
+        """For each operand to arrive and cross the site, if all of it passes its predicates. The cell is
+        one of those `among`, which all use the air at once."""
+        busy_ms = np.sum([other.air_ms for other in among], axis=0)
         mesh, parent, settings = self.mesh, self._inbound_tree(cell), self.mesh.deployment.settings
         cadence, per_frame = Cadence.of(settings), frame_bits(settings.radio)
         crossings = 1 if cell.shape == Shape.REGION else len(cell.holders) - 1
         store_ms, route_ms = (
             cadence.patience_ms(0)
-            + SLOW_WAVE * collect_ms(mesh, parent, bits)
+            + SLOW_WAVE * wave_ms(mesh, parent, bits, busy_ms[side])
             + crossings * cadence.frame_ms * (2 + bits.sum() / per_frame / 2)
-            for members in cell.sources
-            for bits in [np.bincount(members, minlength=mesh.size) * self._batch_bits]
+            for side, bits in enumerate(self._whole_bits(cell))
         )
-        dealt = cell.shape == Shape.REGION and self.holders_needed(cell.shape, cell.sources[0]) > 1
-        return store_ms, route_ms + dealt * REMINDERS * 2 * MARKS_WAIT_MS
+        return store_ms, route_ms + self._is_dealt(cell) * REMINDERS * 2 * MARKS_WAIT_MS
+
+    def fetch_ms(self) -> float:
+        """To bring every source's readings to the base, as it must if the sites fail."""
+        sources = np.logical_or.reduce([join.sources for join in self.joins])
+        return wave_ms(self.mesh, self.mesh.tree(BASE, self.mesh.tries)[1], sources * self._batch_bits)
 
     def hoards(self, cell: Cell) -> bool:
         """A site takes a long window all at once, at its end. If the site then fails, the base must be
@@ -156,6 +170,12 @@ class Operands:
         ).sum()
         fetch_ms = 1000 * bits / air_bits_per_s(settings.radio)
         return self.size_ms > settings.deadline_ms and fetch_ms > FETCH_SHARE * settings.deadline_ms
+
+    def swamps(self, cell: Cell) -> bool:
+        """Routed batches come all at once, and a hub must keep each until its members have probed it."""
+        return (
+            self._is_dealt(cell) and self._routed_bytes[list(cell.sources[1])].sum() > self._share_bytes / 2
+        )
 
     def priced(self, cell: Cell) -> Cell:
         """What fits nowhere goes to the base unjoined, and then so does all of the routed operand."""
@@ -177,7 +197,20 @@ class Operands:
             min(needed, len(cell.holders)) - 1
         )
         firings = min(1.0, self.round_ms / self.advance_ms)
-        return replace(cell, inside_mj=firings * inside_mj, outbound_bits=firings * bits, overflows=overflows)
+        busy_ms = np.array([air_ms(mesh, parent, whole) for whole in self._whole_bits(cell)])
+        return replace(
+            cell,
+            inside_mj=firings * inside_mj,
+            air_ms=busy_ms,
+            outbound_bits=firings * bits,
+            overflows=overflows,
+        )
+
+    def _whole_bits(self, cell: Cell) -> list[np.ndarray]:
+        return [np.bincount(members, minlength=self.mesh.size) * self._batch_bits for members in cell.sources]
+
+    def _is_dealt(self, cell: Cell) -> bool:
+        return cell.shape == Shape.REGION and self.holders_needed(cell.shape, cell.sources[0]) > 1
 
     def _passing_bits(self, group: Sequence[Demand], sides: Sequence[int]) -> np.ndarray:
         passes = np.maximum.reduce([d.passes[side] for d, side in zip(group, sides, strict=True)])

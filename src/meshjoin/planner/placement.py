@@ -16,7 +16,7 @@ from meshjoin.planner.duties import fits
 from meshjoin.planner.energy import full_bits, score
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
-from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, slowest_ms, timed
+from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, timed
 from meshjoin.planner.strategy import Shape
 from meshjoin.query.join import Join
 from meshjoin.wire.cadence import Cadence
@@ -30,14 +30,16 @@ MOST_SHARE_LEFT = 0.85  # of the objective, if a group cost nothing: with more, 
 POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
 WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
 LONGEST_BACKLOG_SHARE = 0.4  # of the time for sites, before running ones must be timed afresh
-CLOSE_STEP_MS = 500
+TIMING_SLACK = 0.9  # measured sizes waver, and a timetable is not redrawn for that
 LONGEST_SITE_SHARE = 0.6  # of a tick
 
 
 @dataclass(frozen=True)
 class Situation:
     longest_round_ms: int
-    time_for_sites_ms: Callable[[int], int]  # after the end of a round of this length
+    time_for_sites_ms: Callable[
+        [int, float], float
+    ]  # by the round's length, and the time to fetch their sources
     forced: Shape | None = None
     running: Sequence[Cell] = ()
     spent_mj: np.ndarray | float = 0.0  # by station, so far
@@ -50,10 +52,18 @@ def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[C
     if situation.forced and any(cell.timing.round_ms == tick_ms for cell in situation.running):
         return _Plan(mesh, demands, situation, tick_ms).cells  # they have been short of time before
     plan = _Plan(mesh, demands, situation, situation.longest_round_ms)
-    if not plan.short_of_time:
+    if not plan.tries_shorter or situation.longest_round_ms == tick_ms:
         return plan.cells
     shorter = _Plan(mesh, demands, situation, tick_ms)
     return shorter.cells if situation.forced or shorter.cost() < plan.cost() else plan.cells
+
+
+def _worth_moving(present: Sequence[Cell], best: Sequence[Cell]) -> float:
+    """How many times as much as the present layout a new one may cost, and still replace it."""
+    if any(cell.overflows for cell in present) and not any(cell.overflows for cell in best):
+        return np.inf
+    now, then = (max(len(cell.holders) for cell in layout) for layout in (present, best))
+    return 1 if then < now else RESITE_IF_CHEAPER
 
 
 class _Plan:
@@ -61,15 +71,9 @@ class _Plan:
 
     def __init__(self, mesh: Mesh, demands: Sequence[Demand], situation: Situation, round_ms: int) -> None:
         self.cells: list[Cell] = []
-        self.short_of_time = False
+        self.tries_shorter = False  # a shorter round has smaller operands, and more time after it
         self._mesh, self._demands, self._situation, self._round_ms = mesh, demands, situation, round_ms
         self._tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
-        longest_ms, allowed_ms = (
-            int(LONGEST_SITE_SHARE * self._tick_ms),
-            situation.time_for_sites_ms(round_ms),
-        )
-        self._latest_close_ms = min(longest_ms, allowed_ms // CLOSE_STEP_MS * CLOSE_STEP_MS)
-        self._makes_do = situation.forced and round_ms == self._tick_ms and allowed_ms >= longest_ms
         self._bits = full_bits(mesh.deployment, round_ms)
         self._price = self._wear_price()
         for group in grouped(demands, round_ms):
@@ -79,7 +83,10 @@ class _Plan:
     def cost(self, more: Sequence[Cell] = ()) -> float:
         """The objective for each millisecond, marked up for every move between the base and a site."""
         cells = [*self.cells, *more]
-        now, then = ({cell.joins[0] for cell in layout} for layout in (self._situation.running, cells))
+        now, then = (
+            {(cell.joins[0], cell.timing.round_ms) for cell in layout}
+            for layout in (self._situation.running, cells)
+        )
         inertia = SITE_IF_CHEAPER ** len(then - now) * LEAVE_IF_CHEAPER ** len(now - then)
         return score(self._round_mj(cells)) / self._round_ms / inertia
 
@@ -117,8 +124,7 @@ class _Plan:
         if not present or any(self._has_cause_to_move(kept, cell) for cell in present):
             operands = Operands(self._mesh, group, self._round_ms) if running else kept
             best = min(self._new_layouts(operands), key=worn_score, default=present)
-            outgrown = any(c.overflows for c in present) and not any(c.overflows for c in best)
-            if present and not outgrown and worn_score(best) > RESITE_IF_CHEAPER * worn_score(present):
+            if present and worn_score(best) > _worth_moving(present, best) * worn_score(present):
                 best = present
         if best and (self._situation.forced or self.cost(best) < self.cost()):
             self.cells += best
@@ -131,43 +137,51 @@ class _Plan:
 
     def _present_layout(self, operands: Operands, running: Sequence[Cell]) -> list[Cell]:
         """The group's running cells at today's sizes, if they can go on."""
-        for cell in running:
-            stations = {*cell.holders, *cell.toward_site.values()}
-            least_ms = RESITE_IF_CHEAPER * min(sum(operands.needed_ms(cell)), self._latest_close_ms)
-            if (
-                cell.timing.round_ms != self._round_ms
-                or not stations.isdisjoint(self._situation.shunned)
-                or not least_ms <= cell.timing.close_ms <= self._latest_close_ms
-            ):
-                return []
-        cells = [operands.priced(cell) for cell in running]
-        if (
-            not self._makes_do
-            and backlog_ms(self._mesh, cells) > LONGEST_BACKLOG_SHARE * self._latest_close_ms
+        shunned = self._situation.shunned
+        if not running or any(
+            cell.timing.round_ms != self._round_ms
+            or not {*cell.holders, *cell.toward_site.values()}.isdisjoint(shunned)
+            for cell in running
         ):
             return []
-        return cells if cells and fits(self._mesh.deployment, [*self.cells, *cells]) else []
+        cells, (latest_ms, makes_do) = [operands.priced(cell) for cell in running], self._time_for(operands)
+        for cell in cells:
+            needed_ms = min(sum(operands.needed_ms(cell, [*self.cells, *cells])), latest_ms)
+            if not TIMING_SLACK * needed_ms <= cell.timing.close_ms <= latest_ms / TIMING_SLACK:
+                return []
+        if not makes_do and backlog_ms(self._mesh, cells) > LONGEST_BACKLOG_SHARE * latest_ms:
+            return []
+        can_go_on = not any(map(operands.swamps, cells)) and fits(
+            self._mesh.deployment, [*self.cells, *cells]
+        )
+        return cells if can_go_on else []
 
     def _new_layouts(self, operands: Operands) -> list[list[Cell]]:
         """A single node is the cheapest site for as long as the stored operand fits it."""
         forced, siter = self._situation.forced, Siter(operands, self._price, self._situation.shunned)
+        if not forced and not self._spares_the_base(operands):
+            return []
+        stored = operands.partners(operands.routed)
+        is_cramped = not forced and operands.holders_needed(Shape.CENTROID, stored) > 1
+        self.tries_shorter |= is_cramped
         if not forced and not self._is_promising(operands, siter):
             return []
-        layouts = siter.layouts(forced or Shape.CENTROID, self.cells)
-        if not forced and operands.holders_needed(Shape.CENTROID, operands.partners(operands.routed)) > 1:
-            layouts += siter.layouts(Shape.PATH, self.cells) + siter.layouts(Shape.REGION, self.cells)
+        shapes = list(Shape) if is_cramped else [forced or Shape.CENTROID]
+        layouts = [cells for shape in shapes for cells in siter.layouts(shape, self.cells)]
         layouts = [cells for cells in layouts if not any(map(operands.hoards, cells))]
-        in_time = [self._timed(operands, cells) for cells in layouts]
-        self.short_of_time |= bool(layouts) and not any(in_time) and self._round_ms > self._tick_ms
+        in_time = [self._timed(operands, cells) for cells in layouts if not any(map(operands.swamps, cells))]
+        self.tries_shorter |= bool(layouts) and not any(in_time)
         return [cells for cells in in_time if cells and fits(self._mesh.deployment, [*self.cells, *cells])]
 
+    def _spares_the_base(self, operands: Operands) -> bool:
+        """It does not, if other queries want the same readings."""
+        without_mj = self._round_mj(self.cells, leaving=operands.joins)
+        return score(without_mj) <= MOST_SHARE_LEFT * score(self._round_mj(self.cells))
+
     def _is_promising(self, operands: Operands, siter: Siter) -> bool:
-        """Planning with care takes seconds on a large mesh, so two cheaper bounds come first. The base
-        must be spared something, which it is not if other queries want the same readings."""
+        """Planning with care takes seconds on a large mesh, so a sketch comes first."""
         now_score = score(self._round_mj(self.cells))
         without_mj = self._round_mj(self.cells, leaving=operands.joins)
-        if score(without_mj) > MOST_SHARE_LEFT * now_score:
-            return False
         sketch = siter.sketch(Shape.CENTROID, self.cells)
         if any(cell.overflows for cell in sketch):
             sketch = siter.sketch(Shape.PATH, self.cells)
@@ -175,10 +189,19 @@ class _Plan:
         return score(np.minimum(spent_mj, max(POLISHED_SHARE * spent_mj.max(), without_mj.max()))) < now_score
 
     def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
-        """Empty if they need more time than there is. A forced shape makes do at the shortest round,
-        unless some window has waited so long for that round that a failed site would make it late."""
-        if self._makes_do:
-            return [timed(operands, cell, self._latest_close_ms) for cell in cells]
-        latest_ms = self._latest_close_ms - backlog_ms(self._mesh, [*self.cells, *cells])
-        in_time = slowest_ms(operands, cells) <= latest_ms
-        return [timed(operands, cell, latest_ms) for cell in cells] if in_time else []
+        """Empty if they need more time than there is."""
+        latest_ms, makes_do = self._time_for(operands)
+        among = [*self.cells, *cells]
+        needs_ms = [operands.needed_ms(cell, among) for cell in cells]
+        latest_ms -= 0 if makes_do else backlog_ms(self._mesh, among)
+        if not makes_do and any(sum(needed_ms) > latest_ms for needed_ms in needs_ms):
+            return []
+        return [timed(cell, needed_ms, latest_ms) for cell, needed_ms in zip(cells, needs_ms, strict=True)]
+
+    def _time_for(self, operands: Operands) -> tuple[float, bool]:
+        """When sites must close, and whether they make do with that even if they need more. A forced shape
+        does at the shortest round, unless the deadline is so near that a failed site would miss it."""
+        situation, longest_ms = self._situation, LONGEST_SITE_SHARE * self._tick_ms
+        allowed_ms = situation.time_for_sites_ms(self._round_ms, operands.fetch_ms())
+        makes_do = bool(situation.forced) and self._round_ms == self._tick_ms and allowed_ms >= longest_ms
+        return min(longest_ms, allowed_ms), makes_do

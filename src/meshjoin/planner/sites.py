@@ -13,55 +13,45 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.node.pools import Budget
-from meshjoin.planner.energy import score
+from meshjoin.planner.energy import score, tree_mj
 from meshjoin.planner.gathering import Gathering
 from meshjoin.planner.mesh import Mesh, positions, route
 from meshjoin.planner.operands import (
     PACKET_IN_BITS,
     SIFTED_CLAIM_BITS,
-    SLOW_WAVE,
     Cell,
     Operands,
     round_mj,
     traffic_of,
 )
-from meshjoin.planner.rounds import collect_ms
 from meshjoin.planner.strategy import Shape
+from meshjoin.planner.waves import wave_ms
 from meshjoin.wire.duty import TIME_STEP_MS, Timing
 
 FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
 SMALLEST_CUT = 4  # routed sources
 MANY_SOURCES = 120  # routed ones. With more, only the most promising cut is planned with care
 CUTS_TRIED = 3
-HEADS_TRIED = 3  # shared among the cells of a group
+HEADS_TRIED = 6  # for one cell
+COOLING_TRIES = 12  # for all the cells of a layout
+SPREAD_SHARE = 0.5  # of a shortest route's load, that stays on it once routes are rotated
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
 TAKEN_PRICE = 4  # two sites on one node share its memory
 CRAMPED_PRICE = 4  # a hub with too few neighbours spills, and then nothing is sifted
 UNREACHABLE_TRIES = 1e4
-SLOWED_BY_A_CELL = 0.2
 MOST_STRETCH = 2.5
-BARE_WORD_BITS = 4 * PACKET_IN_BITS  # a few packets of empty claims
-
-
-def slowest_ms(operands: Operands, cells: Sequence[Cell]) -> float:
-    """The time that the slowest cell needs. A cell's own figure allows for one other in the same air."""
-    deployment = operands.mesh.deployment
-    heads = positions(deployment)[[cell.holders[0] for cell in cells]]
-    near = np.linalg.norm(heads[:, None] - heads, axis=2) <= 2 * deployment.settings.radio.range_m
-    slowed = 1 + SLOWED_BY_A_CELL * np.maximum(near.sum(axis=1) - 2, 0)
-    return float(np.max(slowed * [sum(operands.needed_ms(cell)) for cell in cells], initial=0))
+BARE_WORD_BITS = 2 * PACKET_IN_BITS  # a frame of empty claims
 
 
 def backlog_ms(mesh: Mesh, cells: Sequence[Cell]) -> float:
     """How much longer their matches take to reach the base than a bare word from each would."""
     parent, (_, sifted) = mesh.tree(BASE, mesh.tries)[1], traffic_of(cells, mesh.size)
-    bare_bits = np.minimum(sifted.bits, BARE_WORD_BITS)
-    return SLOW_WAVE * (collect_ms(mesh, parent, sifted.bits) - collect_ms(mesh, parent, bare_bits))
+    return wave_ms(mesh, parent, sifted.bits) - wave_ms(mesh, parent, np.minimum(sifted.bits, BARE_WORD_BITS))
 
 
-def timed(operands: Operands, cell: Cell, latest_ms: float) -> Cell:
+def timed(cell: Cell, needed_ms: tuple[float, float], latest_ms: float) -> Cell:
     """Waiting costs no energy, so a cell takes more time than it needs, but closes by `latest_ms`."""
-    store_ms, route_ms = operands.needed_ms(cell)
+    store_ms, route_ms = needed_ms
     stretch = min(MOST_STRETCH, latest_ms / (store_ms + route_ms))
     probe_ms, close_ms = (
         int(time_ms * stretch / TIME_STEP_MS) * TIME_STEP_MS for time_ms in (store_ms, store_ms + route_ms)
@@ -79,6 +69,7 @@ class Siter:
             Budget.of(mesh.deployment.settings.hardware.ram_bytes).duty_bytes // 2
         )  # for sources
         self._places = positions(mesh.deployment)
+        self._to_base = mesh.tree(BASE, mesh.tries)[1]
         self._usable = np.isfinite(mesh.distances[BASE])
         self._usable[[BASE, *shunned]] = False
 
@@ -92,10 +83,11 @@ class Siter:
         cuts = [self._parts(shape)]
         while len(cuts) < CUTS_TRIED and (most := max(map(len, cuts[-1]))) >= SMALLEST_CUT:
             cuts.append([half for p in cuts[-1] for half in (self._halves(p) if 2 * len(p) > most else [p])])
-        if sum(map(len, cuts[0])) > MANY_SOURCES:
+        if is_large := sum(map(len, cuts[0])) > MANY_SOURCES:
             sketches = [[*beside, *self._lay_out(shape, cut, beside, polish=False)] for cut in cuts]
             cuts = [cuts[int(np.argmin([score(round_mj(self._mesh, cells)) for cells in sketches]))]]
-        return [self._lay_out(shape, cut, beside, polish=True) for cut in cuts]
+        layouts = [self._lay_out(shape, cut, beside, polish=True) for cut in cuts]
+        return layouts if is_large else [self._cooled(cells, beside) for cells in layouts]
 
     def _parts(self, shape: Shape) -> list[np.ndarray]:
         return self._cut(shape, np.unique(self._operands.routed))[1]
@@ -107,20 +99,42 @@ class Siter:
         load_mj = sum((cell.inside_mj for cell in beside), np.zeros(self._mesh.size))
         taken = {holder for cell in beside for holder in cell.holders}
         for routed in parts:
-            heads = self._heads(shape, routed, taken)[: max(1, polish * HEADS_TRIED // len(parts))]
-            options = [self._cell(shape, head, routed, taken, load_mj, polish) for head in heads]
-            if cell := min(options, key=lambda option: self._worth(option, load_mj), default=None):
-                cells.append(cell)
-                taken.update(cell.holders)
-                load_mj = load_mj + cell.inside_mj
+            for head in self._heads(shape, routed, taken)[:1]:
+                cells.append(self._cell(shape, head, routed, taken, load_mj, polish))
+                taken.update(cells[-1].holders)
+                load_mj = load_mj + cells[-1].inside_mj
         return cells
 
-    def _worth(self, cell: Cell, load_mj: np.ndarray) -> float:
-        """Its share of the objective, were its own hottest node the hottest of all."""
-        radio = self._mesh.deployment.settings.radio
-        bit_mj = 2 * (radio.tx_mw + radio.rx_mw) / radio.bitrate  # for one try, with its share of a frame
-        outbound_mj = cell.outbound_bits * bit_mj * self._mesh.distances[BASE, cell.holders[-1]]
-        return score(self._price * (cell.inside_mj + load_mj * (cell.inside_mj > 0))) + outbound_mj
+    def _cooled(self, cells: list[Cell], beside: Sequence[Cell]) -> list[Cell]:
+        """The cell that weighs most on the hottest node tries its other heads, knowing all the rest."""
+        cells, tried = list(cells), [0] * len(cells)
+        for _ in range(COOLING_TRIES * bool(cells)):
+            spent_mj = self._own_mj([*beside, *cells])
+            hottest = int(spent_mj.argmax())
+            index = max(
+                range(len(cells)), key=lambda i: (tried[i] < HEADS_TRIED, cells[i].inside_mj[hottest])
+            )
+            cell, others = cells[index], [*beside, *cells[:index], *cells[index + 1 :]]
+            taken, routed = (
+                {holder for other in others for holder in other.holders},
+                np.array(cell.sources[1], int),
+            )
+            load_mj = traffic_of(others, self._mesh.size)[0]
+            for head in self._heads(cell.shape, routed, taken)[tried[index] :][:1]:
+                option = self._cell(cell.shape, head, routed, taken, load_mj, polish=True)
+                if option.sources == cell.sources and score(self._own_mj([*others, option])) < score(
+                    spent_mj
+                ):
+                    cells[index] = option
+            tried[index] += 1
+        return cells
+
+    def _own_mj(self, cells: Sequence[Cell]) -> np.ndarray:
+        """By station, at its price. Only a site's own hop toward the base cannot be spread over others."""
+        inside_mj, sifted = traffic_of(cells, self._mesh.size)
+        outbound_mj = tree_mj(self._mesh, self._to_base, sifted)
+        outbound_mj[sifted.bits == 0] *= SPREAD_SHARE
+        return self._price * (inside_mj + outbound_mj)
 
     def _pull(self, routed: np.ndarray) -> np.ndarray:
         """By station: bits times tries, if the site started there."""
