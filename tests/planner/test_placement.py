@@ -31,10 +31,24 @@ def test_common_matches_near_sources_and_small_operands_are_joined_at_the_base(p
     assert placed(**point) == []
 
 
-def test_a_site_is_not_worth_halving_the_round_for_unless_it_is_forced():
-    hurried = Situation(ROUND_MS, lambda round_ms, fetch_ms: ROUND_MS - round_ms)
-    assert placed(hurried) == []
-    assert {cell.timing.round_ms for cell in placed(replace(hurried, forced=Shape.PATH))} == {ROUND_MS // 2}
+def test_a_site_halves_the_round_only_where_it_saves_more_than_that_costs_or_is_forced():
+    hurried, slight = (
+        Situation(ROUND_MS, lambda round_ms, fetch_ms: ROUND_MS - round_ms),
+        {"gauges": 4, "probes": 12},
+    )
+    assert placed(**slight) and placed(hurried, **slight) == []
+    for cells in (placed(hurried), placed(replace(hurried, forced=Shape.PATH), **slight)):
+        assert {cell.timing.round_ms for cell in cells} == {ROUND_MS // 2}
+
+
+def test_sites_leave_time_to_fetch_all_their_sources():
+    def within_30_s(**point):
+        return placed(
+            Situation(ROUND_MS, lambda round_ms, fetch_ms: 24_000 - fetch_ms + (ROUND_MS - round_ms)), **point
+        )
+
+    assert {cell.timing.round_ms for cell in within_30_s()} == {ROUND_MS}
+    assert {cell.timing.round_ms for cell in within_30_s(gauges=32, probes=96)} == {ROUND_MS // 2}
 
 
 def test_not_even_a_forced_site_takes_the_time_that_repair_needs():

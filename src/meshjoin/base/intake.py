@@ -50,7 +50,7 @@ class Intake:
         self._reach.heard(now_ms, station)
         match fact:
             case Claim() if fact.topic.cell:
-                self._take_sifted(station, fact)
+                self._take_sifted(now_ms, station, fact)
             case Claim():
                 self._take_claim(now_ms, station, fact, muster)
                 if lane == Lane.ROUND and fact.topic.end_ms == muster.end_ms:
@@ -109,8 +109,8 @@ class Intake:
                 station, Span(note.start_ms, note.end_ms, self._ledger.anything[station], lost=True)
             )
 
-    def _take_sifted(self, station: int, claim: Claim) -> None:
-        span = self._steering.siting.record(claim, station) if claim.topic.leg == Leg.SIFTED else None
+    def _take_sifted(self, now_ms: int, station: int, claim: Claim) -> None:
+        span = self._steering.siting.record(now_ms, claim, station) if claim.topic.leg == Leg.SIFTED else None
         if span:
             self._ledger.add_readings(
                 station, self._decode(station, claim.series, *span) if claim.series else []

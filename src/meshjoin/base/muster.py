@@ -44,7 +44,13 @@ class Muster:
         return self.due & ~self.spoke & (not self.collecting)
 
     def is_over(
-        self, now_ms: int, roll: Roll, last_frame_ms: int, doubted: np.ndarray, sites_close_ms: int
+        self,
+        now_ms: int,
+        roll: Roll,
+        last_frame_ms: int,
+        doubted: np.ndarray,
+        sites_close_ms: int,
+        sites_overdue_ms: int,
     ) -> bool:
         silent = (self.due & ~self.spoke & ~doubted).sum()
         longest_ms = max(
@@ -55,6 +61,7 @@ class Muster:
         if now_ms >= self.end_ms + longest_ms or not (silent or sites_close_ms):
             return True
         wait_ms = max(
-            sites_close_ms + self._expected_ms, (roll.patience_ms + LAST_HOP_MS) * bool(roll.awaited)
+            min(sites_close_ms + self._expected_ms, max(sites_overdue_ms, self._expected_ms)),
+            (roll.patience_ms + LAST_HOP_MS) * bool(roll.awaited),
         )
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS * (2 if roll.awaited else 1))

@@ -179,7 +179,8 @@ class Base:
     def _collect(self, now_ms: int) -> None:
         steering, muster, reach = self.steering, self._muster, self.steering.reach
         sites_ms = steering.siting.awaited_ms(muster.end_ms, reach.doubted)
-        if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms):
+        overdue_ms = steering.siting.overdue_ms(muster.end_ms)
+        if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms, overdue_ms):
             return
         muster.collecting = False
         self._rallies.after_collecting(now_ms, muster)

@@ -17,6 +17,7 @@ from meshjoin.base.proof import Joined
 from meshjoin.base.rollout import Rollout
 from meshjoin.base.usage import Usage
 from meshjoin.deployment import Deployment
+from meshjoin.node.ports import NEVER
 from meshjoin.planner.bounds import sources_of
 from meshjoin.planner.duties import duties_of
 from meshjoin.planner.operands import Cell, traffic_of
@@ -31,6 +32,9 @@ GROWN_LOAD = 1.15
 LOOK_ROUNDS = 5
 ROUNDS_BETWEEN_LOOKS = 180
 BURST_ROUNDS_BETWEEN_LOOKS = 25  # the end of a burst cannot be seen without one
+TIMED_ROUNDS = 6
+SLOW_ROUND = 1.1  # times the slowest of those
+STALL_MS = 1_200  # for a train that waits to have its gaps filled
 SITE_FAILURES = 3
 SITE_FAILURES_FORGIVEN = 0.5  # by each round without one
 RETREAT_ROUNDS = 30  # doubled at each further retreat
@@ -48,6 +52,7 @@ class Siting:
         self._deployment = deployment
         self._rollout = rollout
         self._retired: dict[int, Cell] = {}  # whose claims may still be on their way
+        self._took_ms: dict[int, int] = {}  # by round of the present cells: until its last claim came
         # By cell and round: which sources have been sifted, as [side, station].
         self._sifted: dict[tuple[int, int], tuple[Cell, np.ndarray]] = {}
 
@@ -77,18 +82,17 @@ class Siting:
 
     def is_time_to_place(self, usage: Usage, changed: bool) -> bool:
         """Once a round. Weighing sites takes seconds, so a search that keeps finding none is made more
-        rarely, unless the load has grown since."""
+        rarely, unless the load has grown since. Duties are bulky, so no first site is set up in a rush."""
         changed |= self._count_round(usage)
         self._rounds_unplaced += 1
-        load_bits = usage.load_bits()
-        has_grown = load_bits > GROWN_LOAD * self._placed_for_bits
+        has_grown = usage.load_bits > GROWN_LOAD * self._placed_for_bits and not self._look_rounds_left
         gap = REPLACE_ROUNDS if self.cells else self._search_gap
-        if self.in_retreat or not (changed or has_grown or self._rounds_unplaced >= gap):
+        is_due = (has_grown or self._rounds_unplaced >= gap) and bool(self.cells or usage.is_steady)
+        if self.in_retreat or not (changed or is_due):
             return False
-        self._search_gap = (
-            REPLACE_ROUNDS if self.cells or changed or has_grown else min(2 * gap, RAREST_REPLACE_ROUNDS)
-        )
-        self._rounds_unplaced, self._placed_for_bits = 0, load_bits
+        is_news = self.cells or changed or has_grown
+        self._search_gap = REPLACE_ROUNDS if is_news else min(2 * gap, RAREST_REPLACE_ROUNDS)
+        self._rounds_unplaced, self._placed_for_bits = 0, usage.load_bits
         return True
 
     def _count_round(self, usage: Usage) -> bool:
@@ -117,6 +121,7 @@ class Siting:
         if self.cells == old and all(version for version, _ in self._rollout.duties.values()):
             return
         self._retired = {number: cell for number, cell in old.items() if number not in self.cells}
+        self._took_ms = {}
         self._serving &= {join for cell in cells for join in cell.joins}
         duties = duties_of(self._deployment, self.cells, self._rollout.slots)
         for station in sorted({*duties, *self._rollout.duties}):
@@ -124,6 +129,9 @@ class Siting:
 
     def begin_round(self, end_ms: int, doubted: np.ndarray) -> None:
         self._sifted = {key: value for key, value in self._sifted.items() if key[1] > end_ms - KEPT_MS}
+        self._took_ms = {
+            round_ms: self._took_ms[round_ms] for round_ms in sorted(self._took_ms)[-TIMED_ROUNDS:]
+        }
         if all(doubted[station] for station in self._rollout.uninstalled):
             self._serving = {join for cell in self.cells.values() for join in cell.joins}
 
@@ -133,12 +141,13 @@ class Siting:
             not {*c.holders, *c.toward_site.values()}.isdisjoint(stations) for c in self.cells.values()
         )
 
-    def record(self, claim: Claim, station: int) -> tuple[int, int] | None:
+    def record(self, now_ms: int, claim: Claim, station: int) -> tuple[int, int] | None:
         """Returns the span that the claim's readings are from, or None if the cell is unknown."""
         topic = claim.topic
         cell = self.cells.get(topic.cell) or self._retired.get(topic.cell)
         span = cell.timing.span(topic.end_ms) if cell else None
         if cell and span:
+            self._took_ms[topic.end_ms] = now_ms - topic.end_ms
             nobody = np.zeros((2, len(self._deployment.stations)), bool)
             self._sifted.setdefault((topic.cell, topic.end_ms), (cell, nobody))[1][topic.side, station] = True
         return span
@@ -155,6 +164,11 @@ class Siting:
             if 0 <= round_end_ms - end_ms < cell.timing.round_ms and join in cell.joins:
                 stored_side = cell.stored_sides[cell.joins.index(join)]
                 yield sifted[stored_side], sifted[1 - stored_side]
+
+    def overdue_ms(self, end_ms: int) -> int:
+        """Sites mostly close early. Claims that are this late have probably died with a relay."""
+        took_ms = [ms for round_ms, ms in self._took_ms.items() if round_ms < end_ms]
+        return int(SLOW_ROUND * max(took_ms)) + STALL_MS if len(took_ms) > 1 else NEVER
 
     def awaited_ms(self, end_ms: int, doubted: np.ndarray) -> int:
         """How long after the round's end the last site that has yet to report will close, or 0."""

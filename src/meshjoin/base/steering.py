@@ -111,7 +111,7 @@ class Steering:
         self._refresh_mesh()
         self._chase(muster)
         changed = self._follow_catalogue()
-        self.usage.note_round(muster, self.siting.sited)
+        self.usage.note_round(muster, self.siting.sited, self.reach.doubted)
         changed |= self.siting.depends_on(self.reach.down)
         self.siting.retreat_if_failing(muster.end_ms, self.reach.doubted)
         if self.siting.is_time_to_place(self.usage, changed):

@@ -19,6 +19,8 @@ from meshjoin.query.join import Join
 NEWEST_WEIGHT = 0.25
 NEWEST_SIZE_WEIGHT = 0.5
 UNBANDED_ROUNDS = 3  # at first every source sends everything, whatever bands would have done
+SUDDEN_RISE = 1.5
+FEW_UNHEARD = 0.05
 BURST_PACE = 2.5  # a short window can hold twice the usual number of readings by chance
 
 
@@ -29,6 +31,9 @@ class Usage:
         self._period_ms = np.array(
             [tables[s.kind].period_ms if s.kind in tables else 1 for s in deployment.stations]
         )
+        self._minute_bits = full_bits(deployment, 60_000)
+        self.load_bits = 0.0  # that a minute of joining every query at the base would bring there
+        self.is_steady = False  # the load is not soaring, and the air keeps up with it
         self._rounds = 0
         self._muster: Muster | None = None
         self._was_sited: set[Join] = set()
@@ -44,13 +49,19 @@ class Usage:
             for join, demand in self.expected.items()
         }
 
-    def note_round(self, muster: Muster, sited: Collection[Join]) -> None:
+    def note_round(self, muster: Muster, sited: Collection[Join], doubted: np.ndarray) -> None:
         """Sizes are taken at once. Who spoke is taken a round later, when repair has had its say."""
         self._rounds += 1
         before, self._muster = self._muster, muster
         self._note_bulk(muster, anchored=before.bits > QUIET_BITS if before else False)
-        if before is None or self._rounds <= UNBANDED_ROUNDS:
-            return
+        if before and self._rounds > UNBANDED_ROUNDS:
+            self._note_senders(before, sited)
+        load_bits = float(with_bounds(list(self.measured.values()), self._minute_bits).bits.sum())
+        unheard = (muster.silent | (before.asked & ~before.answered if before else False)) & ~doubted
+        self.is_steady = load_bits <= SUDDEN_RISE * self.load_bits and unheard.mean() <= FEW_UNHEARD
+        self.load_bits = load_bits
+
+    def _note_senders(self, before: Muster, sited: Collection[Join]) -> None:
         weight = max(NEWEST_WEIGHT, 1 / (1 + self._rounds - UNBANDED_ROUNDS))  # history counts as one round
         sent = (before.bits > QUIET_BITS) | before.answered
         for join, demand in self.measured.items():
@@ -80,12 +91,6 @@ class Usage:
             for may_pass in [join.may_pass(side, view.either) & join.sources]
         )
         self.measured[join] = replace(demand, matches=_blend(demand.matches, matches), passes=(left, right))
-
-    def load_bits(self) -> float:
-        """What a minute of joining every query at the base would bring there."""
-        return float(
-            with_bounds(list(self.measured.values()), full_bits(self._deployment, 60_000)).bits.sum()
-        )
 
     def take_surges(self) -> np.ndarray:
         """By station: whether it has sped up into a burst since the last call."""

@@ -40,6 +40,7 @@ TAKEN_PRICE = 4  # two sites on one node share its memory
 CRAMPED_PRICE = 4  # a hub with too few neighbours spills, and then nothing is sifted
 UNREACHABLE_TRIES = 1e4
 MOST_STRETCH = 2.5
+MOST_PROBE_STRETCH = 1.4  # every round waits for the probe time, but few for the closing time
 BARE_WORD_BITS = 2 * PACKET_IN_BITS  # a frame of empty claims
 
 
@@ -53,9 +54,8 @@ def timed(cell: Cell, needed_ms: tuple[float, float], latest_ms: float) -> Cell:
     """Waiting costs no energy, so a cell takes more time than it needs, but closes by `latest_ms`."""
     store_ms, route_ms = needed_ms
     stretch = min(MOST_STRETCH, latest_ms / (store_ms + route_ms))
-    probe_ms, close_ms = (
-        int(time_ms * stretch / TIME_STEP_MS) * TIME_STEP_MS for time_ms in (store_ms, store_ms + route_ms)
-    )
+    times_ms = store_ms * min(stretch, MOST_PROBE_STRETCH), (store_ms + route_ms) * stretch
+    probe_ms, close_ms = (int(time_ms / TIME_STEP_MS) * TIME_STEP_MS for time_ms in times_ms)
     return replace(cell, timing=cell.timing._replace(probe_ms=probe_ms, close_ms=close_ms))
 
 
