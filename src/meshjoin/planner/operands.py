@@ -29,7 +29,7 @@ BRANCHES_PER_PACKET = 4  # a hub broadcasts routed batches as they come, so each
 SCATTERED_COST = 1.5  # readings picked out of a series take this many times their share of its bits
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
-SLOW_WAVE = 1.25  # times what was expected: a cell must be in time in nearly every round
+SLOW_WAVE = 1.1  # times what was expected: a cell must be in time in nearly every round
 FETCH_SHARE = 0.25  # of the deadline
 REMINDERS = 2  # that a hub may have to send before every member has answered
 

@@ -30,7 +30,7 @@ MOST_SHARE_LEFT = 0.85  # of the objective, if a group cost nothing: with more, 
 POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
 WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
 LONGEST_BACKLOG_SHARE = 0.4  # of the time for sites, before running ones must be timed afresh
-TIMING_SLACK = 0.9  # measured sizes waver, and a timetable is not redrawn for that
+TIMING_SLACK = 0.95  # measured sizes waver, and a timetable is not redrawn for that
 LONGEST_SITE_SHARE = 0.6  # of a tick
 
 
