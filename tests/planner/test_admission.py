@@ -94,11 +94,19 @@ def test_a_query_that_needs_more_air_than_there_is_is_refused_only_if_the_season
 
     refusal, warned = decide(must_last=True), decide(must_last=False)
     _, needed, _, available, cut = numbers(
-        "air time: node #, the base, would need # s of air in every # .* has # s. .* send #% less",
+        "air time: the routes through node # would need # s in every # .* have # s. .* send #% less",
         refusal.reason,
     )
     assert not refusal.admitted and needed > available and 0 < cut < 100
     assert warned.admitted and warned.warning == refusal.reason
+
+
+@pytest.mark.parametrize(("period_ms", "round_ms"), [(10_000, 60_000), (200, 30_000)])
+def test_rounds_are_short_even_in_dry_weather_if_a_storm_could_not_be_fetched_after_a_long_one(
+    period_ms, round_ms
+):
+    mesh = mesh_with([*DRY_SEASON, (9, 97)], CROWD, period_ms=period_ms, hardware=Hardware(battery_j=1e7))
+    assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
 
 
 @pytest.mark.parametrize(("ram_bytes", "admitted"), [(1_280, False), (8_192, True)])

@@ -20,13 +20,14 @@ from meshjoin.base.store import Store
 from meshjoin.base.usage import Usage
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.planner import boxes as box
+from meshjoin.planner.admission import safe_round_ms
 from meshjoin.planner.bounds import ship_all
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
 from meshjoin.planner.mesh import DOUBTFUL, Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import Situation, place
-from meshjoin.planner.rounds import collect_ms, is_harsh, longest_round_ms
+from meshjoin.planner.rounds import collect_ms, is_harsh
 from meshjoin.planner.routes import Tree, number_slots
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.join import Join
@@ -58,6 +59,7 @@ class Steering:
         self._pacing = Pacing()
         self._links_changed = False
         self._poor_links = 0
+        self._safe_round_ms = 0
         self._bits = np.zeros(self.mesh.size)  # that the tree was planned for
         self._shunned = np.zeros(self.mesh.size, bool)
         self._was_silent = np.zeros(self.mesh.size, bool)
@@ -85,7 +87,7 @@ class Steering:
         self._refresh_mesh()
         self._follow_catalogue()
         joins = self._joins or []
-        round_ms = longest_round_ms(self._deployment.settings, self._queries)
+        round_ms = self._safe_round_ms
         bands, round_bits = ship_all(self._deployment, joins), full_bits(self._deployment, round_ms)
         usual = with_bounds(list(self.usage.expected.values()), round_bits)
         if self.strategy.is_baseline:
@@ -119,6 +121,7 @@ class Steering:
         round_ms = min(
             self._pacing.next_round_ms(self.mesh, self._queries, rollout, self._bits),
             round_with_sites(self.mesh, self._queries, self.siting.close_ms),
+            self._safe_round_ms,
         )
         at_base = [entry for entry in self._catalogue.owing if entry.join not in self.siting.sited]
         rollout.set_bands(now_ms, self._banding.choose(self.mesh, at_base, rollout, muster.end_ms), round_ms)
@@ -166,9 +169,9 @@ class Steering:
         if joins == self._joins:
             return False
         self._joins = joins
-        self.usage.follow(
-            expected_demands([entry.profile for entry in self._catalogue.owing], self.mesh.size)
-        )
+        profiles = [entry.profile for entry in self._catalogue.owing]
+        self._safe_round_ms = safe_round_ms(self.mesh, profiles)
+        self.usage.follow(expected_demands(profiles, self.mesh.size))
         return True
 
     def _place(self, now_ms: int) -> None:

@@ -14,22 +14,23 @@ import numpy as np
 from meshjoin.deployment import BASE
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
-from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, days_left, full_bits, spread_mj, tree_mj
 from meshjoin.planner.mesh import Mesh, depths, positions, route
-from meshjoin.planner.rounds import collect_ms, longest_round_ms
+from meshjoin.planner.rounds import longest_round_ms, time_left_ms
 from meshjoin.planner.season import Profile, in_any, share_of_time
+from meshjoin.planner.waves import air_ms, wave_ms
 from meshjoin.wire.cadence import Cadence
 
 STEERING_OVERHEAD = 1.1  # orders, repairs and imperfect balance, on top of the rounds themselves
 ENERGY_MARGIN = 1.9  # history shows neither a sensor's noise nor how often its band will have to move
 NEAR_MISSES = 2  # a source is near enough to matching to be sent this many times as often as history says
 WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
-COLLECTING_SHARE = 0.23  # of a tick. Beyond it, rounds began to miss their deadlines
-PIECEMEAL_COST = 1.25  # for a source whose round is too long for one claim
+STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
+COLLECTING_SHARE = 0.7  # of a tick. Beyond it, rounds began to miss their deadlines
+ONSET_SHARE = 0.6  # of the time to the deadline: when weather sets in, its first round has to be asked for
 BURST_VALUE_BITS = 5
-QUEUE_REFILLS = 15  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
+QUEUE_REFILLS = 10  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
 
 class Objection(NamedTuple):
@@ -49,9 +50,22 @@ def objections(mesh: Mesh, profiles: Sequence[Profile]) -> list[Objection]:
     return [objection for objection in found if objection]
 
 
+def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
+    """The longest round that the worst weather could set in during, and still be reported on time."""
+    settings, queries = mesh.deployment.settings, [profile.join.query for profile in profiles]
+    tick_ms, round_ms = Cadence.of(settings).tick_ms, longest_round_ms(settings, queries)
+    parent = mesh.tree(BASE, mesh.tries)[1]
+    while profiles and round_ms > tick_ms:
+        needed_ms = wave_ms(mesh, parent, _worst_weather_bits(mesh, profiles, round_ms))
+        if needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms):
+            break
+        round_ms -= tick_ms
+    return round_ms
+
+
 def season_traffic(mesh: Mesh, profiles: Sequence[Profile], near_misses: float = 1) -> tuple[Traffic, int]:
     """An average round of a season like the past one, and its length."""
-    round_ms = longest_round_ms(mesh.deployment.settings, [profile.join.query for profile in profiles])
+    round_ms = safe_round_ms(mesh, profiles)
     speaks = with_bounds(expected_demands(profiles, mesh.size), np.zeros(mesh.size)).speaks
     share = share_of_time([profile.sends for profile in profiles]) if profiles else np.zeros(mesh.size)
     sends = np.minimum(near_misses * share, 1)
@@ -85,7 +99,7 @@ def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objecti
     deployment, settings = mesh.deployment, mesh.deployment.settings
     senders, hops = in_any([profile.sends for profile in profiles]).any(axis=0), depths(parent)
     senders &= hops > 0
-    available_bytes, places = Budget.of(settings.hardware.ram_bytes).queue_bytes, positions(deployment)
+    available_bytes, places = Budget.of(settings.hardware.ram_bytes).relay_bytes, positions(deployment)
     for table in settings.tables.values():
         members = np.flatnonzero(senders & [station.kind == table.name for station in deployment.stations])
         if table.burst == 1 or not profiles[-1].join.sources[members].any():
@@ -134,22 +148,28 @@ def _energy(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Obje
 
 
 def _air(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
-    deployment, tick_ms = mesh.deployment, Cadence.of(mesh.deployment.settings).tick_ms
-    tables = deployment.settings.tables.values()
-    in_pieces = {t.name for t in tables if 2 * tick_ms / t.period_ms * len(t.columns) > PIECE_VALUES}
-    cost = [PIECEMEAL_COST if station.kind in in_pieces else 1 for station in deployment.stations]
-    bits = in_any([profile.sends for profile in profiles]) * full_bits(deployment, tick_ms) * cost
-    worst_bits = bits[np.argsort(bits.sum(axis=1))[round(WORST_WEATHER * (len(bits) - 1))]]
-    needed_ms, available_ms = collect_ms(mesh, parent, worst_bits), COLLECTING_SHARE * tick_ms
+    tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
+    bits = _worst_weather_bits(mesh, profiles, tick_ms)
+    needed_ms, available_ms = wave_ms(mesh, parent, bits), COLLECTING_SHARE * tick_ms
     if needed_ms <= available_ms:
         return None
     change = "Sources nearer the base"
     for cut_percent in range(95, 0, -5):
-        if collect_ms(mesh, parent, worst_bits * (1 - cut_percent / 100)) <= available_ms:
+        if wave_ms(mesh, parent, bits * (1 - cut_percent / 100)) <= available_ms:
             change = f"Predicates or sources that send {cut_percent}% less"
+    busiest = mesh.deployment.stations[1 + int(air_ms(mesh, parent, bits)[1:].argmax())]
     return Objection(
         "air time",
-        f"air time: node {BASE}, the base, would need {needed_ms / 1000:.1f} s of air in every "
-        f"{tick_ms // 1000} to hear the season's worst weather, and has {available_ms / 1000:.1f} s. "
+        f"air time: the routes through node {busiest.node} would need {needed_ms / 1000:.1f} s in every "
+        f"{tick_ms // 1000} to carry the season's worst weather, and have {available_ms / 1000:.1f} s. "
         f"{change} would fit",
     )
+
+
+def _worst_weather_bits(mesh: Mesh, profiles: Sequence[Profile], span_ms: int) -> np.ndarray:
+    """By station. A snapshot shows one reading of each source, and a round holds many that may stray."""
+    bits = full_bits(mesh.deployment, span_ms)
+    sends = in_any([profile.sends for profile in profiles])
+    worst = sends[np.argsort(sends @ bits)[round(WORST_WEATHER * (len(sends) - 1))]]
+    sources = np.logical_or.reduce([profile.join.sources for profile in profiles])
+    return bits * np.where(worst, 1, STRAYING_SHARE * sources)
