@@ -18,7 +18,6 @@ ONCE_FAILED, STILL_FAILING = (
     [int(line) for line in (Path(__file__).parent / name).read_text().split()]
     for name in ("once_failed.txt", "still_failing.txt")
 )
-FAILING_IN_A_REVISION = {20682}
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 
 
@@ -33,8 +32,7 @@ def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(seed)
     """These are open bugs, described in journal/repair.md. One that is mended moves to once_failed.txt."""
     outcome = run_seed(seed)
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
-    promise = "delayed" if seed in FAILING_IN_A_REVISION else "on time"
-    assert all(problem.startswith(promise) for problem in outcome.problems)
+    assert all(problem.startswith("on time") for problem in outcome.problems)
     if not outcome.ok:
         pytest.xfail(outcome.problems[0])
 

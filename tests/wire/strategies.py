@@ -8,7 +8,8 @@ from meshjoin.deployment import MAX_NODE_ID, VALUE_MAX, VALUE_MIN
 from meshjoin.wire import messages as m
 from meshjoin.wire import series
 from meshjoin.wire.cadence import MAX_ROUND_TICKS, PACKET_LIFE_MS, Cadence
-from meshjoin.wire.upward import BATTERY_STEP_MJ
+from meshjoin.wire.notes import BATTERY_STEP_MJ
+from meshjoin.wire.slots import runs_of
 from tests.stories.mesh import deployment_of
 
 CADENCE = Cadence.of(deployment_of("base", "rain").settings)
@@ -124,8 +125,10 @@ branches = st.recursive(
 )
 _issued = st.integers(0, PACKET_LIFE_MS).map(lambda ago: (NOW_MS - ago) // m.ISSUE_STEP_MS * m.ISSUE_STEP_MS)
 dispatches = st.builds(m.Dispatch, _issued, branches, st.booleans())
+_calls = st.builds(m.Call, _asks, st.none() | st.sets(ids).map(runs_of), st.integers(0, NOW_MS // 1000))
 greetings = st.one_of(
     st.just(m.Beacon(True, 0)),
     st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.integers(0, 10**8)),
+    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.just(NOW_MS // 1000), _calls),
     st.builds(m.Enrol, st.none() | _small),
 )

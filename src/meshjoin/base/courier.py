@@ -27,16 +27,20 @@ from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
 STRAGGLER_MS = 1_500  # while answers keep coming, the rest are probably queued behind them...
 LONGEST_EXTRA_WAIT_MS = 5_000  # ...but not for longer than this
+LONGEST_WAIT_MS = 18_000  # for any answer, however slow the air is thought to be
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
 BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
-OVER_FENCES_MS = 25_000  # this near a deadline, feeling along the edge is too slow
+BUSY_BATCH_GAP_MS = 2_500
+FEW_SOURCES = 30
 HURRIED_FRAMES = 2
 SHORT_ASK_MS = 150_000  # readings for this long are not much dearer than their bounds
 LONGEST_ASK_MS = 1_200_000
-NOTE_BITS = 60
+NOTE_BITS = 45
 CLAIM_BITS = 25
+FIRST_DENSITY = 0.7  # of the planner's cautious size for a series, until some have been measured
+DENSITY_WEIGHT = 0.05
 MANY_ORDERS = 120  # so many would crowd one cheap route, so they follow the balanced tree
 HIGHEST_PRICE = 16.0
 
@@ -47,7 +51,7 @@ class _Sent(NamedTuple):
     bits: float  # there and back
     issued_ms: int
     expires_ms: int
-    was_fenced: bool
+    is_urgent: bool
 
 
 class Courier:
@@ -69,8 +73,13 @@ class Courier:
         self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
+        self._density = FIRST_DENSITY
         self._issued_ms = 0
         self._air_free_ms = 0
+
+    @property
+    def has_air_to_spare(self) -> bool:
+        return sum(sent.bits for sent in self._awaited().values()) < BACKGROUND_AIR_MS * self._bits_per_ms / 2
 
     def is_asking(self, now_ms: int) -> bool:
         return now_ms < self._air_free_ms or any(sent.order.ask for sent in self._sent.values())
@@ -82,77 +91,92 @@ class Courier:
             if now_ms >= sent.expires_ms + LONGEST_EXTRA_WAIT_MS * (sent.route[0] in flowing):
                 del self._sent[station]
                 muster.swallowed[sent.route] |= sent.order.wants_reply
+                muster.failed[station] |= sent.order.wants_reply
 
     def answered(self, now_ms: int, station: int, by_its_route: bool) -> None:
         """`by_its_route` is false for an answer that took a detour."""
         if station in self._sent and self._sent[station].order.wants_reply:
             sent = self._sent.pop(station)
             self._reply_ms[sent.route[0]] = now_ms
-            self._reach.answered(now_ms, sent.route if by_its_route else [station], sent.was_fenced)
+            for hop in sent.route if by_its_route else ():
+                self._reach.heard(now_ms, hop)
+
+    def note_series(self, station: int, span_ms: int, bits: int) -> None:
+        """What answers have weighed is the best guess at what the next will."""
+        if span_ms >= self._tick_ms and self._tick_bits[station]:
+            density = bits * self._tick_ms / span_ms / self._tick_bits[station]
+            self._density += DENSITY_WEIGHT * (density - self._density)
 
     def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
         """Nothing that was to go through this station has got there. True if any was sent in this round."""
         behind = {target: sent for target, sent in self._sent.items() if station in sent.route}
-        silent = muster.silent
-        self._reach.fence(now_ms, (target for target in behind if silent[target] or muster.bounced[target]))
-        muster.bounced[list(behind)] = True
+        muster.failed[list(behind)] = True
         for target in behind:
             self._rollout.repeat(target, self._sent.pop(target).order)
         return any(sent.issued_ms >= muster.end_ms for sent in behind.values())
 
-    def next_batch(self, now_ms: int, needs: Needs, deadline_ms: int | None, muster: Muster) -> Dispatches:
-        """Asks for `needs`, checks on doubted nodes, and delivers the orders that are owed.
+    def next_batch(
+        self, now_ms: int, urgent: Needs, spare: Needs, deadline_ms: int | None, muster: Muster
+    ) -> Dispatches:
+        """Asks for what is `urgent`, checks on doubted nodes, and delivers the orders that are owed. The
+        `spare` needs get so little air at a time that an urgent one never waits long behind them.
 
         There is a deadline as long as some window awaits its first report.
         """
-        live, issued_ms = deadline_ms is not None, now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
+        issued_ms = now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
         # When something has gone wrong, short packets that carry nothing else cross the mesh soonest.
-        trouble = muster.collecting or (muster.silent | muster.asked | self._reach.doubted)[list(needs)].any()
-        hurry = live and bool(trouble)
-        wishes = self._wishes(now_ms, needs, live, hurry, muster) if issued_ms > self._issued_ms else {}
-        if not wishes:
+        trouble = (muster.silent | muster.asked | self._reach.away)[list(urgent)].any()
+        hurry = bool(urgent) and (muster.collecting or bool(trouble))
+        if issued_ms <= self._issued_ms or not (wishes := self._wishes(now_ms, urgent, spare, hurry, muster)):
             return []
-        many, fenced = len(wishes) > MANY_ORDERS, self._reach.fenced(now_ms)
-        parent = self._routes(now_ms, wishes, many, deadline_ms, muster)
+        many, is_light = len(wishes) > MANY_ORDERS, self.has_air_to_spare
+        if not is_light and issued_ms < self._issued_ms + BUSY_BATCH_GAP_MS:
+            return []  # a trickle of small batches would be mostly routes
+        parent = self._routes(now_ms, wishes, many, muster)
         routes = {
             station: route(parent, station)[-2::-1] for station in wishes if parent[station] != NO_PARENT
         }
         wishes = {station: wishes[station] for station in routes}
-        orders, bits = self._choose(now_ms, wishes, routes, live)
+        orders, bits = self._choose(now_ms, wishes, routes, urgent)
         if not orders:
             return []
         packet_bits = (
             min(self._packet_bits, HURRIED_FRAMES * self._frame_bits)
-            if hurry and not many
+            if hurry and is_light and len(wishes) <= FEW_SOURCES
             else self._packet_bits
         )
         self._issued_ms = issued_ms
         self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
         trip_ms = self._round_trip_ms(orders, routes, bits, packet_bits)
-        if deadline_ms is not None:  # leave time for another try
+        if urgent and deadline_ms is not None:  # leave time for another try
             trip_ms = min(trip_ms, max(trip_ms // 3, (deadline_ms - self._air_free_ms) // 4))
-        expires_ms = self._air_free_ms + trip_ms
+        expires_ms = min(self._air_free_ms + trip_ms, now_ms + LONGEST_WAIT_MS)
         for station, order in orders.items():
             self._sent[station] = _Sent(
-                order, routes[station], bits[station], issued_ms, expires_ms, fenced[station]
+                order, routes[station], bits[station], issued_ms, expires_ms, station in urgent
             )
             muster.asked[station] |= bool(order.ask)
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits, hurry)
 
-    def _wishes(self, now_ms: int, needs: Needs, live: bool, hurry: bool, muster: Muster) -> dict[int, Order]:
+    def _wishes(
+        self, now_ms: int, urgent: Needs, spare: Needs, hurry: bool, muster: Muster
+    ) -> dict[int, Order]:
         """Whom to send to. The parts of the plan that each is owed are added once it has a route."""
         reach, awaited = self._reach, self._awaited()
+        asked = {s for s, sent in awaited.items() if sent.order.ask and (sent.is_urgent or s not in urgent)}
+        in_a_rush = len(urgent) <= FEW_SOURCES and now_ms - muster.end_ms > SECOND_TRY_MS
         asks = {
-            station: Order(ask=self._ask(now_ms, station, spans, live, muster))
-            for station, spans in needs.items()
-            if spans and not (station in awaited and awaited[station].order.ask)
+            station: Order(ask=self._ask(station, spans, station in urgent, in_a_rush, muster))
+            for station, spans in (spare | urgent).items()
+            if spans and station not in asked and not reach.called[station]
         }
-        pings = set() if muster.collecting else reach.worth_a_ping(now_ms) - awaited.keys()
+        is_settled = not (muster.collecting or reach.called.any())
+        pings = reach.worth_a_ping(now_ms) - awaited.keys() if is_settled else set()
         owed = set[int]()
         round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
-        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not live))):
-            owed = self._rollout.owed - awaited.keys() - reach.in_the_way(now_ms)
+        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not urgent))):
+            owed = self._rollout.owed - awaited.keys() - reach.in_the_way()
         return dict.fromkeys(owed, Order()) | dict.fromkeys(pings, Order(ping=True)) | asks
 
     def _round_trip_ms(
@@ -169,21 +193,22 @@ class Courier:
         return {station: sent for station, sent in self._sent.items() if sent.order.wants_reply}
 
     def _choose(
-        self, now_ms: int, wishes: dict[int, Order], routes: dict[int, list[int]], live: bool
+        self, now_ms: int, wishes: dict[int, Order], routes: dict[int, list[int]], urgent: Needs
     ) -> tuple[dict[int, Order], np.ndarray]:
         """As many orders as the air and the relays' queues will take, and each one's bits, both ways."""
         orders: dict[int, Order] = {}
         bits, load = np.zeros(len(self._tick_bits)), Counter[int]()  # load is by first hop
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
-        with_duty = not (live and any(wish.ask for wish in wishes.values()))  # duties are bulky
-        # A trickle of small batches would be mostly routes, so a busy branch is left to drain.
+        with_duty = urgent.keys().isdisjoint(wishes)  # duties are bulky
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits
-        for station in sorted(wishes, key=lambda station: (not wishes[station].wants_reply, routes[station])):
+        for station in sorted(
+            wishes, key=lambda s: (s not in urgent, not wishes[s].ping, not wishes[s].ask, routes[s])
+        ):
             wish, first_hop = wishes[station], routes[station][0]
-            air_ms = LIVE_AIR_MS if wish.ping or (live and wish.ask) else BACKGROUND_AIR_MS
+            air_ms = LIVE_AIR_MS if station in urgent or (wish.ping and urgent) else BACKGROUND_AIR_MS
             if (
                 load.total() > air_ms * self._bits_per_ms
                 or load[first_hop] > self._relay_bits
@@ -197,26 +222,22 @@ class Courier:
                 load[first_hop] += int(bits[station])
         return orders, bits
 
-    def _ask(self, now_ms: int, station: int, spans: list[Span], live: bool, muster: Muster) -> Ask:
+    def _ask(self, station: int, spans: list[Span], is_urgent: bool, in_a_rush: bool, muster: Muster) -> Ask:
         """One span of whole ticks. Of a long absence, the newest part comes first."""
-        end_ms = -(-max(span.end_ms for span in spans) // self._tick_ms) * self._tick_ms
-        spans = [span for span in spans if span.end_ms > end_ms - LONGEST_ASK_MS]
-        start_ms = (
-            max(min(span.start_ms for span in spans), end_ms - LONGEST_ASK_MS)
-            // self._tick_ms
-            * self._tick_ms
-        )
-        is_late = now_ms - muster.end_ms > SECOND_TRY_MS
-        if start_ms < muster.end_ms - muster.round_ms:
-            no_second_try = muster.collecting or (is_late and live and end_ms - start_ms <= SHORT_ASK_MS)
-            return Ask(start_ms, end_ms, exact=no_second_try or bool(muster.answered[station]))
-        # Within the latest round, the source's usual claim will do, unless it has made that already.
         band, anything = self._rollout.bands[station], self._ledger.anything[station]
-        futile = band is None or any(
-            span.unseen is not anything and contains(band, span.unseen) for span in spans
+        untold = [span for span in spans if span.unseen is anything]
+        # Bounds or the usual claim will do, unless the source has given those already.
+        futile = not untold and (
+            band is None or muster.answered[station] or any(contains(band, span.unseen) for span in spans)
         )
-        if futile or muster.asked[station] or is_late:
-            return Ask(start_ms, end_ms, exact=True)
+        is_short = max(span.end_ms for span in spans) - min(span.start_ms for span in spans) <= SHORT_ASK_MS
+        exact = futile or (is_urgent and is_short and (in_a_rush or band is None))
+        spans = spans if exact else untold or spans
+        end_ms = -(-max(span.end_ms for span in spans) // self._tick_ms) * self._tick_ms
+        start_ms = min(span.start_ms for span in spans if span.end_ms > end_ms - LONGEST_ASK_MS)
+        start_ms = max(start_ms, end_ms - LONGEST_ASK_MS) // self._tick_ms * self._tick_ms
+        if exact or start_ms < muster.end_ms - muster.round_ms:
+            return Ask(start_ms, end_ms, exact)
         return Ask(muster.end_ms - muster.round_ms, muster.end_ms, exact=False)
 
     def _answer_bits(self, station: int, ask: Ask | None) -> float:
@@ -224,16 +245,13 @@ class Courier:
             return 0
         if not ask.exact and ask.end_ms - ask.start_ms <= self._rollout.round_ms:
             return max(CLAIM_BITS, self._steering.sent_bits[station])
-        share = 0.6 if ask.exact else 0.2  # of the planner's cautious size
         tick_bits = max(
-            share * self._tick_bits[station],
+            self._density * self._tick_bits[station],
             self._steering.sent_bits[station] * self._tick_ms / self._rollout.round_ms,
         )
         return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
-    def _routes(
-        self, now_ms: int, wishes: dict[int, Order], many: bool, deadline_ms: int | None, muster: Muster
-    ) -> np.ndarray:
+    def _routes(self, now_ms: int, wishes: dict[int, Order], many: bool, muster: Muster) -> np.ndarray:
         """A tree down from the base. Where an ask has no route, pings for what bars it join `wishes`."""
         mesh, parent = self._steering.mesh, np.array(self._rollout.parent)
         if many:
@@ -242,14 +260,11 @@ class Courier:
             # An order that fails costs far more than its retries, so poor links count for more than those.
             cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
         reach = self._reach
-        tree = reach.routes(now_ms, cost, parent, muster, over_fences=False)
+        tree = reach.routes(now_ms, cost, parent, muster)
         stranded = [station for station, wish in wishes.items() if wish.ask and tree[station] == NO_PARENT]
-        if stranded:
+        if stranded and not reach.called.any():
             for station in reach.in_the_way_of(now_ms, stranded) - self._awaited().keys():
                 wishes[station] = wishes[station] if wishes.get(station, Order()).ask else Order(ping=True)
-            reach.fence(now_ms, np.compress(reach.fenced(now_ms)[stranded], stranded))
-        if 0 < len(stranded) <= MANY_ORDERS and deadline_ms and deadline_ms - now_ms < OVER_FENCES_MS:
-            return reach.routes(now_ms, cost, parent, muster, over_fences=True)
         return tree
 
     def _charge(self, now_ms: int, parent: np.ndarray, orders: dict[int, Order], bits: np.ndarray) -> None:

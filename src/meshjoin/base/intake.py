@@ -28,6 +28,7 @@ from meshjoin.wire.messages import (
 from meshjoin.wire.series import Reading, Series
 
 NAMING_BITS = 2
+UNANCHORED_BITS = 30  # for the first time and value of a series
 
 
 class Intake:
@@ -39,6 +40,7 @@ class Intake:
         self._rollout = steering.rollout
         self._reach = steering.reach
         self._courier = courier
+        self._unanchored: dict[int, Claim] = {}  # by station: the latest that cannot be decoded yet
 
     def take(self, now_ms: int, fact: Fact, muster: Muster, lane: Lane) -> None:
         if isinstance(fact, Claim | Logged | Bounded | Hole):
@@ -83,22 +85,34 @@ class Intake:
             if band is not None:
                 self._ledger.narrow(station, Span(topic.start_ms, topic.end_ms, band))
             return
+        if not self._take_series(station, claim, muster):
+            if station in self._unanchored:
+                # The round before is not coming. Repeating the watch makes the source start afresh.
+                self._rollout.repeat_watch(station)
+            self._unanchored[station] = claim
+
+    def _take_series(self, station: int, claim: Claim, muster: Muster) -> bool:
+        """False if it continues a round that has not arrived."""
+        assert claim.series
+        start_ms, end_ms = claim.topic.start_ms, claim.topic.end_ms
         before: list[Reading] = []
         if claim.series.anchored:
-            anchor = (topic.start_ms - topic.round_ms, topic.start_ms)
+            anchor = (start_ms - claim.topic.round_ms, start_ms)
             before = self._ledger.readings_of(station, *anchor)
             if not before or self._ledger.unseen(station, *anchor):
-                # The round before never arrived. Repeating the watch makes the source start afresh.
-                self._rollout.repeat_watch(station)
-                return
-        readings = self._decode(station, claim.series, topic.start_ms, topic.end_ms, before)
-        self._take_readings(station, topic.start_ms, topic.end_ms, readings, muster)
+                return False
+        readings = self._decode(station, claim.series, start_ms, end_ms, before)
+        self._take_readings(station, start_ms, end_ms, readings, muster)
+        return True
 
     def _take_answer(self, station: int, note: Logged | Bounded | Hole, muster: Muster) -> None:
         if note.start_ms < muster.end_ms <= note.end_ms:
             muster.spoke[station] = True
         if isinstance(note, Logged):
             readings = self._decode(station, note.series, note.start_ms, note.end_ms)
+            self._courier.note_series(
+                station, note.end_ms - note.start_ms, max(0, note.series.length - UNANCHORED_BITS)
+            )
             muster.bits[station] += muster.collecting * note.series.length
             self._take_readings(station, note.start_ms, note.end_ms, readings, muster)
         elif isinstance(note, Bounded):
@@ -138,3 +152,6 @@ class Intake:
         if end_ms == muster.end_ms:
             latest = [values for ts, values in readings if ts >= end_ms - muster.round_ms]
             self._steering.outlook.observe(station, end_ms, muster.round_ms, latest)
+        waiting = self._unanchored.pop(station, None)
+        if waiting and waiting.topic.end_ms > end_ms and not self._take_series(station, waiting, muster):
+            self._unanchored[station] = waiting

@@ -6,6 +6,8 @@ from meshjoin.node.roll import Roll
 from meshjoin.wire.cadence import Cadence
 
 QUIET_MS = 700  # with no frame for this long, the air has emptied
+MANY_SILENT = 24  # to ask so many for claims that are only slow would choke the air...
+LONG_QUIET_MS = 2_500  # ...so it has to be empty for longer
 SLOW_ROUND = 1.4  # times what was expected
 FEW_HOPS = 2  # more, for a detour
 LAST_HOP_MS = 1_500  # for what the relays send when they give up waiting
@@ -32,7 +34,7 @@ class Muster:
         self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
         self.by_tree = np.zeros(len(due), bool)  # its claim came up the planned tree
         self.asked = np.zeros(len(due), bool)
-        self.bounced = np.zeros(len(due), bool)  # an order for it has met a dead end
+        self.failed = np.zeros(len(due), bool)  # an ask for it has met a dead end, or was never answered
         self.swallowed = np.zeros(len(due), bool)  # on the route of an ask that was never answered
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
@@ -55,7 +57,7 @@ class Muster:
         silent = (self.due & ~self.spoke & ~doubted).sum()
         longest_ms = max(
             LONGEST_SHARE * self._time_left_ms,
-            min(self._expected_ms, SLOWEST_SHARE * self._time_left_ms),
+            min(self._expected_ms, SLOWEST_SHARE * min(self._time_left_ms, self.round_ms)),
             sites_close_ms + QUIET_MS * 3,
         )
         if now_ms >= self.end_ms + longest_ms or not (silent or sites_close_ms):
@@ -64,4 +66,5 @@ class Muster:
             min(sites_close_ms + self._expected_ms, max(sites_overdue_ms, self._expected_ms)),
             (roll.patience_ms + LAST_HOP_MS) * bool(roll.awaited),
         )
-        return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + QUIET_MS * (2 if roll.awaited else 1))
+        quiet_ms = LONG_QUIET_MS if silent >= MANY_SILENT else QUIET_MS * (2 if roll.awaited else 1)
+        return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + quiet_ms)

@@ -10,7 +10,7 @@ from meshjoin.base.muster import Muster
 from meshjoin.base.rollout import Rollout
 from meshjoin.deployment import BASE
 from meshjoin.planner.energy import carried_by
-from meshjoin.planner.mesh import Mesh, depths
+from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.rounds import WITH_SPARE, longest_round_ms, time_left_ms
 from meshjoin.query.model import Query
 from meshjoin.wire.cadence import Cadence
@@ -59,5 +59,4 @@ def time_for_sites_ms(mesh: Mesh, queries: list[Query], round_ms: int, fetch_ms:
 
 
 def _repair_ms(mesh: Mesh) -> int:
-    hops = depths(mesh.tree(BASE, mesh.tries)[1]).max()
-    return REPAIR_FRAMES_PER_HOP * Cadence.of(mesh.deployment.settings).frame_ms * hops
+    return REPAIR_FRAMES_PER_HOP * Cadence.of(mesh.deployment.settings).frame_ms * mesh.deepest

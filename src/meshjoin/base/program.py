@@ -12,7 +12,7 @@ from random import Random
 import numpy as np
 
 from meshjoin.base.catalogue import Catalogue
-from meshjoin.base.courier import Courier
+from meshjoin.base.courier import FEW_SOURCES, Courier
 from meshjoin.base.desk import Decision, Desk, NoSuchQuery
 from meshjoin.base.intake import Intake
 from meshjoin.base.muster import Muster
@@ -24,7 +24,6 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
-from meshjoin.node.ports import NEVER
 from meshjoin.node.roll import Roll
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
@@ -41,10 +40,7 @@ FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 SURVEY_QUIET_MS = 6_000
 GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
 LONGEST_GATHER_MS = 1_500
-STARVED_MS = 45_000  # catching up waits for the live windows, but no longer than this
-STARVED_SOURCES = 20
-CALM_GAP_MS = 3_000  # or this, while the live windows wait for only a few sources and have time in hand
-CALM_SOURCES = 20
+CATCH_UP_GAP_MS = 2_000  # between looks at the older windows, while live ones are waiting
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
@@ -63,9 +59,9 @@ class Base:
         self._deployment = deployment
         self._cadence = cadence = Cadence.of(deployment.settings)
         memory = Memory(RAM_BYTES)
-        self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms)
-        self.outbox = self._link.outbox
         self._neighbours = Neighbours(BASE, memory.neighbours, cadence, Random(f"{seed}/{now_ms}"), now_ms)
+        self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
+        self.outbox = self._link.outbox
         self._roll = Roll(memory.neighbours, cadence)
         self._store = store = Store(store_path, durable)
         self._catalogue = Catalogue(deployment, store)
@@ -78,11 +74,14 @@ class Base:
         self._last_frame_ms = self._repaired_ms = self._step_at_ms = self.wake_at_ms = now_ms
         self._live_news = self._old_news = True  # since those windows were last looked at
         self._due = self._muster.due
+        self._urgent_needs: Needs = {}
         self._live_needs: Needs = {}
         self._old_needs: Needs = {}
         self._caught_up_ms = self._listening_ms = now_ms
         self._schedule = self._neighbours.schedule
-        self._rallies = Rallies(self._neighbours, steering.reach, cadence)
+        self._rallies = Rallies(self._neighbours, steering, store)
+        if not steering.rollout.commissioned:
+            self._neighbours.rally(now_ms, None)
 
     @property
     def rejected_frames(self) -> int:
@@ -102,8 +101,7 @@ class Base:
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
         if self._link.wake_at_ms <= now_ms:
             self._link.on_timer(now_ms)
-        if self._neighbours.wake_at_ms <= now_ms:
-            beacon = self._neighbours.next_beacon(now_ms)
+        if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
         if self._step_at_ms <= now_ms:
             if now_ms - self._step_at_ms > FROZEN_MS:
@@ -147,6 +145,8 @@ class Base:
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
             self._roll.heard(src, bundle.height, bundle.last, now_ms - bundle.topic.end_ms)
+        if bundle.lane == Lane.DETOUR:
+            self._rallies.note_answer(now_ms)
         for fact in bundle.facts:
             self._intake.take(now_ms, fact, self._muster, bundle.lane)
         self._live_news = self._old_news = True
@@ -165,6 +165,7 @@ class Base:
         self._muster.next_end_ms = self._schedule.next_end_ms(now_ms, steering.rollout.round_ms)
         muster = self._muster
         if muster.collecting:
+            self._rallies.while_collecting(now_ms, muster)
             self._collect(now_ms)
             if muster.collecting and not reporter.waiting:
                 return True
@@ -174,18 +175,22 @@ class Base:
         )
         if overdue or not gathering:
             self._repair(now_ms, overdue)
-        return muster.collecting or reporter.waiting or self._courier.is_asking(now_ms)
+        return (
+            muster.collecting
+            or reporter.waiting
+            or self._rallies.is_under_way
+            or self._courier.is_asking(now_ms)
+        )
 
     def _collect(self, now_ms: int) -> None:
         steering, muster, reach = self.steering, self._muster, self.steering.reach
         sites_ms = steering.siting.awaited_ms(muster.end_ms, reach.doubted)
         overdue_ms = steering.siting.overdue_ms(muster.end_ms)
-        if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.doubted, sites_ms, overdue_ms):
+        if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.away, sites_ms, overdue_ms):
             return
         muster.collecting = False
         self._rallies.after_collecting(now_ms, muster)
-        reach.fence(now_ms, np.flatnonzero(muster.silent & reach.fenced(now_ms)))
-        steering.revise(now_ms, muster)
+        steering.revise(now_ms, muster, self._schedule.cautious_for_ms(now_ms) > 0)
         self._open_windows(now_ms)
 
     def _survey_is_over(self, now_ms: int) -> bool:
@@ -201,16 +206,18 @@ class Base:
         round_ms, listening = end_ms - start_ms, self._listening_ms <= end_ms
         due = steering.rollout.watching
         queries = [entry.join.query for entry in self._catalogue.owing]
-        left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), round_ms)
+        left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), 3 * round_ms // 2)
         self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.collect_ms, left_ms)
         self._muster.collecting = listening
         self._roll.begin(end_ms)
-        self._rallies.start_afresh()
+        self._rallies.begin_round()
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)
         self._due = due
         if not listening:
             self._open_windows(now_ms)
+        if not listening and self._listening_ms <= now_ms:
+            self._rallies.after_outage(now_ms, self._muster, self.reporter.unheard(due, start_ms, end_ms))
 
     def _open_windows(self, now_ms: int) -> None:
         self._live_news = self._old_news = True
@@ -221,35 +228,35 @@ class Base:
         reporter, courier, muster = self.reporter, self._courier, self._muster
         is_stale = now_ms // IDLE_STEP_MS != self._repaired_ms // IDLE_STEP_MS
         self._repaired_ms, round_in_ms = now_ms, muster.next_end_ms - now_ms
-        if reporter.waiting and (self._live_news or overdue or is_stale):
-            self._live_needs, self._live_news = reporter.settle(now_ms, muster.collecting), False
+        if self._live_news or overdue or is_stale:
+            (self._urgent_needs, self._live_needs), self._live_news = reporter.settle(now_ms), False
         courier.expire(now_ms, muster)
-        parent = np.array(self.steering.rollout.parent)
-        self._rallies.while_repairing(now_ms, muster, parent, reporter.next_deadline_ms())
-        if not reporter.waiting and (muster.collecting or round_in_ms < CLEAR_AIR_MS):
+        deadline_ms = reporter.next_deadline_ms()
+        self._rallies.while_repairing(now_ms, muster, self._urgent_needs, deadline_ms)
+        air_is_wanted = muster.collecting or round_in_ms < CLEAR_AIR_MS
+        if air_is_wanted and not self._urgent_needs:
             return
-        if not reporter.waiting or round_in_ms < MEND_BY_MS:
+        if not self._rallies.is_under_way and (not self._urgent_needs or round_in_ms < MEND_BY_MS):
             self.steering.mend_tree(now_ms)
-        needs = self._with_catching_up(now_ms, self._live_needs if reporter.waiting else {})
-        dispatches = courier.next_batch(now_ms, needs, reporter.next_deadline_ms(), self._muster)
+        spare = {} if air_is_wanted else self._spare_needs(now_ms)
+        dispatches = courier.next_batch(now_ms, self._urgent_needs, spare, deadline_ms, muster)
         if dispatches:
             self.steering.rollout.save()
         for node, dispatch in dispatches:
             self._link.send(now_ms, node, packet.encode(dispatch, now_ms, self._cadence))
 
-    def _with_catching_up(self, now_ms: int, needs: Needs) -> Needs:
-        """Older windows get the air when it is free. If it never is, they get a little of it anyway."""
+    def _spare_needs(self, now_ms: int) -> Needs:
+        """What may follow in a revision: the rest of the live windows' needs, and those of older ones."""
+        if self._rallies.is_under_way or not self._courier.has_air_to_spare:
+            return {}
         is_free = not (self.reporter.waiting or self._courier.is_asking(now_ms))
-        left_ms = (self.reporter.next_deadline_ms() or NEVER) - now_ms
-        is_calm = len(needs) <= CALM_SOURCES and left_ms > self._deployment.settings.deadline_ms / 2
-        gap_ms = CALM_GAP_MS if is_calm else STARVED_MS
-        if not is_free and (now_ms - self._caught_up_ms < gap_ms or self._muster.collecting):
-            return needs
-        if self._old_news:
-            self._old_needs, self._old_news = self.reporter.catch_up(now_ms), False
-        self._caught_up_ms = now_ms
-        old = [station for station in self._old_needs if station not in needs]
-        old.sort(key=lambda station: bool(self.steering.reach.doubted[station]))
-        return needs | {
-            station: self._old_needs[station] for station in (old if is_free else old[:STARVED_SOURCES])
+        if self._old_news and (is_free or now_ms - self._caught_up_ms >= CATCH_UP_GAP_MS):
+            self._old_needs, self._old_news, self._caught_up_ms = (
+                self.reporter.catch_up(now_ms),
+                False,
+                now_ms,
+            )
+        live = {
+            station: spans for station, spans in self._live_needs.items() if station not in self._urgent_needs
         }
+        return live if len(live) > FEW_SOURCES or self._old_news else self._old_needs | live

@@ -1,75 +1,159 @@
-"""When to call a rally, and what to make of it.
+"""When to call a rally, whom it calls, and when it is over.
 
 Finding a way round damage one failed route at a time takes a few seconds a try, which does for a dead
-relay but not for a dead area or a partition. A rally floods the mesh once instead. Stranded claims
-follow the fresh routes, nodes that would otherwise be silent say that they are alive, and rounds
-stay short for a while. It costs every node about as much as three rounds, so it needs a reason.
+relay but not for a dead area or a partition. A rally floods the mesh once instead. It needs no knowledge
+of routes, so it reaches whoever can be reached: the sources that it calls answer along the way that it
+came, and in a *census* all others say that they are alive. Rounds then stay short for a while. It costs
+every node about as much as three rounds, so it needs a reason.
 """
+
+from collections.abc import Collection
 
 import numpy as np
 
 from meshjoin.base.muster import Muster
-from meshjoin.base.reach import Reach
+from meshjoin.base.reporter import Needs
+from meshjoin.base.steering import Steering
+from meshjoin.base.store import Store
+from meshjoin.deployment import BASE
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.ports import NEVER
+from meshjoin.planner.energy import frame_bits
+from meshjoin.planner.mesh import sums_to_root
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.schedule import CAUTION_MS
+from meshjoin.wire.messages import Ask, Call
+from meshjoin.wire.slots import covering
 
 NEWLY_SILENT_SOURCES = 8
 NEWLY_DOUBTED_NODES = 6
-CLOSE_CALL_SHARE = 0.4
-"""Of a tick, which is what a long round leaves for repair. A window with only this much time left came
-too near its deadline. If no node has failed it is just a busy round, and half as much will do."""
-
-ANSWERS_WITHIN_HOPS = 14  # worth of patience, for beacons to go out and detours to come back
-SHORTEST_GAP_MS = 25_000
+MANY_ABSENT = 24  # with fewer, it is cheaper to try each
+FEW_CALLED = 30  # so few may as well send all their readings, and spare a second ask
+BEACON_BITS = 72  # besides the slots that it calls
+FIRST_ANSWER_MS = 1_500
+WAITS_PER_HOP_MS = 200  # for a rally to go out and its answers to come back, besides a frame each way
+QUIET_MS = 1_500  # with no answer for this long, all have come
+LONGEST_SHARE = 3  # of the shortest time that a rally takes, for one that has to go a long way round
+GAP_SHARE = 2  # of that time, between rallies: one that is called into a busy mesh only makes it busier
+LAST_CHANCE_SHARE = 2.0  # of that time: so near a deadline, routes that keep failing are given up
+LONGEST_CALL_MS = 120_000  # of readings
 
 
 class Rallies:
-    def __init__(self, neighbours: Neighbours, reach: Reach, cadence: Cadence) -> None:
+    def __init__(self, neighbours: Neighbours, steering: Steering, store: Store) -> None:
         self._neighbours = neighbours
-        self._reach = reach
-        self._answers_within_ms = cadence.patience_ms(ANSWERS_WITHIN_HOPS)
-        self._close_call_ms = CLOSE_CALL_SHARE * cadence.tick_ms
-        self._called_ms = -NEVER
-        self._count_at_ms = NEVER
-        self.start_afresh()
+        self._steering = steering
+        self._reach = steering.reach
+        self._store = store
+        self._cadence = Cadence.of(steering.mesh.deployment.settings)
+        from_ms, until_ms = store.state("caution") or (0, 0)
+        neighbours.schedule.caution_ms = from_ms, until_ms
+        self._called_ms = self._answered_ms = -NEVER
+        self._takes_ms = 0
+        self._listed = np.zeros(
+            steering.mesh.size, bool
+        )  # those that have to answer, whatever they heard before
+        self._last_chance_ms = 0  # the deadline that has had one
+        self.is_under_way = False
+        self.begin_round()
 
-    def start_afresh(self) -> None:
-        """At each round and each rally: only what happens from now on is a reason for the next."""
-        self._doubted = self._reach.doubted.copy()
-        self._newly_silent = np.zeros(len(self._doubted), bool)
+    def begin_round(self) -> None:
+        """Only what happens from now on is a reason for the next rally."""
+        self._away, self._absent = self._reach.away, self._reach.absent.copy()
+        self._newly_silent = np.zeros(len(self._away), bool)
+
+    def note_answer(self, now_ms: int) -> None:
+        self._answered_ms = now_ms
+
+    def after_outage(self, now_ms: int, muster: Muster, unheard: Collection[int]) -> None:
+        """The base has missed a round, and whatever happened to the mesh meanwhile."""
+        self._call(now_ms, _latest_round(muster), unheard, census=True)
 
     def after_collecting(self, now_ms: int, muster: Muster) -> None:
-        """A silent branch may only be slow, so by itself it is a reason only if it is most of the mesh."""
         reach = self._reach
-        self._newly_silent = (
-            muster.silent & ~reach.doubted & (reach.heard_ms >= muster.end_ms - muster.round_ms)
-        )
-        if self._newly_silent.sum() >= max(NEWLY_SILENT_SOURCES, muster.due.sum() / 2):
-            self._call(now_ms)
+        self._newly_silent = muster.silent & ~reach.away & (reach.heard_ms >= muster.end_ms - muster.round_ms)
 
-    def while_repairing(
-        self, now_ms: int, muster: Muster, parent: np.ndarray, deadline_ms: int | None
-    ) -> None:
+    def while_collecting(self, now_ms: int, muster: Muster) -> None:
+        """Most claims that have yet to come are only on their way. Those behind a failure are lost."""
+        reach = self._reach
+        if not self._is_busy(now_ms) and self._failed() >= NEWLY_DOUBTED_NODES:
+            behind = sums_to_root(np.array(self._steering.rollout.parent), reach.doubted.astype(int)) > 0
+            lost = np.flatnonzero(muster.due & ~muster.spoke & behind)
+            self._call(now_ms, _latest_round(muster), lost.tolist(), census=True)
+
+    def while_repairing(self, now_ms: int, muster: Muster, needs: Needs, deadline_ms: int | None) -> None:
         """`deadline_ms` is that of the most urgent window that has no report yet."""
-        reach = self._reach
-        if now_ms >= self._count_at_ms:
-            self._count_at_ms = NEVER
-            reach.fence(now_ms, np.flatnonzero(~reach.seems_alive(parent, muster)))
-        if deadline_ms is None:
+        if self._is_busy(now_ms):
             return
-        unfenced = self._count_at_ms == NEVER and not reach.fenced(now_ms).any()
-        failed = (reach.doubted & ~self._doubted).sum()
-        lost = (self._newly_silent & muster.silent).sum() >= NEWLY_SILENT_SOURCES and failed >= 2
-        spreading = lost or (unfenced and failed >= NEWLY_DOUBTED_NODES)
-        caution_ending = self._neighbours.schedule.cautious_for_ms(now_ms) < CAUTION_MS // 4
-        close_call = deadline_ms - now_ms < self._close_call_ms / (1 if failed >= 2 else 2)
-        if spreading or (close_call and caution_ending):
-            self._call(now_ms)
+        reach, failed = self._reach, self._failed()
+        wanted = [station for station, spans in needs.items() if spans]
+        lost = (self._newly_silent & muster.silent).sum()
+        is_spreading = failed >= NEWLY_DOUBTED_NODES or (lost >= NEWLY_SILENT_SOURCES and failed >= 2)
+        absent = [station for station in wanted if reach.absent[station]]
+        is_first = self._called_ms < muster.end_ms and not muster.collecting
+        if (is_spreading and wanted) or (not muster.collecting and reach.is_opening(self._absent)):
+            unheard = [station for station in wanted if reach.heard_ms[station] < muster.end_ms]
+            self._call(now_ms, self._ask(needs, unheard, muster), unheard, census=True)
+        elif is_first and len(absent) >= MANY_ABSENT:
+            self._call(now_ms, self._ask(needs, absent, muster), absent, census=False)
+        elif deadline_ms and self._is_last_chance(now_ms, deadline_ms):
+            is_failing = (muster.failed | reach.away) & ~reach.still_down
+            failing = [station for station in wanted if is_failing[station]]
+            if failing:
+                self._last_chance_ms = deadline_ms
+                self._call(now_ms, self._ask(needs, failing, muster), failing, census=False)
 
-    def _call(self, now_ms: int) -> None:
-        if now_ms - self._called_ms >= SHORTEST_GAP_MS:
-            self._neighbours.rally(now_ms)
-            self._called_ms, self._count_at_ms = now_ms, now_ms + self._answers_within_ms
-            self.start_afresh()
+    def _failed(self) -> int:
+        return int((self._reach.doubted & ~self._away).sum())
+
+    def _is_last_chance(self, now_ms: int, deadline_ms: int) -> bool:
+        takes_ms = self._shortest_ms()
+        is_time = takes_ms / 2 < deadline_ms - now_ms < LAST_CHANCE_SHARE * takes_ms
+        return is_time and deadline_ms != self._last_chance_ms
+
+    def _is_busy(self, now_ms: int) -> bool:
+        """Ends the rally that is under way, once its answers have stopped coming."""
+        longest_ms = self._called_ms + LONGEST_SHARE * self._takes_ms
+        if self.is_under_way and now_ms >= self._called_ms + self._takes_ms:
+            is_quiet = now_ms >= self._answered_ms + QUIET_MS + 4 * self._cadence.frame_ms
+            if is_quiet or now_ms >= longest_ms:
+                self._count(longest_ms if is_quiet else None)
+        return self.is_under_way or now_ms < self._called_ms + GAP_SHARE * self._takes_ms
+
+    def _count(self, certain_ms: int | None) -> None:
+        """An absent node that was not called by name answers only if it missed the rally before. It may
+        not have, if its answer was lost then. So its silence counts only while the area stays shut."""
+        reach, was_absent = self._reach, self._absent
+        is_opening = not self._listed.all() and reach.is_opening(was_absent)
+        reach.count_absent(self._called_ms, certain_ms, self._listed | (not is_opening))
+        self.is_under_way = False
+        self.begin_round()
+        self._absent |= was_absent & is_opening
+
+    def _shortest_ms(self) -> int:
+        return FIRST_ANSWER_MS + self._steering.mesh.deepest * (WAITS_PER_HOP_MS + 2 * self._cadence.frame_ms)
+
+    def _ask(self, needs: Needs, stations: list[int], muster: Muster) -> Ask:
+        """One span for all: the shortest that leaves most of them with nothing more to say."""
+        tick_ms, latest = self._cadence.tick_ms, _latest_round(muster)
+        if not stations:
+            return latest
+        starts_ms = [min(span.start_ms for span in needs[station]) for station in stations]
+        start_ms = max(np.quantile(starts_ms, 0.25, method="lower"), latest.end_ms - LONGEST_CALL_MS)
+        start_ms = min(int(start_ms) // tick_ms * tick_ms, latest.end_ms - tick_ms)
+        return Ask(start_ms, latest.end_ms, exact=len(stations) <= FEW_CALLED)
+
+    def _call(self, now_ms: int, ask: Ask, stations: Collection[int], census: bool) -> None:
+        reach, steering = self._reach, self._steering
+        room_bits = frame_bits(steering.mesh.deployment.settings.radio) - BEACON_BITS
+        slots = covering((steering.rollout.slots[station] for station in stations), room_bits)
+        since_s = now_ms // 1000 if census else self._neighbours.rally_s
+        self._neighbours.rally(now_ms, Call(ask, slots, since_s))
+        self._store.put_state("caution", self._neighbours.schedule.caution_ms)
+        self._listed = np.isin(np.arange(len(reach.absent)), list(stations)) | census
+        reach.called = reach.absent | self._listed
+        reach.called[BASE] = False
+        self._called_ms, self._takes_ms, self.is_under_way = now_ms, self._shortest_ms(), True
+
+
+def _latest_round(muster: Muster) -> Ask:
+    return Ask(muster.end_ms - muster.round_ms, muster.end_ms, exact=False)

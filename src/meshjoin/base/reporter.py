@@ -21,7 +21,6 @@ HORIZON_MS = 24 * 3_600_000
 
 DEADLINE_MARGIN_MS = 1_500
 LAST_ASKS_SHARE = 0.4  # of the deadline: with less left than this, there may be time for only one more ask
-FEW_PRESSING_SOURCES = 25
 MOST_PARTNERS_WOKEN = 40
 LONGEST_UNREVISED_MS = 150_000
 KEPT_MS = 600_000  # of the ledger, beyond what windows need: series are anchored on it
@@ -84,6 +83,12 @@ class Reporter:
             (self._deadline_ms(windows[0]) for windows in self._live.values() if windows), default=None
         )
 
+    def unheard(self, stations: np.ndarray, start_ms: int, end_ms: int) -> list[int]:
+        """Those of the mask that have said nothing about some part of the span."""
+        return np.flatnonzero(
+            stations & View(self.ledger, start_ms, end_ms, self._deployment.width).unheard
+        ).tolist()
+
     def open_windows(self, now_ms: int, end_ms: int, due: np.ndarray) -> None:
         """Those that ended by `end_ms`. The `due` sources have watches, and so should have spoken."""
         self._due = due
@@ -105,11 +110,9 @@ class Reporter:
         self._views.clear()
         self.ledger.forget_before(self._floor_ms(now_ms))
 
-    def settle(self, now_ms: int, collecting: bool) -> Needs:
-        """Publishes the first reports that are ready or due. Returns what the others are waiting for.
-
-        After an outage the air may not carry everything. What the outage itself kept back can follow
-        in a revision, so it is asked for only while little else is.
+    def settle(self, now_ms: int) -> tuple[Needs, Needs]:
+        """Publishes the first reports that are ready or due. Returns what the others cannot do without,
+        and all that they lack. What an outage has kept back can follow in a revision.
         """
         needs: dict[tuple[int, int], set[int]] = {}
         pressing: dict[tuple[int, int], set[int]] = {}
@@ -119,7 +122,8 @@ class Reporter:
             in_turn = True
             for window in windows:
                 asks, left_ms = self._judge(now_ms, window), self._deadline_ms(window) - now_ms
-                in_turn = in_turn and (not len(asks) or left_ms <= 0)
+                is_settled = not len(asks) and (not len(window.wanted) or now_ms >= self._reach.certain_ms)
+                in_turn = in_turn and (is_settled or left_ms <= 0)
                 if in_turn:
                     ready.append(window)
                     continue
@@ -128,14 +132,12 @@ class Reporter:
                     stations.update(self._partners_to_wake(window, asks))
                 needs.setdefault(span, set()).update(stations)
                 pressing.setdefault(span, set()).update(self._not_kept_back(window, stations))
-        if collecting or len(set().union(*pressing.values())) > FEW_PRESSING_SOURCES:
-            needs = pressing
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
         for window in ready:
             self._live[window.entry].remove(window)
             window.entry.next_start_ms = window.start_ms + window.entry.join.query.advance_ms
         self._open += [window for window in ready if len(window.wanted)]
-        return self._spans_of(needs)
+        return self._spans_of(pressing), self._spans_of(needs)
 
     def catch_up(self, now_ms: int) -> Needs:
         """Revises the incomplete windows that have got all they can for now. Returns what the rest lack."""
@@ -162,7 +164,7 @@ class Reporter:
         if window.judged_at < 0 or window.gaps:
             join, view = window.entry.join, self._view(window)
             joined = self._siting.joined(join, window.end_ms)
-            window.gaps = find_gaps(join, view, joined, self._due, self._reach.doubted)
+            window.gaps = find_gaps(join, view, joined, self._due, self._reach.away)
             wanted = window.gaps.wanted if window.gaps else np.zeros(0, int)
             window.wanted, window.judged_at = wanted[view.askable[wanted]], self.ledger.version
         return self._to_ask(now_ms, window)
@@ -170,7 +172,7 @@ class Reporter:
     def _not_kept_back(self, window: Window, stations: set[int]) -> set[int]:
         """Those that are wanted for some pair that no outage during the window can account for."""
         gaps = window.gaps
-        if gaps is None or window.end_ms <= self.back_ms:
+        if gaps is None or self._excused_from_ms(window) <= self.back_ms:
             return set()
         was_cut_off = self._reach.cut_off_ms >= self._excused_from_ms(window)
         unexcused = ~was_cut_off[gaps.left] & ~was_cut_off[gaps.right]
@@ -182,7 +184,7 @@ class Reporter:
             return []
         left, right, view = window.gaps.left, window.gaps.right, self._view(window)
         partners = np.union1d(left[np.isin(right, asks)], right[np.isin(left, asks)])
-        partners = partners[view.unheard[partners] & ~self._reach.doubted[partners]]
+        partners = partners[view.unheard[partners] & ~self._reach.away[partners]]
         return partners.tolist() if len(partners) <= MOST_PARTNERS_WOKEN else []
 
     def _to_ask(self, now_ms: int, window: Window) -> np.ndarray:
@@ -251,7 +253,8 @@ class Reporter:
             choices = [wanted & (before | lately), before]
         else:
             never_spoke = wanted & self._due & (self._reach.heard_ms < window.end_ms)
-            choices = [self._reach.cut_off_ms >= self._excused_from_ms(window), never_spoke, troubled, wanted]
+            was_cut_off = self._reach.cut_off_ms >= self._excused_from_ms(window)
+            choices = [was_cut_off, never_spoke, troubled | self._reach.absent, wanted]
         named = window.gaps.name([hopeless, *choices])
         if named is None:
             return None

@@ -104,7 +104,8 @@ class Steering:
         self.rollout.set_bands(now_ms, bands, round_ms)
         self._joins = None
 
-    def revise(self, now_ms: int, muster: Muster) -> None:
+    def revise(self, now_ms: int, muster: Muster, is_cautious: bool) -> None:
+        """While rounds are short anyway, for caution, their planned length is left alone."""
         rollout = self.rollout
         self.sent_bits = np.where(muster.spoke, muster.bits, self.sent_bits)
         traffic = Traffic(*np.add((muster.bits, muster.spoke), self.siting.sifted))
@@ -119,7 +120,9 @@ class Steering:
         if self.siting.is_time_to_place(self.usage, changed):
             self._place(now_ms)
         round_ms = min(
-            self._pacing.next_round_ms(self.mesh, self._queries, rollout, self._bits),
+            rollout.round_ms
+            if is_cautious
+            else self._pacing.next_round_ms(self.mesh, self._queries, rollout, self._bits),
             round_with_sites(self.mesh, self._queries, self.siting.close_ms),
             self._safe_round_ms,
         )
@@ -130,7 +133,7 @@ class Steering:
 
     def mend_tree(self, now_ms: int) -> None:
         """Finds new parents for the children of nodes that have failed since the tree was planned."""
-        if (self.reach.doubted & ~self._shunned).any():
+        if (self.reach.away & ~self._shunned).any():
             self.rollout.set_parents(self._mended_tree(now_ms).parent)
 
     def _refresh_mesh(self) -> None:
@@ -149,7 +152,7 @@ class Steering:
         missing = (
             muster.silent
             & self._was_silent
-            & ~self.reach.doubted
+            & ~self.reach.away
             & (self.reach.heard_ms >= muster.end_ms - muster.round_ms)
         )
         for station in np.flatnonzero(missing).tolist()[:MOST_CHASED]:
@@ -189,7 +192,7 @@ class Steering:
 
     def _choose_parents(self, now_ms: int, muster: Muster) -> None:
         rollout = self.rollout
-        speaks = np.array([band is not None for band in rollout.bands]) & ~self.reach.doubted
+        speaks = np.array([band is not None for band in rollout.bands]) & ~self.reach.away
         held = box.of_bands(rollout.bands, self._deployment.width)
         sends = (self.outlook.seen_ms >= muster.end_ms) & ~box.within(self.outlook.latest, held)
         sends |= np.array([band == NOTHING for band in rollout.bands])
@@ -205,6 +208,6 @@ class Steering:
         rollout.set_parents(tree.parent)
 
     def _mended_tree(self, now_ms: int) -> Tree:
-        self._shunned = self.reach.doubted.copy()
+        self._shunned = self.reach.away
         shunned = np.flatnonzero(self._shunned).tolist()
         return Tree(self.mesh, self.rollout.parent, self._bits, self.batteries.spent_mj(now_ms), shunned)

@@ -29,7 +29,7 @@ class Watches:
 
     def __init__(self, state: Any = ()) -> None:
         self._given = [_Given(serial, tuple(map(tuple, band)), ms) for serial, band, ms in state]
-        self.confirmed = True
+        self.confirmed = all(given.replaced_ms for given in self._given[:-1])
 
     @property
     def state(self) -> list[tuple[int, Band, int | None]]:

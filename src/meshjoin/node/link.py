@@ -7,6 +7,7 @@ same sealed frame, so the replay filter also drops the copies that lost acknowle
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from meshjoin.deployment import Radio
@@ -21,7 +22,7 @@ TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
 is found in under a second."""
 
-MORE_TRIES = 20  # in bursty air; and for a gap list, whose loss the sender of the train would never learn of
+MORE_TRIES = 24  # in bursty air, on a poor link, and for a gap list, whose loss nobody would learn of
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 8_000  # if there is room, a train is kept so long in case part of it is asked for
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
@@ -50,7 +51,17 @@ class _Flow:
 
 
 class Link:
-    def __init__(self, node: int, key: bytes, radio: Radio, memory: Memory, now_ms: int) -> None:
+    def __init__(
+        self,
+        node: int,
+        key: bytes,
+        radio: Radio,
+        memory: Memory,
+        now_ms: int,
+        is_poor: Callable[[int], bool] = lambda _: False,
+    ) -> None:
+        """`is_poor` says whether the link to a neighbour is known to lose many frames."""
+        self._is_poor = is_poor
         self.outbox: list[Frame] = []
         self.wake_at_ms = NEVER
         self.rejected_frames = 0
@@ -82,7 +93,7 @@ class Link:
         given_up = []
         if acked or dst == BROADCAST:
             self._finish(now_ms, flow.packets.popleft())
-        elif flow.tries < (MORE_TRIES if self._pause_ms or flow.packets[0].is_gap_list else TRIES):
+        elif flow.tries < self._most_tries(flow.packets[0]):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
             self._retry(now_ms, flow)
             return []
@@ -113,6 +124,9 @@ class Link:
         self.wake_at_ms = NEVER
         for flow in list(self._flows.values()):
             self._retry(now_ms, flow)
+
+    def _most_tries(self, packet: _Packet) -> int:
+        return MORE_TRIES if self._pause_ms or packet.is_gap_list or self._is_poor(packet.dst) else TRIES
 
     def _retry(self, now_ms: int, flow: _Flow) -> None:
         if flow.retry_ms > now_ms:

@@ -7,7 +7,8 @@ everyday traffic follows the tree that the base plans.
 
 When a large part of the mesh falls silent, the base calls a *rally*: everyone forgets all costs and
 finds them again from the neighbours that are alive now. That gives every node that can be reached a
-way to the base in a few seconds, whatever shape the damage has.
+way to the base in a few seconds, whatever shape the damage has. The same beacons carry the base's call.
+A node that hears few of its neighbours take them up may be the only way on, so it sends more.
 """
 
 from dataclasses import dataclass
@@ -16,13 +17,24 @@ from random import Random
 from meshjoin.deployment import BASE
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Hello
+from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Call, Hello
 from meshjoin.wire.schedule import Schedule
 
 PERFECT_LINK_COST = 8
 ROUTE_BEACONS = 3
+RALLY_BEACONS = 2
+LIST_WAIT_MS = 500  # a node that has heard of a rally, but not whom it calls, waits for that
+ENOUGH_LISTS = 3  # of the slots called, heard over good links: the nodes around will have it too
+SPARE_BEACONS = 3
+SPARE_GAP_MS = 800
+UNHEARD_SHARE = 0.3  # of a node's neighbours, that make it send its spare beacons
 BEACON_GAP_MS = 500
+WAIT_MS_PER_COST = 12  # a rally that came over a poor link is passed on late, so that good links outrun it
+LONGEST_LINK_WAIT_MS = 1_000
+CALL_LIFE_MS = 20_000
 BLOCK_MS = 15_000  # a neighbour that failed is left alone for the rest of the round's traffic
+SECOND_CHANCE_MS = 2_500  # unless it is the only way on
+POOR_LINK = QUALITY_STEPS * 11 // 16
 REPORTED_NEIGHBOURS = 28
 ALWAYS_REPORTED = 6
 WORTH_REPORTING = QUALITY_STEPS * 3 // 8
@@ -63,21 +75,32 @@ class Neighbours:
         self._surveyed = now_ms < cadence.survey_ms // QUALITY_STEPS
         self._survey_beacons = QUALITY_STEPS if self._surveyed else 0
         self._route_beacons = ROUTE_BEACONS + 1 if node == BASE else 0
+        self._spare_beacons = self._lists_heard = 0
         self.cost = 0 if node == BASE else NO_ROUTE
-        self.rally_s = now_ms // 1000 if node == BASE else 0
+        self.rally_s = 0
+        self.call: Call | None = None
         self.schedule = Schedule(cadence.tick_ms)
-        self.schedule.note_rally(self.rally_s)
         self.wake_at_ms = NEVER
         self._plan_beacon(now_ms)
 
-    def next_beacon(self, now_ms: int) -> Beacon:
+    def next_beacon(self, now_ms: int) -> Beacon | None:
         """To be sent now that `wake_at_ms` has come."""
+        if now_ms > self.rally_s * 1000 + CALL_LIFE_MS:
+            self.call, self._spare_beacons = None, 0
+        call = self.call
+        if call and self._lists_heard >= ENOUGH_LISTS and self._route_beacons:
+            call = call._replace(slots=None)
+        self._lists_heard += (ENOUGH_LISTS - 1) * (self._node != BASE)
+        beacon: Beacon | None = Beacon(False, self.cost, self.rally_s, call)
         if self._survey_beacons:
             self._survey_beacons -= 1
             beacon = Beacon(True, 0)
-        else:
+        elif self._route_beacons:
             self._route_beacons -= 1
-            beacon = Beacon(False, self.cost, self.rally_s)
+        elif self._spare_beacons and self._misses_neighbours():
+            self._spare_beacons -= 1
+        else:
+            self._spare_beacons, beacon = 0, None
         self._plan_beacon(now_ms)
         return beacon
 
@@ -88,10 +111,9 @@ class Neighbours:
         if idle:
             self._plan_beacon(now_ms)
 
-    def rally(self, now_ms: int) -> None:
+    def rally(self, now_ms: int, call: Call | None) -> None:
         """At the base."""
-        self.rally_s = now_ms // 1000
-        self.schedule.note_rally(self.rally_s)
+        self._join_rally(now_ms // 1000, call)
         self.announce(now_ms)
 
     def on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> bool:
@@ -102,18 +124,22 @@ class Neighbours:
             return False
         neighbour.route_beacons += 1
         if beacon.cost != NO_ROUTE and beacon.rally_s > self.rally_s and self._node != BASE:
-            self.rally_s, self.cost = beacon.rally_s, NO_ROUTE
-            self.schedule.note_rally(self.rally_s)
-            for known in self._table.values():
-                known.cost, known.blocked_until_ms = NO_ROUTE, 0
+            self._join_rally(beacon.rally_s, beacon.call)
+            self.cost = NO_ROUTE
         neighbour.cost = beacon.cost if beacon.rally_s == self.rally_s else NO_ROUTE
+        if beacon.rally_s == self.rally_s and self.call and beacon.call and beacon.call.slots is not None:
+            self.call = beacon.call
+            self._lists_heard += self._node != BASE and 2 * neighbour.heard > QUALITY_STEPS
         if beacon.cost == NO_ROUTE and self.cost != NO_ROUTE:
             self.announce(now_ms)
         # A rally is in a hurry, so only a much better route is worth more beacons.
         if neighbour.cost_through >= self.cost - PERFECT_LINK_COST * (3 if self.rally_s else 0.5):
             return False
-        self.cost = neighbour.cost_through
-        self.announce(now_ms)
+        is_first, self.cost = self.cost == NO_ROUTE, neighbour.cost_through
+        if self.rally_s:
+            self._pass_rally_on(now_ms, neighbour, RALLY_BEACONS if is_first else 1)
+        else:
+            self.announce(now_ms)
         return True
 
     def block(self, now_ms: int, node: int) -> None:
@@ -121,6 +147,9 @@ class Neighbours:
 
     def is_blocked(self, now_ms: int, node: int) -> bool:
         return node in self._table and now_ms < self._table[node].blocked_until_ms
+
+    def is_poor(self, node: int) -> bool:
+        return node in self._table and self._table[node].heard <= POOR_LINK
 
     def is_nearer(self, node: int) -> bool:
         return node in self._table and self._table[node].cost < self.cost
@@ -135,6 +164,17 @@ class Neighbours:
         ]
         return min(choices)[2] if choices else None
 
+    def second_chance(self, now_ms: int) -> int | None:
+        """The best nearer neighbour that failed a while ago, over a link that may well fail by chance."""
+        choices = [
+            (neighbour.cost_through, node)
+            for node, neighbour in self._table.items()
+            if neighbour.cost < self.cost
+            and neighbour.blocked_until_ms - BLOCK_MS + SECOND_CHANCE_MS <= now_ms
+            if self._cadence.is_bursty or self.is_poor(node)
+        ]
+        return min(choices)[1] if choices else None
+
     def hello(self, placed: bool) -> Hello:
         ranked = sorted(((n.heard, node) for node, n in self._table.items() if n.heard), reverse=True)
         listed = tuple(
@@ -144,6 +184,28 @@ class Neighbours:
         )
         surveyed = self._surveyed and any(neighbour.surveyed for neighbour in self._table.values())
         return Hello(self._node, placed, surveyed, listed)
+
+    def _join_rally(self, rally_s: int, call: Call | None) -> None:
+        self.rally_s, self.call, self._spare_beacons = rally_s, call, SPARE_BEACONS
+        self._lists_heard = 0
+        self.wake_at_ms = self.wake_at_ms if self._survey_beacons or self._node == BASE else NEVER
+        self.schedule.note_rally(rally_s)
+        for known in self._table.values():
+            known.cost, known.blocked_until_ms = NO_ROUTE, 0
+
+    def _pass_rally_on(self, now_ms: int, through: _Neighbour, beacons: int) -> None:
+        self._route_beacons = max(self._route_beacons, beacons)
+        if not self._survey_beacons:
+            link_cost = through.cost_through - through.cost - PERFECT_LINK_COST
+            wait_ms = min(WAIT_MS_PER_COST * link_cost, LONGEST_LINK_WAIT_MS)
+            wait_ms += LIST_WAIT_MS if self.call and self.call.slots is None else 0
+            self.wake_at_ms = min(
+                self.wake_at_ms, now_ms + wait_ms + self._random.randrange(BEACON_GAP_MS // 2)
+            )
+
+    def _misses_neighbours(self) -> bool:
+        unheard = sum(known.heard for known in self._table.values() if known.cost == NO_ROUTE)
+        return unheard >= UNHEARD_SHARE * sum(known.heard for known in self._table.values())
 
     def _admit(self, node: int) -> _Neighbour:
         if len(self._table) >= self._capacity:
@@ -159,5 +221,7 @@ class Neighbours:
             )
         elif self._route_beacons:
             self.wake_at_ms = max(now_ms, self._cadence.survey_ms) + self._random.randrange(50, BEACON_GAP_MS)
+        elif self._spare_beacons:
+            self.wake_at_ms = now_ms + SPARE_GAP_MS + self._random.randrange(SPARE_GAP_MS)
         else:
             self.wake_at_ms = NEVER

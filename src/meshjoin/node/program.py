@@ -10,7 +10,7 @@ from meshjoin.deployment import Settings, Station, Values
 from meshjoin.node.cells import Cells
 from meshjoin.node.link import Link
 from meshjoin.node.log import Log
-from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.neighbours import CALL_LIFE_MS, Neighbours
 from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER, Flash
 from meshjoin.node.relay import Relay
@@ -33,6 +33,7 @@ from meshjoin.wire.messages import (
     Lane,
     Order,
 )
+from meshjoin.wire.slots import is_in
 
 BATTERY_NEWS_MJ = 400
 """A node reports its battery each time its radio has used this much, so only busy nodes do."""
@@ -40,6 +41,7 @@ BATTERY_NEWS_MJ = 400
 FIRST_HELLO_RETRY_MS = 20_000
 LAST_HELLO_RETRY_MS = 600_000
 ROUTE_WAIT_MS = 3_000
+RALLY_ANSWER_MS = 800  # the first neighbour to pass a rally on is seldom the best way back
 SETTLE_MS = 4_000  # before enrolling with a parent, so that the nodes around have their orders too
 
 
@@ -52,9 +54,9 @@ class Node:
         self._idle_mw = settings.hardware.idle_mw
         random = Random(f"{seed}/{node}/{now_ms}")
         self.memory = memory = Memory(settings.hardware.ram_bytes)
-        self._link = Link(node, key, settings.radio, memory, now_ms)
-        self.outbox = self._link.outbox
         self._neighbours = Neighbours(node, memory.neighbours, cadence, random, now_ms)
+        self._link = Link(node, key, settings.radio, memory, now_ms, self._neighbours.is_poor)
+        self.outbox = self._link.outbox
         self._relay = Relay(node, self._link, self._neighbours, memory, cadence)
         table = settings.tables.get(station.kind)
         log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
@@ -64,7 +66,8 @@ class Node:
         # Orders may overtake each other. One issued before these times is out of date.
         self._placed_ms = self._watched_ms = now_ms
         self._enrolled_with: int | None = None
-        self._enrol_at_ms = NEVER
+        self._enrol_at_ms = self._answer_at_ms = NEVER
+        self._earlier_rally_s = self._shown_s = 0
         self._battery_mj = 0.0
         self._reserve_told_mj: float | None = None
         surveying = now_ms < cadence.hellos_from_ms
@@ -112,11 +115,12 @@ class Node:
     def _do_what_is_due(self, now_ms: int) -> None:
         if self._link.wake_at_ms <= now_ms:
             self._link.on_timer(now_ms)
-        if self._neighbours.wake_at_ms <= now_ms:
-            beacon = self._neighbours.next_beacon(now_ms)
+        if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
         if self._hello_at_ms <= now_ms:
             self._say_hello(now_ms)
+        if self._answer_at_ms <= now_ms:
+            self._answer_rally(now_ms)
         if self._enrol_at_ms <= now_ms:
             self._enrol(now_ms)
         if self._source and self._source.wake_at_ms <= now_ms:
@@ -135,6 +139,7 @@ class Node:
             self._link.wake_at_ms,
             self._hello_at_ms,
             self._enrol_at_ms,
+            self._answer_at_ms,
             self._source.wake_at_ms if self._source else NEVER,
             self._cells.wake_at_ms,
             self._relay.wake_at_ms,
@@ -199,8 +204,27 @@ class Node:
             return
         if self._source:
             self._source.reschedule(now_ms)
-        if self._enrolled_with is None and self._slot is not None:  # nothing else would show that it is alive
-            self._relay.post(now_ms, Lane.DETOUR, [Alive(self._node)])
+        self._answer_at_ms, self._earlier_rally_s = now_ms + RALLY_ANSWER_MS, rally_s
+
+    def _answer_rally(self, now_ms: int) -> None:
+        call, slot, self._answer_at_ms = self._neighbours.call, self._slot, NEVER
+        facts: list[Fact] = []
+        if call and slot is None:
+            facts = [self._neighbours.hello(placed=False)]
+        elif call and slot is not None and self._source and is_in(slot, call.slots or ()):
+            facts, self._shown_s = self._source.answer(now_ms, slot, call.ask), self._neighbours.rally_s
+        elif call and (self._earlier_rally_s < call.since_s or call.slots is None):
+            facts = self._sign_of_life(now_ms)
+        if facts:
+            self._relay.post(now_ms, Lane.DETOUR, facts)
+
+    def _sign_of_life(self, now_ms: int) -> list[Fact]:
+        """Once in a rally. Those that carry its answers give one too, so that the base knows a way down."""
+        rally_s = self._neighbours.rally_s
+        if self._shown_s == rally_s or now_ms > rally_s * 1000 + CALL_LIFE_MS:
+            return []
+        self._shown_s = rally_s
+        return [Alive(self._node)]
 
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.SITE:
@@ -210,7 +234,8 @@ class Node:
         elif bundle.lane != Lane.ROUND:
             if bundle.climbs and self._neighbours.is_nearer(src):
                 self._neighbours.block(now_ms, src)  # it has turned back, so it is a dead end
-            self._relay.post(now_ms, bundle.lane, bundle.facts, bundle.height + 1, bundle.climbs)
+            facts = bundle.facts + (self._sign_of_life(now_ms) if bundle.lane == Lane.DETOUR else [])
+            self._relay.post(now_ms, bundle.lane, facts, bundle.height + 1, bundle.climbs)
         elif bundle.topic and not bundle.topic.cell:
             facts = bundle.facts + self._battery_news(now_ms)  # a busy relay may have no round of its own
             self._relay.join_wave(now_ms, bundle._replace(facts=facts), src)

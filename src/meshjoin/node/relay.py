@@ -16,6 +16,7 @@ from meshjoin.node.roll import Roll
 from meshjoin.wire import packet
 from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
 from meshjoin.wire.messages import Broken, Bundle, Claim, Fact, Lane, Topic
+from meshjoin.wire.notes import heading
 from meshjoin.wire.upward import fact_bits
 
 PACKET_FRAMES = 8  # longer packets pack better, but each hop holds a packet until it has all of it
@@ -206,7 +207,8 @@ class Relay:
     def _next_hop(self, now_ms: int, key: Key, waiting: _Waiting) -> int | None:
         lane, topic = key
         if lane == Lane.DETOUR:
-            return self._neighbours.toward_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
+            dst = self._neighbours.toward_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
+            return self._neighbours.second_chance(now_ms) if dst is None else dst
         if lane == Lane.REPLY:
             return self.way_back
         dst = self._toward_site.get(topic.cell) if topic and topic.cell else self.parent
@@ -222,7 +224,7 @@ class Relay:
         data = packet.encode(bundle._replace(facts=facts), now_ms, self._cadence)
         if len(data) <= room_bytes or len(facts) == 1:
             return data, []
-        facts.sort(key=lambda fact: (0, fact[:2]) if isinstance(fact, Claim) else (1, ()))
+        facts.sort(key=lambda fact: (0, fact[:2]) if isinstance(fact, Claim) else (1, heading(fact)))
         fits, too_many, best = 0, len(facts), b""
         while too_many - fits > 1:
             count = (fits + too_many) // 2

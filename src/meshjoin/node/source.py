@@ -99,7 +99,9 @@ class Source:
     def _describe(self, slot: int, piece: Stretch, exact: bool) -> Fact:
         start_ms, end_ms, readings = piece
         if not exact and self._within_band(readings):
-            return Bounded(slot, start_ms, end_ms, band.around(values for _, values in readings))
+            # A mere threshold is short to say, and many sources have the same.
+            watched, tight = self._watch.band, band.around(values for _, values in readings)
+            return Bounded(slot, start_ms, end_ms, watched if watched and band.is_open(watched) else tight)
         return Logged(slot, start_ms, end_ms, series.encode(readings, start_ms, end_ms, self._cadence))
 
 

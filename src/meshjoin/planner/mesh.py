@@ -12,7 +12,7 @@ import numpy as np
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import dijkstra
 
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 DOUBTFUL = 0.25  # the quality given to a link that only one end, or only the map, speaks for
@@ -69,6 +69,11 @@ class Mesh:
     def priced(self, price: np.ndarray) -> np.ndarray:
         """Link costs, when a joule at each station is worth `price`."""
         return self.tries * (price[self.src] + price[self.dst]) / 2
+
+    @cached_property
+    def deepest(self) -> int:
+        """The most hops on any station's best route to the base."""
+        return int(depths(self.tree(BASE, self.tries)[1]).max())
 
     @cached_property
     def distances(self) -> np.ndarray:

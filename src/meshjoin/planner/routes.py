@@ -15,7 +15,7 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, TRAIN_SHARE, LinkCost, frame_bits, link_cost
-from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
+from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 
 HORIZON_ROUNDS = 8
 SOFTNESS = 0.15  # of the busiest node's round: nodes within about this much of the hottest also count
@@ -55,7 +55,7 @@ class Tree:
         self._carried = [0] * mesh.size
         self._energy = [0.0] * mesh.size
         self._before: dict[int, float] = {}  # the energy of each node that the current trial has touched
-        self._deepest = depths(mesh.tree(BASE, mesh.tries)[1]).max() + SPARE_HOPS
+        self._deepest = mesh.deepest + SPARE_HOPS
         self._mend()
         for node in np.flatnonzero(own_bits).tolist():
             self._carry(node, math.ceil(own_bits[node]))
@@ -96,7 +96,8 @@ class Tree:
             if parent[node] != NO_PARENT and not linked[node, parent[node]]:
                 parent[node] = NO_PARENT
         for node in range(1, len(parent)):
-            if (parent[node] == NO_PARENT or parent[node] in self._shunned) and best[node] != NO_PARENT:
+            is_orphan = parent[node] in self._shunned and node not in self._shunned
+            if (parent[node] == NO_PARENT or is_orphan) and best[node] != NO_PARENT:
                 hops = route(best, node)
                 sound = next(i for i, hop in enumerate(hops) if self._is_sound(hop))
                 for hop, onward in pairwise(hops[: sound + 1]):

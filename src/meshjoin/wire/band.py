@@ -35,6 +35,10 @@ def contains(outer: Band, inner: Band) -> bool:
     return meet(outer, inner) == inner
 
 
+def is_open(band: Band) -> bool:
+    return all(low == VALUE_MIN or high == VALUE_MAX for low, high in band)
+
+
 def write_band(out: BitWriter, band: Band) -> None:
     out.golomb(len(band), 1)
     for low, high in band:

@@ -32,6 +32,7 @@ class Cadence:
     survey_ms: int  # from time 0, every node counts its neighbours' beacons
     hello_ms: int  # then, over this long, each tells the base whom it heard
     frame_ms: int
+    is_bursty: bool  # links fail for a spell at a time
 
     @classmethod
     def of(cls, settings: Settings) -> "Cadence":
@@ -44,6 +45,7 @@ class Cadence:
             survey_ms=_clamp(settings.warmup_ms // 15, 10_000, 40_000),
             hello_ms=_clamp(settings.warmup_ms // 5, 15_000, 240_000),
             frame_ms=frame_ms(settings.radio),
+            is_bursty=settings.radio.loss_burst_ms > 0,
         )
 
     def patience_ms(self, height: int) -> int:

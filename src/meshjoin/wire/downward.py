@@ -35,6 +35,17 @@ def order_bits(order: Order, id_bits: int, tick: int, cadence: Cadence) -> int:
     return out.length
 
 
+def write_ask(out: BitWriter, ask: Ask, tick: int, cadence: Cadence) -> None:
+    out.golomb(tick - ask.end_ms // cadence.tick_ms)
+    out.golomb((ask.end_ms - ask.start_ms) // cadence.tick_ms - 1, 1)
+    out.flag(ask.exact)
+
+
+def read_ask(source: BitReader, tick: int, cadence: Cadence) -> Ask:
+    end_ms = (tick - source.golomb()) * cadence.tick_ms
+    return Ask(end_ms - (source.golomb(1) + 1) * cadence.tick_ms, end_ms, source.flag())
+
+
 def _largest_id(branch: Branch) -> int:
     place = branch.order and branch.order.place
     own = max(place.slot, place.parent) if place else 0
@@ -79,9 +90,7 @@ def _write_order(out: BitWriter, order: Order, id_bits: int, tick: int, cadence:
             out.put(watch.serial, 3)
     out.flag(ask)
     if ask:
-        out.golomb(tick - ask.end_ms // cadence.tick_ms)
-        out.golomb((ask.end_ms - ask.start_ms) // cadence.tick_ms - 1, 1)
-        out.flag(ask.exact)
+        write_ask(out, ask, tick, cadence)
     if out.flag(duty or ping):
         out.flag(ping)
         out.flag(duty)
@@ -100,8 +109,7 @@ def _read_order(source: BitReader, id_bits: int, tick: int, cadence: Cadence) ->
         if source.flag():
             watch = Watch(read_band(source), (source.take(2) + 1) * cadence.tick_ms, source.take(3))
     if source.flag():
-        end_ms = (tick - source.golomb()) * cadence.tick_ms
-        ask = Ask(end_ms - (source.golomb(1) + 1) * cadence.tick_ms, end_ms, source.flag())
+        ask = read_ask(source, tick, cadence)
     ping = False
     if source.flag():
         ping = source.flag()

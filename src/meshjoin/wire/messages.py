@@ -17,12 +17,33 @@ QUALITY_STEPS = 16
 WATCH_SERIALS = 8
 
 
+class Ask(NamedTuple):
+    """Answer from your log. Unless `exact`, a claim or bounds will do for readings within your band."""
+
+    start_ms: int
+    end_ms: int
+    exact: bool
+
+
+Runs = tuple[tuple[int, int], ...]
+"""A set of slots: the first of each run and the one after its last, in order."""
+
+
+class Call(NamedTuple):
+    """What a rally wants of those who hear it. It needs no route down, and makes its own way back."""
+
+    ask: Ask
+    slots: Runs | None  # these sources are to answer it. To spare the air, not in every beacon
+    since_s: int  # any other node that has heard no rally since this time is to say that it is alive
+
+
 class Beacon(NamedTuple):
     """`cost` is the sender's distance from the base. NO_ROUTE outside the survey asks for beacons."""
 
     survey: bool
     cost: int
     rally_s: int = 0  # when the base last had all costs found afresh
+    call: Call | None = None
 
 
 class Enrol(NamedTuple):
@@ -163,14 +184,6 @@ class Watch(NamedTuple):
     band: Band | None
     round_ms: int = 0
     serial: int = 0
-
-
-class Ask(NamedTuple):
-    """Answer from your log. Unless `exact`, a claim or bounds will do for readings within your band."""
-
-    start_ms: int
-    end_ms: int
-    exact: bool
 
 
 class DutyPart(NamedTuple):

@@ -2,8 +2,9 @@
 
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.downward import read_dispatch, write_dispatch
-from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane, Message
+from meshjoin.wire.downward import read_ask, read_dispatch, write_ask, write_dispatch
+from meshjoin.wire.messages import Beacon, Bundle, Call, Enrol, Lane, Message
+from meshjoin.wire.slots import read_runs, write_runs
 from meshjoin.wire.upward import read_bundle, write_bundle
 
 _DISPATCH, _BEACON, _ENROL = range(len(Lane), 8)
@@ -16,9 +17,7 @@ def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
         write_bundle(out, message, now_ms, cadence)
     elif isinstance(message, Beacon):
         out.put(_BEACON, 3)
-        if not out.flag(message.survey):
-            out.put(message.cost, 12)
-            out.golomb(message.rally_s, 7)
+        _write_beacon(out, message, cadence)
     elif isinstance(message, Enrol):
         out.put(_ENROL, 3)
         out.golomb(0 if message.height is None else message.height + 1, 2)
@@ -37,6 +36,31 @@ def decode(packet: bytes, now_ms: int, cadence: Cadence) -> Message:
     if kind == _DISPATCH:
         return read_dispatch(source, now_ms, cadence)
     if kind == _BEACON:
-        return Beacon(True, 0) if source.flag() else Beacon(False, source.take(12), source.golomb(7))
+        return _read_beacon(source, cadence)
     code = source.golomb(2)
     return Enrol(code - 1 if code else None)
+
+
+def _write_beacon(out: BitWriter, beacon: Beacon, cadence: Cadence) -> None:
+    survey, cost, rally_s, call = beacon
+    if out.flag(survey):
+        return
+    out.put(cost, 12)
+    out.golomb(rally_s, 7)
+    out.flag(call)
+    if call:
+        write_ask(out, call.ask, rally_s * 1000 // cadence.tick_ms, cadence)
+        if out.flag(call.slots is not None):
+            write_runs(out, call.slots or ())
+        out.golomb(rally_s - call.since_s, 3)
+
+
+def _read_beacon(source: BitReader, cadence: Cadence) -> Beacon:
+    if source.flag():
+        return Beacon(True, 0)
+    cost, rally_s = source.take(12), source.golomb(7)
+    if not source.flag():
+        return Beacon(False, cost, rally_s)
+    ask = read_ask(source, rally_s * 1000 // cadence.tick_ms, cadence)
+    slots = read_runs(source) if source.flag() else None
+    return Beacon(False, cost, rally_s, Call(ask, slots, rally_s - source.golomb(3)))

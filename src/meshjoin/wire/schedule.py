@@ -16,6 +16,15 @@ class Schedule:
         self._tick_ms = tick_ms
         self._cautious_from_ms = self._cautious_until_ms = 0
 
+    @property
+    def caution_ms(self) -> tuple[int, int]:
+        """The first and last ticks at which rounds are short. A base that restarts has to know them."""
+        return self._cautious_from_ms, self._cautious_until_ms
+
+    @caution_ms.setter
+    def caution_ms(self, span_ms: tuple[int, int]) -> None:
+        self._cautious_from_ms, self._cautious_until_ms = span_ms
+
     def note_rally(self, rally_s: int) -> None:
         """Rally 0 is the one that forms the mesh."""
         from_ms = next_multiple(rally_s * 1000 + RALLY_SPREADS_MS, self._tick_ms)
