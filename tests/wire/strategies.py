@@ -128,7 +128,7 @@ dispatches = st.builds(m.Dispatch, _issued, branches, st.booleans())
 _calls = st.builds(m.Call, _asks, st.none() | st.sets(ids).map(runs_of), st.integers(0, NOW_MS // 1000))
 greetings = st.one_of(
     st.just(m.Beacon(True, 0)),
-    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.integers(0, 10**8)),
+    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.integers(0, 10**8), st.none()),
     st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.just(NOW_MS // 1000), _calls),
     st.builds(m.Enrol, st.none() | _small),
 )

@@ -12,7 +12,7 @@ from random import Random
 import numpy as np
 
 from meshjoin.base.catalogue import Catalogue
-from meshjoin.base.courier import FEW_SOURCES, Courier
+from meshjoin.base.courier import Courier
 from meshjoin.base.desk import Decision, Desk, NoSuchQuery
 from meshjoin.base.intake import Intake
 from meshjoin.base.muster import Muster
@@ -41,6 +41,7 @@ SURVEY_QUIET_MS = 6_000
 GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
 LONGEST_GATHER_MS = 1_500
 CATCH_UP_GAP_MS = 2_000  # between looks at the older windows, while live ones are waiting
+STARVED_MS = 30_000  # older windows wait for the air to be free, but no longer than this
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
@@ -234,11 +235,13 @@ class Base:
         deadline_ms = reporter.next_deadline_ms()
         self._rallies.while_repairing(now_ms, muster, self._urgent_needs, deadline_ms)
         air_is_wanted = muster.collecting or round_in_ms < CLEAR_AIR_MS
-        if air_is_wanted and not self._urgent_needs:
+        is_starved = now_ms - self._caught_up_ms > STARVED_MS
+        if air_is_wanted and not (self._urgent_needs or is_starved):
             return
         if not self._rallies.is_under_way and (not self._urgent_needs or round_in_ms < MEND_BY_MS):
             self.steering.mend_tree(now_ms)
-        spare = {} if air_is_wanted else self._spare_needs(now_ms)
+        has_air = courier.has_air_to_spare and not (air_is_wanted or self._rallies.is_under_way)
+        spare = self._spare_needs(now_ms) if has_air or is_starved else {}
         dispatches = courier.next_batch(now_ms, self._urgent_needs, spare, deadline_ms, muster)
         if dispatches:
             self.steering.rollout.save()
@@ -247,16 +250,10 @@ class Base:
 
     def _spare_needs(self, now_ms: int) -> Needs:
         """What may follow in a revision: the rest of the live windows' needs, and those of older ones."""
-        if self._rallies.is_under_way or not self._courier.has_air_to_spare:
-            return {}
         is_free = not (self.reporter.waiting or self._courier.is_asking(now_ms))
-        if self._old_news and (is_free or now_ms - self._caught_up_ms >= CATCH_UP_GAP_MS):
-            self._old_needs, self._old_news, self._caught_up_ms = (
-                self.reporter.catch_up(now_ms),
-                False,
-                now_ms,
-            )
-        live = {
-            station: spans for station, spans in self._live_needs.items() if station not in self._urgent_needs
-        }
-        return live if len(live) > FEW_SOURCES or self._old_news else self._old_needs | live
+        if now_ms - self._caught_up_ms < CATCH_UP_GAP_MS and not is_free:
+            return self._live_needs if self._old_news else self._old_needs | self._live_needs
+        if self._old_news:
+            self._old_needs, self._old_news = self.reporter.catch_up(now_ms), False
+        self._caught_up_ms = now_ms
+        return self._old_needs | self._live_needs

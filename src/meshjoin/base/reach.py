@@ -32,6 +32,7 @@ FROM_A_RALLY = 3.0
 MERELY_A_POOR_LINK = 1.0  # so little casts no doubt on a node that has just been heard
 QUALITY_DOUBT = 0.1
 
+OVERLAP_MS = 2_000  # for news of a failure to arrive
 OPENED_BY_NODES = 2
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it
 BURST_BAN_MS = 3_000
@@ -113,6 +114,8 @@ class Reach:
         if evidence < MERELY_A_POOR_LINK and self.heard_ms[station] >= self._round_end_ms:
             self._blame_links(station)
             return
+        if not self.doubted[station]:
+            self._reopen_around(station)
         self.doubted[station] = True
         if is_evidence:
             self._evidence[station] += min(most, evidence)
@@ -193,6 +196,22 @@ class Reach:
         closed = self._no_transit()[mesh.src] | (self._proved_down() | self.called)[mesh.dst]
         cost[closed | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]
+
+    def _reopen_around(self, station: int) -> None:
+        """Two nodes cut a third off only if both are down at once. This one was still alive after some of
+        those nearby had failed, so they may have come back before it went."""
+        nearby = {far for near in self._mesh.neighbours[station] for far in self._mesh.neighbours[near]}
+        stale = {
+            other
+            for other in nearby
+            if self.away[other] and self._tried_ms[other] < self.heard_ms[station] - OVERLAP_MS
+        }
+        self._evidence[list(stale)], self._missed_rally[list(stale)] = 0, False
+        self._failed_ms = {
+            link: ms
+            for link, ms in self._failed_ms.items()
+            if link[1] not in stale or ms > self.heard_ms[station]
+        }
 
     def _no_transit(self) -> np.ndarray:
         barred = self.absent.copy()
