@@ -30,6 +30,7 @@ SCATTERED_COST = 1.5  # readings picked out of a series take this many times the
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
 SLOW_WAVE = 1.1  # times what was expected: a cell must be in time in nearly every round
+REASSEMBLY_FILLS = 1.5  # not all of an operand's packets are partly received at the same moment
 FETCH_SHARE = 0.25  # of the deadline
 REMINDERS = 2  # that a hub may have to send before every member has answered
 
@@ -120,7 +121,11 @@ class Operands:
             _held_bytes(settings.tables[self.joins[0].query.tables[self.sides[0] ^ flip]], sizes, span_ms)
             for flip in (0, 1)
         )
-        self._share_bytes = Budget.of(settings.hardware.ram_bytes).tuples_bytes
+        budget = Budget.of(settings.hardware.ram_bytes)
+        self._share_bytes, self._intake_bits = (
+            budget.tuples_bytes,
+            8 * REASSEMBLY_FILLS * budget.reassembly_bytes,
+        )
 
     def partners(self, routed: np.ndarray) -> np.ndarray:
         return np.unique(self._stored[np.isin(self.routed, routed)])
@@ -172,7 +177,13 @@ class Operands:
         return self.size_ms > settings.deadline_ms and fetch_ms > FETCH_SHARE * settings.deadline_ms
 
     def swamps(self, cell: Cell) -> bool:
-        """Routed batches come all at once, and a hub must keep each until its members have probed it."""
+        """An operand comes all at once, from several sides, and has to be put together at the head.
+        A hub must also keep each routed batch until its members have probed it."""
+        if (
+            max(bits[list(members)].sum() for bits, members in zip(self.bits, cell.sources, strict=True))
+            > self._intake_bits
+        ):
+            return True
         return (
             self._is_dealt(cell) and self._routed_bytes[list(cell.sources[1])].sum() > self._share_bytes / 2
         )
