@@ -2,7 +2,7 @@
 
 **Problem.** The first limits were arithmetic alone. Small generated cases, run with admission out of the
 way (`lab/bench/limits.py`), showed that they admitted what did not fit, in all three budgets. The constants
-below were fitted on seeds from 500,000 and tried on seeds from 7,000. docs/benchmarks.md uses others again.
+below were fitted on seeds from 500,000 and 600,000. docs/benchmarks.md uses others.
 
 **Energy.** The hottest radio really drew a median of 1.29 times the model's figure, and up to 2.84 times.
 History shows neither how noisy a sensor is nor how often its band must move. Over 120 cases, with batteries
@@ -22,21 +22,40 @@ have had room to spare.
 
 **Air time.** The first check compared bits with what the base's neighbourhood can carry. It refused none of
 the cases, while runs missed deadlines from as little as 3% of that figure: on a long, narrow road the time
-to store and forward counts, not the last hop. The time to collect the worst weather predicts better. Of 50
-cases, none failed under 5.5 s in every 30, 5 of 16 did between that and 8.5 s, and all 4 did above.
+to store and forward counts, not the last hop. The second used the round's collecting time, with a limit of
+6.9 s. It still admitted a late case, and 5 of its 9 refusals had a fifth to spare.
 
-The limit is 6.9 s. A lower one would refuse 900 nodes that all send, which needs 6.1 s and works. On the
-trial seeds that let 8 of 44 admitted cases run late, so sources that sample too fast for one claim a round
-now count a quarter more.
+Two things were wrong. That time leaves out hops that share their air ([placement.md](placement.md) has a better
+model). And most late cases near the limit did not lack air at all: heavy weather arrived in a 60-second round,
+which then had to be asked for in the 30 s that were left. So rounds now stay short, in any weather, if the
+season's worst would take over 60% of that time. 900 nodes that all send take 32%, and keep their long rounds.
+
+| seeds from 600,000 | late | least load of a late case | cases with at least that load, yet on time |
+|---|---|---|---|
+| rounds as long as the present weather allows | 7 of 150 | 10.9 s (the worst snapshot) | 33 |
+| rounds as long as the worst weather allows | 9 of 250 | 21.8 s (that, and half of the other sources) | 12 |
+
+The limit is 21 s in every 30. It cannot be sharp, since history does not show noise: at 21.8 s a noisy case
+was late, and at 25.4 s a smooth one had reported within 16 s.
 
 **Memory.** No node can pass its RAM: pools refuse, and the logs keep what they turn away. Too little memory
-shows as lateness instead. Of 100 cases with 1.3 to 3.8 KB and bursts of up to 60 times, 6 ran late, all with
-a queue under 520 bytes. The best predictor that we found is a cluster's burst times its hops, over the queue:
+shows as lateness instead: in 9 of 50 cases with 1.3 to 3.8 KB and bursts of up to 60 times, and at 4.6 KB in the
+family's sweep. We suspected waves too large for a node, and a need for back-pressure. Counting what each pool
+turned away showed that the memory was there, in the wrong place:
 
-| refuse above | in the last 50 cases: late, yet admitted | refused, yet on time |
+- Reassembly had room for one packet, less its overhead. At 4.6 KB a packet was lost in every 60-second round,
+  and the next round with it, whose series were anchored on it.
+- Sent trains, kept in case of a gap list, filled the queue, and new facts were dropped beside them.
+- The pools for duties and tuples, 45% of the rest, stood empty on every node that was no site.
+
+Now the two pools of traffic borrow what is unused, and kept trains make way for anything. With that, and asks
+sized to the larger queue, 2 of 300 cases were late, so no back-pressure was built. The best predictor of those
+is a cluster's burst times its hops, over the queue:
+
+| refuse above | of those 300: late, yet admitted | refused, yet on time |
 |---|---|---|
-| 4 | 0 | 16 |
-| 15 | 3 | 0 |
+| 14 | 1 | 0 |
+| 12 | 0 | 2 |
+| 10 (chosen) | 0 | 7 |
 
-A refusal for memory applies to every deployment, and breaks a promise if it is wrong, so we took 15. Nodes
-with under 2 KB can therefore be admitted and then be late in a burst. They say so in their reports.
+A case at 11.3 reported in the last second, so 12 would have been luck.

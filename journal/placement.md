@@ -51,5 +51,43 @@ minutes after a burst begins, and spills to the base until then.
 **No flapping.** A site must look 2% better to be taken, and 12% worse to be left. The gap is lopsided because
 the model flattered the base: at 6% each way `auto` stayed there at a point where it lost 17%.
 
-**Still wrong.** A site sends each routed batch on as it is sifted, so a cell makes several small packets
-where one would do. With many cells that, not the join, is most of a forced shape's cost.
+**Closing early.** With 48 sources that sample twice as fast, `auto` lost up to 49% to a forced shape. We took
+the timetable for too tight. But every operand was in by 8 s. The site then sat on its stored claims until its
+closing time, 11 s, and the base gave up on them at 13.5 s: three such rounds, and it retreated for half an
+hour. A share now counts the routed sources, closes when the last has passed, and sends all its claims in one
+packet. That point went from 211 to 142, and the middle point's total from 10.7 mW to 8.7.
+
+**Placing sooner.** `auto` reconsidered every eighth round, so it ran at the base for ten minutes on history's
+sizes. It now also does when the measured load has grown by 15%. The first version did that at the onset of a
+storm, and pushed duties into air that was already full. So a first site waits for a steady round.
+
+**Choosing heads.** The model's hottest node was mostly within a tenth of the measured one, yet layouts of one
+cut differed by 15%: each cell took the first head that the classic rule gave. The cell that weighs most on the
+hottest node now tries other heads, twelve times in all. With the 200 m join the middle point went from 105 to 87.
+
+**The time of a wave** (`planner/waves.py`). Better heads made finer cuts win, and four cells that fetched one
+operand over one road then missed their timetable in every round: 599 against 385 at the base. A flat 20% for
+each nearby cell had hidden that they share air. We timed 88 ship-all meshes, of 9.6 and 20 kbit/s and 5 to 25% loss:
+
+| model | measured over foreseen, 5th to 95th percentile |
+|---|---|
+| hops times frames, as for a round | 0.76 to 2.18 |
+| the same, fitted, plus the air at the busiest spot | 0.80 to 1.44 |
+| each hop waits for 38% of the air around it, plus the busiest spot (chosen) | 0.87 to 1.21 |
+
+That failure also made windows late, since 128 sources take 18 s to fetch. So sites must leave the time to fetch
+all their sources, or take a shorter round. It has a price: 271 against 202 at that point. The base also stops
+waiting once claims are later than in the last six rounds, which swarm seed 619 needed when a relay died with them.
+
+**A shorter round instead of a path.** Half a round has half the operand. With 4,608 bytes, a centroid in
+30-second rounds costs 196, the base 265 and a path 333, so `auto` now tries that whenever one node is too small.
+
+**The path never has the best objective.** Its head hears both operands and sends one on, nearly twice a
+centroid's work, and it cannot be rotated round by round as a road can. Closing early and gathering at the head took
+the middle point from 237 to 214. We then looked at fifteen more points for one where even a short round's
+operand outgrows a node. There the path has the least total energy by 40% (19.9 mW, against 33.7 at the base and
+47.1 for a centroid that spills), but the base still has the cooler hottest node: 543 against 680. Not tried:
+stored sources that feed the nearest holder, which would spare the head the stored operand.
+
+**Still wrong.** Two layouts that the model prices alike can measure 10% apart in a run of 35 rounds. So `auto`
+can miss the best forced shape by a little more than that, by the luck of the layout.
