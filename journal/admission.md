@@ -58,4 +58,6 @@ is a cluster's burst times its hops, over the queue:
 | 12 | 0 | 2 |
 | 10 (chosen) | 0 | 7 |
 
-A case at 11.3 reported in the last second, so 12 would have been luck.
+A case at 11.3 reported in the last second, so 12 would have been luck. Even so, fresh seeds (3,009, and 3 of 300
+from 610,000) were late below or near that limit. Each burst had begun in a 60-second round, and 3,009 dropped
+nothing at all. So rounds also stay short if a long one of a cluster's burst would outgrow the air or the queues.

@@ -109,6 +109,18 @@ def test_rounds_are_short_even_in_dry_weather_if_a_storm_could_not_be_fetched_af
     assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
 
 
+@pytest.mark.parametrize(
+    ("burst", "ram_bytes", "round_ms"), [(40, 32_768, 60_000), (40, 1_280, 30_000), (200, 32_768, 30_000)]
+)
+def test_so_are_they_if_a_long_round_of_a_burst_would_outgrow_the_queues_or_the_air(
+    burst, ram_bytes, round_ms
+):
+    mesh = mesh_with(
+        [*DRY_SEASON, (9, 97)], CROWD, must_last=False, burst=burst, hardware=Hardware(ram_bytes=ram_bytes)
+    )
+    assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
+
+
 @pytest.mark.parametrize(("ram_bytes", "admitted"), [(1_280, False), (8_192, True)])
 def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_bytes, admitted):
     mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=60, hardware=Hardware(ram_bytes=ram_bytes))

@@ -6,12 +6,12 @@ change that would fit. The limits below were fitted to runs: see journal/admissi
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import BASE
+from meshjoin.deployment import BASE, Table
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
 from meshjoin.planner.demand import expected_demands, with_bounds
@@ -38,6 +38,19 @@ class Objection(NamedTuple):
     reason: str
 
 
+class _Cluster(NamedTuple):
+    table: Table
+    route: list[int]  # from its centre to the last node before the base
+    members: np.ndarray
+
+    def queue_bytes(self, span_ms: int) -> int:
+        """That the relays on its route need, for a burst of this length."""
+        values = (
+            len(self.members) * len(self.table.columns) * span_ms * self.table.burst / self.table.period_ms
+        )
+        return math.ceil(values * BURST_VALUE_BITS / 8 * len(self.route) / QUEUE_REFILLS)
+
+
 def objections(mesh: Mesh, profiles: Sequence[Profile]) -> list[Objection]:
     """The last profile is the query that is asking to be admitted."""
     parent = mesh.tree(BASE, mesh.tries)[1]
@@ -51,13 +64,19 @@ def objections(mesh: Mesh, profiles: Sequence[Profile]) -> list[Objection]:
 
 
 def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
-    """The longest round that the worst weather could set in during, and still be reported on time."""
+    """The longest round in which the worst weather or a burst could set in, and be reported on time."""
     settings, queries = mesh.deployment.settings, [profile.join.query for profile in profiles]
     tick_ms, round_ms = Cadence.of(settings).tick_ms, longest_round_ms(settings, queries)
-    parent = mesh.tree(BASE, mesh.tries)[1]
+    parent, room_bytes = mesh.tree(BASE, mesh.tries)[1], Budget.of(settings.hardware.ram_bytes).relay_bytes
+    clusters = list(_worst_clusters(mesh, profiles, parent)) if profiles else []
     while profiles and round_ms > tick_ms:
-        needed_ms = wave_ms(mesh, parent, _worst_weather_bits(mesh, profiles, round_ms))
-        if needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms):
+        loads = [_worst_weather_bits(mesh, profiles, round_ms)]
+        for table, _, members in clusters:
+            bursting = np.bincount(members, minlength=mesh.size)
+            loads.append(bursting * full_bits(mesh.deployment, table.burst * round_ms))
+        needed_ms = max(wave_ms(mesh, parent, bits) for bits in loads)
+        has_room = all(cluster.queue_bytes(round_ms) <= room_bytes for cluster in clusters)
+        if has_room and needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms):
             break
         round_ms -= tick_ms
     return round_ms
@@ -94,29 +113,38 @@ def _flash(mesh: Mesh, profile: Profile) -> Objection | None:
     return None
 
 
-def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
-    """Joining at the base stores nothing in the mesh, so what must fit is one cluster's burst in a queue."""
+def _worst_clusters(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Iterator[_Cluster]:
+    """For each table that can burst: the sources in range of one of them that have most to carry home."""
     deployment, settings = mesh.deployment, mesh.deployment.settings
     senders, hops = in_any([profile.sends for profile in profiles]).any(axis=0), depths(parent)
     senders &= hops > 0
-    available_bytes, places = Budget.of(settings.hardware.ram_bytes).relay_bytes, positions(deployment)
+    places = positions(deployment)
     for table in settings.tables.values():
         members = np.flatnonzero(senders & [station.kind == table.name for station in deployment.stations])
-        if table.burst == 1 or not profiles[-1].join.sources[members].any():
-            continue
-        offsets = places[members, None] - places[members]
-        crowd = (np.hypot(offsets[..., 0], offsets[..., 1]) <= settings.radio.range_m).sum(axis=1)
-        values = Cadence.of(settings).tick_ms * table.burst / table.period_ms * len(table.columns)
-        each_bytes = values * BURST_VALUE_BITS / 8 * hops[members] / QUEUE_REFILLS
-        worst = int((crowd * each_bytes).argmax())
-        if (needed_bytes := math.ceil(crowd[worst] * each_bytes[worst])) > available_bytes:
+        if table.burst > 1 and len(members):
+            offsets = places[members, None] - places[members]
+            near = np.hypot(offsets[..., 0], offsets[..., 1]) <= settings.radio.range_m
+            worst = int((near.sum(axis=1) * hops[members]).argmax())
+            yield _Cluster(table, route(parent, int(members[worst]))[:-1], members[near[worst]])
+
+
+def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
+    """Joining at the base stores nothing in the mesh, so what must fit is one cluster's burst in a queue."""
+    deployment, settings = mesh.deployment, mesh.deployment.settings
+    available_bytes, kinds = (
+        Budget.of(settings.hardware.ram_bytes).relay_bytes,
+        profiles[-1].join.query.tables,
+    )
+    for cluster in _worst_clusters(mesh, profiles, parent):
+        (table, hops, members), needed_bytes = cluster, cluster.queue_bytes(Cadence.of(settings).tick_ms)
+        if table.name in kinds and needed_bytes > available_bytes:
             return Objection(
                 "memory",
-                f"memory: node {deployment.stations[route(parent, members[worst])[-2]].node} would need "
-                f"{needed_bytes:,} bytes of RAM to queue the {crowd[worst]} {table.name} sources around "
-                f"node {deployment.stations[members[worst]].node} at {table.burst} times their usual rate, "
-                f"and has {available_bytes:,}. At most {int(available_bytes // each_bytes[worst])} of those "
-                "sources would fit: narrow the query by a column of nodes.csv",
+                f"memory: node {deployment.stations[hops[-1]].node} would need "
+                f"{needed_bytes:,} bytes of RAM to queue the {len(members)} {table.name} sources around "
+                f"node {deployment.stations[hops[0]].node} at {table.burst} times their usual rate, "
+                f"and has {available_bytes:,}. At most {len(members) * available_bytes // needed_bytes} "
+                "of those sources would fit: narrow the query by a column of nodes.csv",
             )
     return None
 

@@ -30,6 +30,7 @@ SCATTERED_COST = 1.5  # readings picked out of a series take this many times the
 SLOT_BYTES = 2
 STATICS_BYTES = 6  # a position, and one more column
 SLOW_WAVE = 1.1  # times what was expected: a cell must be in time in nearly every round
+STALL_FRAMES = 5  # for a train that waits to have its gaps filled
 REASSEMBLY_FILLS = 1.5  # not all of an operand's packets are partly received at the same moment
 FETCH_SHARE = 0.25  # of the deadline
 REMINDERS = 2  # that a hub may have to send before every member has answered
@@ -152,7 +153,7 @@ class Operands:
         cadence, per_frame = Cadence.of(settings), frame_bits(settings.radio)
         crossings = 1 if cell.shape == Shape.REGION else len(cell.holders) - 1
         store_ms, route_ms = (
-            cadence.patience_ms(0)
+            STALL_FRAMES * cadence.frame_ms
             + SLOW_WAVE * wave_ms(mesh, parent, bits, busy_ms[side])
             + crossings * cadence.frame_ms * (2 + bits.sum() / per_frame / 2)
             for side, bits in enumerate(self._whole_bits(cell))
