@@ -56,8 +56,10 @@ is a cluster's burst times its hops, over the queue:
 |---|---|---|
 | 14 | 1 | 0 |
 | 12 | 0 | 2 |
-| 10 (chosen) | 0 | 7 |
+| 10 | 0 | 7 |
 
-A case at 11.3 reported in the last second, so 12 would have been luck. Even so, fresh seeds (3,009, and 3 of 300
-from 610,000) were late below or near that limit. Each burst had begun in a 60-second round, and 3,009 dropped
-nothing at all. So rounds also stay short if a long one of a cluster's burst would outgrow the air or the queues.
+Even so, fresh seeds (3,009, and 3 of 300 from 610,000) were late near 10 or below. Each burst had begun in a
+60-second round, and 3,009 dropped nothing at all. So rounds also stay short if a long one of a cluster's burst
+would outgrow the air or the queues. The last two late cases had sources that needed several asks for one round,
+since an answer was held to a third of the queue before borrowing. With that mended, none of 900 cases was late,
+up to 16.4. The limit is 13: few cases lie above it, so it marks the end of what was tried more than a cliff.

@@ -123,7 +123,7 @@ def test_so_are_they_if_a_long_round_of_a_burst_would_outgrow_the_queues_or_the_
 
 @pytest.mark.parametrize(("ram_bytes", "admitted"), [(1_280, False), (8_192, True)])
 def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_bytes, admitted):
-    mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=60, hardware=Hardware(ram_bytes=ram_bytes))
+    mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=90, hardware=Hardware(ram_bytes=ram_bytes))
     decision = submit(mesh.running(until_s=1), FLASH_FLOOD)
     assert decision.admitted == admitted
     if not admitted:

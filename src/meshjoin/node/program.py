@@ -11,7 +11,7 @@ from meshjoin.node.cells import Cells
 from meshjoin.node.link import Link
 from meshjoin.node.log import Log
 from meshjoin.node.neighbours import CALL_LIFE_MS, Neighbours
-from meshjoin.node.pools import Memory
+from meshjoin.node.pools import Budget, Memory
 from meshjoin.node.ports import NEVER, Flash
 from meshjoin.node.relay import Relay
 from meshjoin.node.source import Source
@@ -60,7 +60,8 @@ class Node:
         self._relay = Relay(node, self._link, self._neighbours, memory, cadence)
         table = settings.tables.get(station.kind)
         log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
-        self._source = log and Source(log, cadence, self._neighbours.schedule, memory.queue.capacity_bytes)
+        queue_bytes = Budget.of(settings.hardware.ram_bytes).relay_bytes
+        self._source = log and Source(log, cadence, self._neighbours.schedule, queue_bytes)
         self._cells = Cells(node, log, self._relay, memory, cadence)
         self._slot: int | None = None
         # Orders may overtake each other. One issued before these times is out of date.

@@ -30,7 +30,7 @@ STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather,
 COLLECTING_SHARE = 0.7  # of a tick. Beyond it, rounds began to miss their deadlines
 ONSET_SHARE = 0.6  # of the time to the deadline: when weather sets in, its first round has to be asked for
 BURST_VALUE_BITS = 5
-QUEUE_REFILLS = 10  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
+QUEUE_REFILLS = 13  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
 
 class Objection(NamedTuple):
