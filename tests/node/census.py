@@ -21,6 +21,7 @@ CHARGED_TO = {
     "Neighbours._table": "neighbours",
     "Seal._latest": "neighbours",
     "Relay.roll": "neighbours",
+    "Trust._expected": "neighbours",
     "Relay._repliers": "neighbours",
     "Assembly._partials": "reassembly",
     "Link._flows": "queue",

@@ -91,7 +91,7 @@ class Courier:
             if now_ms >= sent.expires_ms + LONGEST_EXTRA_WAIT_MS * (sent.route[0] in flowing):
                 del self._sent[station]
                 muster.swallowed[sent.route] |= sent.order.wants_reply
-                muster.failed[station] |= sent.order.wants_reply
+                muster.setbacks[station] += sent.order.wants_reply
 
     def answered(self, now_ms: int, station: int, by_its_route: bool) -> None:
         """`by_its_route` is false for an answer that took a detour."""
@@ -110,7 +110,7 @@ class Courier:
     def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
         """Nothing that was to go through this station has got there. True if any was sent in this round."""
         behind = {target: sent for target, sent in self._sent.items() if station in sent.route}
-        muster.failed[list(behind)] = True
+        muster.setbacks[list(behind)] += 2
         for target in behind:
             self._rollout.repeat(target, self._sent.pop(target).order)
         return any(sent.issued_ms >= muster.end_ms for sent in behind.values())
@@ -149,7 +149,7 @@ class Courier:
         self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
         trip_ms = self._round_trip_ms(orders, routes, bits, packet_bits)
         if urgent and deadline_ms is not None:  # leave time for another try
-            trip_ms = min(trip_ms, max(trip_ms // 3, (deadline_ms - self._air_free_ms) // 4))
+            trip_ms = min(trip_ms, max(trip_ms // 3, (deadline_ms - self._air_free_ms) * 2 // 5))
         expires_ms = min(self._air_free_ms + trip_ms, now_ms + LONGEST_WAIT_MS)
         for station, order in orders.items():
             self._sent[station] = _Sent(

@@ -55,7 +55,7 @@ class Intake:
                 self._take_sifted(now_ms, station, fact)
             case Claim():
                 self._take_claim(now_ms, station, fact, muster)
-                if lane == Lane.ROUND and fact.topic.end_ms == muster.end_ms:
+                if lane in (Lane.ROUND, Lane.TREE) and fact.topic.end_ms == muster.end_ms:
                     muster.by_tree[station], muster.took_ms = True, now_ms - muster.end_ms
             case Logged() | Bounded() | Hole():
                 self._take_answer(station, fact, muster)

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from meshjoin.node.roll import Roll
 from meshjoin.wire.cadence import Cadence
 
 QUIET_MS = 700  # with no frame for this long, the air has emptied
@@ -30,11 +29,12 @@ class Muster:
         self.took_ms = 0  # until its last claim came up the tree, even if that was after collecting
         self.due = due
         self.collecting = True
+        self.has_insisted = False
         self.spoke = np.zeros(len(due), bool)
         self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
         self.by_tree = np.zeros(len(due), bool)  # its claim came up the planned tree
         self.asked = np.zeros(len(due), bool)
-        self.failed = np.zeros(len(due), bool)  # an ask for it has met a dead end, or was never answered
+        self.setbacks = np.zeros(len(due), int)  # of asks for it: one for no answer, two for a dead end
         self.swallowed = np.zeros(len(due), bool)  # on the route of an ask that was never answered
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))
@@ -48,7 +48,7 @@ class Muster:
     def is_over(
         self,
         now_ms: int,
-        roll: Roll,
+        roll_ms: int,
         last_frame_ms: int,
         doubted: np.ndarray,
         sites_close_ms: int,
@@ -64,7 +64,7 @@ class Muster:
             return True
         wait_ms = max(
             min(sites_close_ms + self._expected_ms, max(sites_overdue_ms, self._expected_ms)),
-            (roll.patience_ms + LAST_HOP_MS) * bool(roll.awaited),
+            roll_ms and roll_ms + LAST_HOP_MS,
         )
-        quiet_ms = LONG_QUIET_MS if silent >= MANY_SILENT else QUIET_MS * (2 if roll.awaited else 1)
+        quiet_ms = LONG_QUIET_MS if silent >= MANY_SILENT else QUIET_MS * (2 if roll_ms else 1)
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + quiet_ms)

@@ -25,6 +25,7 @@ from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
 from meshjoin.node.roll import Roll
+from meshjoin.node.trust import Trust
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.wire import packet
@@ -64,6 +65,7 @@ class Base:
         self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
         self._roll = Roll(memory.neighbours, cadence)
+        self._trust = Trust(self._link, self._neighbours, cadence, memory.neighbours)
         self._store = store = Store(store_path, durable)
         self._catalogue = Catalogue(deployment, store)
         self.steering = steering = Steering(deployment, store, self._catalogue, Strategy(strategy))
@@ -104,6 +106,8 @@ class Base:
             self._link.on_timer(now_ms)
         if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
             self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
+        if self._trust.wake_at_ms <= now_ms:
+            self._trust.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
             if now_ms - self._step_at_ms > FROZEN_MS:
                 self.reporter.back_ms = self._listening_ms = now_ms
@@ -128,23 +132,33 @@ class Base:
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         if self._link.on_sent(now_ms, dst, acked):
+            self._enrol(now_ms, dst, None)
             self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], True, self._muster)
             self._live_news = self._old_news = True
         self._rearm()
 
     def _rearm(self) -> None:
-        self.wake_at_ms = min(self._step_at_ms, self._neighbours.wake_at_ms, self._link.wake_at_ms)
+        self.wake_at_ms = min(
+            self._step_at_ms, self._neighbours.wake_at_ms, self._link.wake_at_ms, self._trust.wake_at_ms
+        )
 
     def _on_message(self, now_ms: int, src: int, message: Message) -> None:
         if isinstance(message, Beacon):
             self._neighbours.on_beacon(now_ms, src, message)
         elif isinstance(message, Enrol):
-            self._roll.enrol(src, message.height)
+            self._enrol(now_ms, src, message.height)
         elif isinstance(message, Bundle):
             self._on_bundle(now_ms, src, message)
 
+    def _enrol(self, now_ms: int, child: int, height: int | None) -> None:
+        self._roll.enrol(child, height)
+        if height is None:
+            self._trust.release(now_ms, child, for_good=True)
+            self._roll.awaited.pop(child, 0)
+
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
+            self._trust.heard(now_ms, src, bundle)
             self._roll.heard(src, bundle.height, bundle.last, now_ms - bundle.topic.end_ms)
         if bundle.lane == Lane.DETOUR:
             self._rallies.note_answer(now_ms)
@@ -187,7 +201,12 @@ class Base:
         steering, muster, reach = self.steering, self._muster, self.steering.reach
         sites_ms = steering.siting.awaited_ms(muster.end_ms, reach.doubted)
         overdue_ms = steering.siting.overdue_ms(muster.end_ms)
-        if not muster.is_over(now_ms, self._roll, self._last_frame_ms, reach.away, sites_ms, overdue_ms):
+        roll, patience_ms = self._roll, self._roll.patience_ms(self._trust.is_in_use(now_ms))
+        if now_ms >= muster.end_ms + patience_ms and not muster.has_insisted:
+            self._trust.insist(now_ms, roll.awaited)
+            muster.has_insisted = True
+        roll_ms = (patience_ms + roll.grace_ms) * bool(roll.awaited)
+        if not muster.is_over(now_ms, roll_ms, self._last_frame_ms, reach.away, sites_ms, overdue_ms):
             return
         muster.collecting = False
         self._rallies.after_collecting(now_ms, muster)

@@ -96,7 +96,7 @@ class Rallies:
         elif is_first and len(absent) >= MANY_ABSENT:
             self._call(now_ms, self._ask(needs, absent, muster), absent, census=False)
         elif deadline_ms and self._is_last_chance(now_ms, deadline_ms):
-            is_failing = (muster.failed | reach.away) & ~reach.still_down
+            is_failing = ((muster.setbacks >= 2) | reach.absent) & ~reach.likely_down
             failing = [station for station in wanted if is_failing[station]]
             if failing:
                 self._last_chance_ms = deadline_ms

@@ -80,9 +80,10 @@ class Reach:
         return self.doubted | self.absent
 
     @property
-    def still_down(self) -> np.ndarray:
-        """Those that were down before, and have failed again in this round."""
-        return np.isin(np.arange(len(self._evidence)), self.down) & (self._evidence > 0)
+    def likely_down(self) -> np.ndarray:
+        """Those that have failed a good link in this round, or any link if they were down before."""
+        was_down = np.isin(np.arange(len(self._evidence)), self.down)
+        return self._evidence > np.where(was_down, 0, PROOF_WHEN_DOWN_BEFORE)
 
     def begin_round(self, end_ms: int) -> None:
         self._round_end_ms, self._out_of_reach = end_ms, None

@@ -54,6 +54,12 @@ class Assembly:
         partial = self._partials.get(_key(frame, opened))
         return bool(partial and opened.payload[0] != GAP_LIST and _number(opened) not in partial.parts)
 
+    def is_repairing(self, now_ms: int, src: int) -> bool:
+        return any(
+            key[0] == src and partial.total and now_ms < partial.ended_ms + self._repair_wait_ms
+            for key, partial in self._partials.items()
+        )
+
     def add(self, now_ms: int, frame: Frame, opened: Opened) -> tuple[list[bytes], bytes | None]:
         """The packets that are ready, and a gap list to send back if one is needed."""
         header, part = opened.payload[0], opened.payload[HEADER_BYTES:]
@@ -65,7 +71,7 @@ class Assembly:
         gap_list = None
         if header & LAST:
             partial.total, partial.ended_ms = _number(opened) + 1, now_ms
-        if frame.wants_ack:
+        if frame.wants_ack or header & LAST:
             lacking = sum(1 << number for number in range(partial.total) if number not in partial.parts)
             if lacking and frame.dst != BROADCAST:
                 gap_list = name_of(key[2]).to_bytes(NAME_BYTES) + lacking.to_bytes(

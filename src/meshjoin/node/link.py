@@ -24,7 +24,7 @@ is found in under a second."""
 
 MORE_TRIES = 24  # in bursty air, on a poor link, and for a gap list, whose loss nobody would learn of
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
-GAP_LIST_WAIT_MS = 8_000  # if there is room, a train is kept so long in case part of it is asked for
+GAP_LIST_WAIT_MS = 10_000  # if there is room, a train is kept so long in case part of it is asked for
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 _FLOW_BYTES = 16  # kept with each flow, besides the frame in flight
 
@@ -35,6 +35,9 @@ class _Packet:
     data: bytes
     expires_ms: int
     is_gap_list: bool = False
+    wants_ack: bool = True
+    on_trust: bool = False  # kept, in case the receiver asks for it
+    is_overtaken: bool = False
     counter: int | None = None  # of its first frame, once it has been sealed
     numbers: list[int] = field(default_factory=list)  # of the frames to send
 
@@ -74,10 +77,33 @@ class Link:
         self._flows: dict[int, _Flow] = {}
         self._kept: deque[tuple[int, _Packet]] = deque()  # trains that have been sent, and until when
 
-    def send(self, now_ms: int, dst: int, data: bytes) -> bool:
-        """False if there is no room for it."""
-        fits = len(data) <= MAX_FRAMES * self.room_bytes
-        return fits and self._queue(now_ms, _Packet(dst, data, now_ms + PACKET_LIFE_MS), first=False)
+    def send(self, now_ms: int, dst: int, data: bytes, once: bool = False, on_trust: bool = False) -> bool:
+        """False if there is no room for it. Sent `once` or `on_trust`, it asks for no acknowledgement."""
+        on_trust &= 4 * len(data) < self._pool.capacity_bytes  # or it might not be kept
+        packet = _Packet(
+            dst, data, now_ms + PACKET_LIFE_MS, wants_ack=not (once or on_trust), on_trust=on_trust
+        )
+        return len(data) <= MAX_FRAMES * self.room_bytes and self._queue(now_ms, packet, first=False)
+
+    def repeat_trusted(self, now_ms: int, dst: int, until_acknowledged: bool) -> bool:
+        """Sends what has lately gone on trust again. False if there is none.
+
+        Its last frame is enough, unless later frames have moved the receiver's replay filter past it.
+        """
+        flow = self._flows.get(dst)
+        kept = [packet for until_ms, packet in self._kept if now_ms < until_ms]
+        trusted = [p for p in (*kept, *(flow.packets if flow else ())) if p.on_trust and p.dst == dst]
+        if trusted and (until_acknowledged or not flow):
+            packet = trusted[-1]
+            again = _Packet(dst, packet.data, packet.expires_ms, wants_ack=until_acknowledged)
+            if packet.counter is not None and not packet.is_overtaken:
+                again.counter, again.numbers = packet.counter, packet.numbers[-1:]
+            self._queue(now_ms, again, first=False)
+        return bool(trusted)
+
+    def is_receiving_from(self, now_ms: int, src: int) -> bool:
+        """Whether a packet of its has ended with gaps that are still being filled."""
+        return self._assembly.is_repairing(now_ms, src)
 
     def is_sending_to(self, dst: int) -> bool:
         return dst in self._flows
@@ -91,7 +117,7 @@ class Link:
         if flow.with_radio:
             return []
         given_up = []
-        if acked or dst == BROADCAST:
+        if acked or dst == BROADCAST or not flow.packets[0].wants_ack:
             self._finish(now_ms, flow.packets.popleft())
         elif flow.tries < self._most_tries(flow.packets[0]):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
@@ -160,12 +186,12 @@ class Link:
             if packet.dst == dst and packet.counter is not None and name_of(packet.counter) == name:
                 again = [number for number in numbers if number * self.room_bytes < len(packet.data)]
                 if again and not packet.is_gap_list:  # under another header, it would reuse its nonce
-                    copy = _Packet(dst, packet.data, packet.expires_ms, False, packet.counter, again)
+                    copy = _Packet(dst, packet.data, packet.expires_ms, counter=packet.counter, numbers=again)
                     self._queue(now_ms, copy, first=True)
                 return
 
     def _finish(self, now_ms: int, packet: _Packet) -> None:
-        if len(packet.data) > self.room_bytes and packet.dst != BROADCAST:
+        if packet.on_trust or (len(packet.data) > self.room_bytes and packet.dst != BROADCAST):
             self._kept.append((now_ms + GAP_LIST_WAIT_MS, packet))
         else:
             self._release(packet)
@@ -189,9 +215,12 @@ class Link:
         packet = flow.packets[0]
         if packet.counter is None:
             packet.numbers = list(range(-(-len(packet.data) // self.room_bytes)))
+            for _, earlier in self._kept:
+                earlier.is_overtaken |= earlier.dst == dst
             packet.counter = self._seal.reserve(now_ms, len(packet.numbers))
         self.outbox += [
-            self._frame(packet, number, number == packet.numbers[-1]) for number in packet.numbers
+            self._frame(packet, number, packet.wants_ack and number == packet.numbers[-1])
+            for number in packet.numbers
         ]
         flow.frame, flow.with_radio, flow.tries = self.outbox[-1], len(packet.numbers), 1
 

@@ -35,6 +35,7 @@ CALL_LIFE_MS = 20_000
 BLOCK_MS = 15_000  # a neighbour that failed is left alone for the rest of the round's traffic
 SECOND_CHANCE_MS = 2_500  # unless it is the only way on
 POOR_LINK = QUALITY_STEPS * 11 // 16
+FEEBLE_LINK = QUALITY_STEPS * 9 // 16
 REPORTED_NEIGHBOURS = 28
 ALWAYS_REPORTED = 6
 WORTH_REPORTING = QUALITY_STEPS * 3 // 8
@@ -150,6 +151,9 @@ class Neighbours:
 
     def is_poor(self, node: int) -> bool:
         return node in self._table and self._table[node].heard <= POOR_LINK
+
+    def is_feeble(self, node: int) -> bool:
+        return node not in self._table or self._table[node].heard <= FEEBLE_LINK
 
     def is_nearer(self, node: int) -> bool:
         return node in self._table and self._table[node].cost < self.cost

@@ -32,6 +32,7 @@ from meshjoin.wire.messages import (
     Installed,
     Lane,
     Order,
+    Prod,
 )
 from meshjoin.wire.slots import is_in
 
@@ -110,6 +111,9 @@ class Node:
         messages = [packet.decode(data, now_ms, self._cadence) for data in given_up]
         if any(isinstance(message, Dispatch) for message in messages):
             self._relay.add_reply(now_ms, dst, [Broken(self._node, dst, downward=True)], 0, last=True)
+        if any(isinstance(message, Prod) for message in messages):
+            self._relay.post(now_ms, Lane.TREE, [Broken(self._node, dst, downward=False)])
+            self._relay.enrol(now_ms, dst, None)
         self._relay.on_undeliverable(now_ms, dst, [m for m in messages if isinstance(m, Bundle)])
         self._rearm()
 
@@ -187,8 +191,10 @@ class Node:
             if isinstance(message, Beacon):
                 self._on_beacon(now_ms, src, message)
             elif isinstance(message, Enrol):
-                self._relay.roll.enrol(src, message.height)
+                self._relay.enrol(now_ms, src, message.height)
                 self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
+            elif isinstance(message, Prod):
+                self._on_prod(now_ms, src, message)
             elif isinstance(message, Bundle):
                 self._on_bundle(now_ms, src, message)
             else:
@@ -196,6 +202,11 @@ class Node:
         except Malformed:
             self._link.rejected_frames += 1
         self._rearm()
+
+    def _on_prod(self, now_ms: int, src: int, prod: Prod) -> None:
+        self._relay.trust.on_prod(now_ms, src, prod)
+        if prod.insists and src != self._enrolled_with:
+            self._link.send(now_ms, src, packet.encode(Enrol(None), now_ms, self._cadence))
 
     def _on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
         rally_s = self._neighbours.rally_s

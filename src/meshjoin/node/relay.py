@@ -13,6 +13,7 @@ from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
 from meshjoin.node.roll import Roll
+from meshjoin.node.trust import Trust
 from meshjoin.wire import packet
 from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
 from meshjoin.wire.messages import Broken, Bundle, Claim, Fact, Lane, Topic
@@ -39,6 +40,7 @@ class _Waiting:
     size_bytes: int = 0
     height: int = 0
     climbs: int = 0
+    has_insisted: bool = False
 
 
 class Relay:
@@ -55,6 +57,7 @@ class Relay:
         self._cadence = cadence
         self._waiting: dict[Key, _Waiting] = {}
         self.roll = Roll(memory.neighbours, cadence)
+        self.trust = Trust(link, neighbours, cadence, memory.neighbours)
         self._rolls = {(0, 0): self.roll}  # by cell and side
         self._toward_site: dict[int, int] = {}
         self._repliers: set[int] = set()
@@ -67,7 +70,10 @@ class Relay:
         }
 
     def post(self, now_ms: int, lane: Lane, facts: list[Fact], height: int = 0, climbs: int = 0) -> None:
-        """Sends facts in a lane that waits for nobody."""
+        """Sends facts in a lane that waits for nobody. Up the tree, they ride with a round that waits."""
+        if lane == Lane.TREE and (wave := self._round()):
+            self._add(now_ms, wave, facts, 0, 0)
+            return
         surveying = lane == Lane.DETOUR and self.parent is None and now_ms < self._cadence.hellos_until_ms
         waiting = self._add(now_ms, (lane, None), facts, height, HELLO_HOLD_MS if surveying else HOLD_MS)
         if waiting:
@@ -81,12 +87,20 @@ class Relay:
         roll = self._rolls[topic.cell, topic.side]
         late = topic.end_ms <= roll.end_ms and (bundle.lane, topic) not in self._waiting
         roll.begin(topic.end_ms)
+        if src is not None and not topic.cell and topic.end_ms == roll.end_ms:
+            self.trust.heard(now_ms, src, bundle)
         if src is not None and topic.end_ms == roll.end_ms:
             roll.heard(src, bundle.height, bundle.last, now_ms - topic.end_ms - delay_ms)
         height = 0 if src is None else bundle.height + 1
+        if late and not topic.cell:  # as part of the wave, it would be taken for this node's last word
+            self.post(now_ms, Lane.TREE, bundle.facts, height)
+            return
         waiting = self._add(now_ms, (bundle.lane, topic), bundle.facts, height, HOLD_MS)
         if waiting and not late:
-            limit_ms = topic.end_ms + delay_ms + roll.patience_ms
+            limit_ms = (
+                topic.end_ms + delay_ms + roll.patience_ms(not topic.cell and self.trust.is_in_use(now_ms))
+            )
+            limit_ms = waiting.due_ms if waiting.has_insisted else limit_ms
             waiting.due_ms = max(limit_ms, waiting.since_ms + HOLD_MS) if roll.awaited else now_ms
         self._rearm()
 
@@ -118,6 +132,7 @@ class Relay:
         self._rearm()
 
     def on_undeliverable(self, now_ms: int, dst: int, bundles: list[Bundle]) -> None:
+        self.trust.on_failure()
         news: list[Fact] = [] if dst == BASE else [Broken(self._node, dst, downward=False)]
         for bundle in bundles:
             if bundle.lane == Lane.SITE and news:
@@ -127,12 +142,23 @@ class Relay:
                 self.post(now_ms, Lane.DETOUR, bundle.facts + news * planned, bundle.height, bundle.climbs)
             news = []
 
+    def enrol(self, now_ms: int, child: int, height: int | None) -> None:
+        """With no height, the child has nothing to say, or is gone."""
+        self.roll.enrol(child, height)
+        if height is None:
+            self.trust.release(now_ms, child, for_good=True)
+            if self.roll.awaited.pop(child, 0) and not self.roll.awaited and (wave := self._round()):
+                self._waiting[wave].due_ms = now_ms
+        self._rearm()
+
     def on_new_route(self, now_ms: int) -> None:
         if waiting := self._waiting.get((Lane.DETOUR, None)):
             waiting.climbs, waiting.height, waiting.due_ms = 0, 0, min(waiting.due_ms, now_ms + HOLD_MS)
             self._rearm()
 
     def on_timer(self, now_ms: int) -> None:
+        if self.trust.wake_at_ms <= now_ms:
+            self.trust.on_timer(now_ms)
         while due := [key for key, waiting in self._waiting.items() if waiting.due_ms <= now_ms]:
             self._flush(now_ms, due[0])
         self._rearm()
@@ -141,10 +167,17 @@ class Relay:
         """Sends a bundle at once, in as many packets as it needs."""
         facts = bundle.facts
         while True:
-            data, facts = self._cut(now_ms, bundle._replace(facts=facts))
+            whole = bundle._replace(facts=facts)
+            data, facts = self._cut(now_ms, whole)
+            if not facts and bundle.lane == Lane.ROUND:
+                self.trust.send(now_ms, dst, whole)
+                return
             self._link.send(now_ms, dst, data)
             if not facts:
                 return
+
+    def _round(self) -> Key | None:
+        return next((key for key in self._waiting if key[0] == Lane.ROUND), None)
 
     def _add(self, now_ms: int, key: Key, facts: list[Fact], height: int, hold_ms: int) -> _Waiting | None:
         pool, waiting = self._memory.queue, self._waiting.get(key)
@@ -183,6 +216,11 @@ class Relay:
     def _flush(self, now_ms: int, key: Key) -> None:
         lane, topic = key
         waiting = self._waiting[key]
+        if lane == Lane.ROUND and self.roll.awaited and not waiting.has_insisted:
+            # Stragglers cost a packet of their own at every hop, so a child that is alive gets more time.
+            self.trust.insist(now_ms, self.roll.awaited)
+            waiting.due_ms, waiting.has_insisted = now_ms + self.roll.grace_ms, True
+            return
         dst = self._next_hop(now_ms, key, waiting)
         if dst is None and lane == Lane.DETOUR and now_ms - waiting.since_ms < NO_ROUTE_HOLD_MS:
             # By the time there is a route again, news of broken links would only mislead.
@@ -237,6 +275,7 @@ class Relay:
 
     def _rearm(self) -> None:
         self.wake_at_ms = min((waiting.due_ms for waiting in self._waiting.values()), default=NEVER)
+        self.wake_at_ms = min(self.wake_at_ms, self.trust.wake_at_ms)
 
 
 def _size_bytes(facts: list[Fact]) -> int:

@@ -30,14 +30,19 @@ class Roll:
     def is_empty(self) -> bool:
         return not self._spoke
 
-    @property
-    def patience_ms(self) -> int:
-        """From the start of the wave."""
+    def patience_ms(self, on_trust: bool) -> int:
+        """From the start of the wave. Where frames go `on_trust`, a loss is not noticed until it is due."""
         cadence, height = self._cadence, self.height
         if self._usual_ms is None:
             return cadence.patience_ms(height)
-        expected_ms = max(SLOWER * self._usual_ms, FRAMES_PER_HOP * height * cadence.frame_ms)
+        due_ms = on_trust * min(cadence.due_ms(height - 1), cadence.latest_due_ms)
+        expected_ms = max(SLOWER * self._usual_ms, FRAMES_PER_HOP * height * cadence.frame_ms, due_ms)
         return min(int(expected_ms) + cadence.patience_ms(0), cadence.patience_ms(2 * height))
+
+    @property
+    def grace_ms(self) -> int:
+        """Beyond that, for children that have shown that they are alive."""
+        return self._cadence.patience_ms(self.height // 2)
 
     def enrol(self, child: int, height: int | None) -> None:
         if height is None:

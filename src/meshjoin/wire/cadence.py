@@ -17,6 +17,8 @@ PACKET_LIFE_MS = 40_000
 
 FIRST_WAIT_FRAMES = 9
 WAIT_FRAMES_PER_HOP = 4
+SLOT_FRAMES = 3.2  # for a hop of a round that is sent on trust, and a prod or two
+LATEST_DUE_SHARE = 0.3  # of a tick
 LONGEST_WAIT_MS = 14_000
 LONGEST_RETRY_PAUSE_MS = 300
 
@@ -51,6 +53,14 @@ class Cadence:
     def patience_ms(self, height: int) -> int:
         """How long to wait for word from so many hops away, before taking it that something has failed."""
         return min((FIRST_WAIT_FRAMES + height * WAIT_FRAMES_PER_HOP) * self.frame_ms, LONGEST_WAIT_MS)
+
+    def due_ms(self, height: int) -> int:
+        """How long after a round's end a node with so many hops below it should have spoken."""
+        return int((height + 1) * SLOT_FRAMES * self.frame_ms)
+
+    @property
+    def latest_due_ms(self) -> int:
+        return int(LATEST_DUE_SHARE * self.tick_ms)
 
     @property
     def hellos_from_ms(self) -> int:

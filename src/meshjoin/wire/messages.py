@@ -52,6 +52,12 @@ class Enrol(NamedTuple):
     height: int | None
 
 
+class Prod(NamedTuple):
+    """To a child: your share of this round was promised, and has not come."""
+
+    insists: bool  # send it, whenever that is, until it is acknowledged
+
+
 class Leg(IntEnum):
     """Where a cell's readings are on their way through its site."""
 
@@ -167,6 +173,7 @@ class Bundle(NamedTuple):
     last: bool = True  # the sender has nothing more for this wave
     height: int = 0  # hops behind it, at most
     climbs: int = 0  # how often a detour has had to turn away from the base
+    promises: bool = False  # the sender's share of the next round will come on trust, or it will say why not
 
 
 class Place(NamedTuple):
@@ -228,4 +235,4 @@ class Dispatch(NamedTuple):
 
 ISSUE_STEP_MS = 100
 
-Message = Beacon | Enrol | Bundle | Dispatch
+Message = Beacon | Enrol | Prod | Bundle | Dispatch

@@ -3,11 +3,11 @@
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.downward import read_ask, read_dispatch, write_ask, write_dispatch
-from meshjoin.wire.messages import Beacon, Bundle, Call, Enrol, Lane, Message
+from meshjoin.wire.messages import Beacon, Bundle, Call, Enrol, Lane, Message, Prod
 from meshjoin.wire.slots import read_runs, write_runs
 from meshjoin.wire.upward import read_bundle, write_bundle
 
-_DISPATCH, _BEACON, _ENROL = range(len(Lane), 8)
+_DISPATCH, _BEACON, _ROLL = range(len(Lane), 8)
 
 
 def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
@@ -18,8 +18,13 @@ def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
     elif isinstance(message, Beacon):
         out.put(_BEACON, 3)
         _write_beacon(out, message, cadence)
+    elif isinstance(message, Prod):
+        out.put(_ROLL, 3)
+        out.flag(True)
+        out.flag(message.insists)
     elif isinstance(message, Enrol):
-        out.put(_ENROL, 3)
+        out.put(_ROLL, 3)
+        out.flag(False)
         out.golomb(0 if message.height is None else message.height + 1, 2)
     else:
         out.put(_DISPATCH, 3)
@@ -37,6 +42,8 @@ def decode(packet: bytes, now_ms: int, cadence: Cadence) -> Message:
         return read_dispatch(source, now_ms, cadence)
     if kind == _BEACON:
         return _read_beacon(source, cadence)
+    if source.flag():
+        return Prod(source.flag())
     code = source.golomb(2)
     return Enrol(code - 1 if code else None)
 

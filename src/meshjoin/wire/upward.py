@@ -24,6 +24,8 @@ def write_bundle(out: BitWriter, bundle: Bundle, now_ms: int, cadence: Cadence) 
     out.golomb(bundle.height, 2)
     if bundle.lane == Lane.DETOUR:
         out.golomb(bundle.climbs)
+    if bundle.lane == Lane.ROUND:
+        out.flag(bundle.promises)
     sections: dict[Topic, dict[int, Claim]] = {bundle.topic: {}} if bundle.topic else {}
     notes: list[Note] = []
     for fact in bundle.facts:
@@ -46,13 +48,14 @@ def write_bundle(out: BitWriter, bundle: Bundle, now_ms: int, cadence: Cadence) 
 def read_bundle(source: BitReader, lane: Lane, now_ms: int, cadence: Cadence) -> Bundle:
     last, height = source.flag(), source.golomb(2)
     climbs = source.golomb() if lane == Lane.DETOUR else 0
+    promises = lane == Lane.ROUND and source.flag()
     facts: list[Fact] = []
     topic = _read_section(source, facts, now_ms, cadence) if lane in _WAVES else None
     if source.flag():
         for _ in range(source.golomb()):
             _read_section(source, facts, now_ms, cadence)
         facts += read_notes(source, _read_tick(source, now_ms, cadence), cadence)
-    return Bundle(lane, facts, topic, last, height, climbs)
+    return Bundle(lane, facts, topic, last, height, climbs, promises)
 
 
 def fact_bits(fact: Fact) -> int:
