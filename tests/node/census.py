@@ -19,12 +19,14 @@ from meshjoin.wire.series import Series
 
 CHARGED_TO = {
     "Neighbours._table": "neighbours",
+    "Neighbours._listed": "neighbours",
     "Seal._latest": "neighbours",
     "Relay.roll": "neighbours",
     "Trust._expected": "neighbours",
     "Relay._repliers": "neighbours",
     "Assembly._partials": "reassembly",
     "Link._flows": "queue",
+    "Rosters._rosters": "queue",
     "Link._kept": "queue",
     "Relay._waiting": "queue",
     "Cells._parts": "duty",

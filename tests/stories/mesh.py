@@ -12,10 +12,10 @@ from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, S
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.node.link import Link
 from meshjoin.node.pools import Memory
+from meshjoin.node.porter import Porter
 from meshjoin.query.statements import statement_name
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
 from meshjoin.verify.verdict import Verdict, verify
-from meshjoin.wire import packet
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import Bundle, Claim
@@ -155,14 +155,15 @@ class Mesh:
 
     def overhear(self) -> list[Claim]:
         """A list that fills with every claim that is sent from now on."""
-        claims, links, settings = [], {}, self.deployment.settings
+        claims, links, porters, settings = [], {}, {}, self.deployment.settings
 
         def on_frame(frame):
             now_ms, ear = self.simulation.now_ms, frame.src if frame.dst == BROADCAST else frame.dst
             if ear not in links:
                 links[ear] = Link(ear, self.simulation.key, settings.radio, Memory(1 << 20), 0)
+                porters[ear] = Porter(links[ear], Memory(1 << 20), Cadence.of(settings), 0)
             for data in links[ear].on_frame(now_ms, frame):
-                message = packet.decode(data, now_ms, Cadence.of(settings))
+                message = porters[ear].read(now_ms, frame.src, data)
                 facts = message.facts if isinstance(message, Bundle) else []
                 claims.extend(fact for fact in facts if isinstance(fact, Claim))
 

@@ -100,6 +100,7 @@ def bundles(draw):
     return m.Bundle(lane, facts, wave, draw(st.booleans()), draw(st.integers(0, 120)), climbs)
 
 
+addresses = ids | st.integers(-30, -1)
 _asks = st.builds(
     lambda ago, ticks, exact: m.Ask(
         ROUND_END_MS - (ago + ticks) * TICK_MS, ROUND_END_MS - ago * TICK_MS, exact
@@ -111,7 +112,9 @@ _asks = st.builds(
 _small = st.integers(0, 300)
 orders = st.builds(
     m.Order,
-    st.none() | st.builds(m.Place, ids, ids, st.booleans()),
+    st.none()
+    | st.builds(m.Place, addresses, ids, st.booleans())
+    | st.builds(m.Place, addresses, st.none(), st.just(False)),
     st.sampled_from([None, m.Watch(None)])
     | st.builds(m.Watch, bands, round_lengths, st.integers(0, m.WATCH_SERIALS - 1)),
     st.none() | _asks,
@@ -120,7 +123,7 @@ orders = st.builds(
 ).filter(any)
 branches = st.recursive(
     st.builds(m.Branch, orders, st.just({})),
-    lambda onward: st.builds(m.Branch, st.none() | orders, st.dictionaries(ids, onward, max_size=3)),
+    lambda onward: st.builds(m.Branch, st.none() | orders, st.dictionaries(addresses, onward, max_size=3)),
     max_leaves=6,
 )
 _issued = st.integers(0, PACKET_LIFE_MS).map(lambda ago: (NOW_MS - ago) // m.ISSUE_STEP_MS * m.ISSUE_STEP_MS)

@@ -16,10 +16,10 @@ from meshjoin.base.parcels import Dispatches, Packer
 from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.node.pools import Budget
-from meshjoin.node.relay import PACKET_FRAMES
+from meshjoin.node.porter import PACKET_FRAMES
 from meshjoin.node.source import ANSWER_BYTES
-from meshjoin.planner.energy import Traffic, frame_bits, full_bits, tree_mj
-from meshjoin.planner.mesh import NO_PARENT, route
+from meshjoin.planner.energy import Traffic, carried_by, frame_bits, full_bits, tree_mj
+from meshjoin.planner.mesh import NO_PARENT, route, sums_to_root
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
 from meshjoin.wire.band import contains
 from meshjoin.wire.cadence import Cadence
@@ -42,6 +42,8 @@ CLAIM_BITS = 25
 FIRST_DENSITY = 0.7  # of the planner's cautious size for a series, until some have been measured
 DENSITY_WEIGHT = 0.05
 MANY_ORDERS = 120  # so many would crowd one cheap route, so they follow the balanced tree
+TRUNKS = 5
+TRUNK_SHARE = 0.4  # of the cost of a hop, for an order that only makes a packet longer
 HIGHEST_PRICE = 16.0
 
 
@@ -62,7 +64,7 @@ class Courier:
         self._rollout = steering.rollout
         self._reach = steering.reach
         self._ledger = ledger
-        self._packer = Packer(deployment)
+        self._packer = Packer(deployment, steering.rollout)
         self._tick_ms = Cadence.of(settings).tick_ms
         self._frame_ms = Cadence.of(settings).frame_ms
         self._tick_bits = full_bits(deployment, self._tick_ms)
@@ -132,7 +134,7 @@ class Courier:
         many, is_light = len(wishes) > MANY_ORDERS, self.has_air_to_spare
         if not is_light and issued_ms < self._issued_ms + BUSY_BATCH_GAP_MS:
             return []  # a trickle of small batches would be mostly routes
-        parent = self._routes(now_ms, wishes, many, muster)
+        parent = self._routes(now_ms, wishes, many, hurry, muster)
         routes = {
             station: route(parent, station)[-2::-1] for station in wishes if parent[station] != NO_PARENT
         }
@@ -251,7 +253,9 @@ class Courier:
         )
         return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
-    def _routes(self, now_ms: int, wishes: dict[int, Order], many: bool, muster: Muster) -> np.ndarray:
+    def _routes(
+        self, now_ms: int, wishes: dict[int, Order], many: bool, hurry: bool, muster: Muster
+    ) -> np.ndarray:
         """A tree down from the base. Where an ask has no route, pings for what bars it join `wishes`."""
         mesh, parent = self._steering.mesh, np.array(self._rollout.parent)
         if many:
@@ -259,18 +263,39 @@ class Courier:
         else:
             # An order that fails costs far more than its retries, so poor links count for more than those.
             cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
-        reach = self._reach
+        reach, trunk = self._reach, np.zeros(mesh.size, bool)
         tree = reach.routes(now_ms, cost, parent, muster)
+        for _ in range(0 if hurry or many else TRUNKS):
+            if not self._share_a_trunk(cost, tree, list(wishes), trunk):
+                break
+            tree = reach.routes(now_ms, cost, parent, muster)
         stranded = [station for station, wish in wishes.items() if wish.ask and tree[station] == NO_PARENT]
         if stranded and not reach.called.any():
             for station in reach.in_the_way_of(now_ms, stranded) - self._awaited().keys():
                 wishes[station] = wishes[station] if wishes.get(station, Order()).ask else Order(ping=True)
         return tree
 
+    def _share_a_trunk(
+        self, cost: np.ndarray, tree: np.ndarray, targets: list[int], trunk: np.ndarray
+    ) -> bool:
+        """Makes the busiest route that is not a trunk yet cheap for the rest: a packet crosses it anyway."""
+        mesh = self._steering.mesh
+        below = carried_by(tree, np.isin(np.arange(mesh.size), targets))
+        open_ = [target for target in targets if not trunk[target] and tree[target] != NO_PARENT]
+        if not open_:
+            return False
+        hops = route(tree, open_[int(sums_to_root(tree, np.sqrt(below) * ~trunk)[open_].argmax())])
+        is_new = np.isin(np.arange(mesh.size), hops) & ~trunk
+        cost[is_new[mesh.dst] & (tree[mesh.dst] == mesh.src)] *= TRUNK_SHARE
+        trunk[hops] = True
+        return True
+
     def _charge(self, now_ms: int, parent: np.ndarray, orders: dict[int, Order], bits: np.ndarray) -> None:
         mesh = self._steering.mesh
         replies = np.isin(
             np.arange(mesh.size), [station for station, order in orders.items() if order.wants_reply]
         )
-        down_mj = tree_mj(mesh, parent, Traffic(bits, bits > 0))
-        self._steering.batteries.charge(now_ms, down_mj + tree_mj(mesh, parent, Traffic(0 * bits, replies)))
+        down_mj = tree_mj(mesh, parent, Traffic(bits, bits > 0), is_round=False)
+        self._steering.batteries.charge(
+            now_ms, down_mj + tree_mj(mesh, parent, Traffic(0 * bits, replies), is_round=False)
+        )

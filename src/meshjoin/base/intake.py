@@ -27,7 +27,7 @@ from meshjoin.wire.messages import (
 )
 from meshjoin.wire.series import Reading, Series
 
-NAMING_BITS = 2
+NAMING_BITS = 1
 UNANCHORED_BITS = 30  # for the first time and value of a series
 
 
@@ -60,6 +60,8 @@ class Intake:
             case Logged() | Bounded() | Hole():
                 self._take_answer(station, fact, muster)
             case Hello():
+                if lane == Lane.REPLY and not fact.surveyed and self._rollout.has_short_addresses(station):
+                    self._courier.broken(now_ms, station, muster)
                 self._steering.on_hello(now_ms, station, fact)
             case Broken() if fact.neighbour in self._index_of:
                 self.take_broken(now_ms, station, self._index_of[fact.neighbour], fact.downward, muster)

@@ -24,11 +24,11 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
+from meshjoin.node.porter import Porter
 from meshjoin.node.roll import Roll
 from meshjoin.node.trust import Trust
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
-from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.frame import BROADCAST, Frame
@@ -65,7 +65,8 @@ class Base:
         self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
         self._roll = Roll(memory.neighbours, cadence)
-        self._trust = Trust(self._link, self._neighbours, cadence, memory.neighbours)
+        self._porter = Porter(self._link, memory, cadence, now_ms)
+        self._trust = Trust(self._link, self._porter, self._neighbours, cadence, memory.neighbours)
         self._store = store = Store(store_path, durable)
         self._catalogue = Catalogue(deployment, store)
         self.steering = steering = Steering(deployment, store, self._catalogue, Strategy(strategy))
@@ -105,7 +106,7 @@ class Base:
         if self._link.wake_at_ms <= now_ms:
             self._link.on_timer(now_ms)
         if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
-            self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
+            self._porter.send(now_ms, BROADCAST, beacon)
         if self._trust.wake_at_ms <= now_ms:
             self._trust.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
@@ -125,7 +126,7 @@ class Base:
         self.steering.reach.heard(now_ms, self._deployment.index_of[frame.src])
         for data in packets:
             try:
-                self._on_message(now_ms, frame.src, packet.decode(data, now_ms, self._cadence))
+                self._on_message(now_ms, frame.src, self._porter.read(now_ms, frame.src, data))
             except Malformed:
                 self._link.rejected_frames += 1
         self._rearm()
@@ -142,7 +143,7 @@ class Base:
             self._step_at_ms, self._neighbours.wake_at_ms, self._link.wake_at_ms, self._trust.wake_at_ms
         )
 
-    def _on_message(self, now_ms: int, src: int, message: Message) -> None:
+    def _on_message(self, now_ms: int, src: int, message: Message | None) -> None:
         if isinstance(message, Beacon):
             self._neighbours.on_beacon(now_ms, src, message)
         elif isinstance(message, Enrol):
@@ -265,7 +266,7 @@ class Base:
         if dispatches:
             self.steering.rollout.save()
         for node, dispatch in dispatches:
-            self._link.send(now_ms, node, packet.encode(dispatch, now_ms, self._cadence))
+            self._porter.send(now_ms, node, dispatch)
 
     def _spare_needs(self, now_ms: int) -> Needs:
         """What may follow in a revision: the rest of the live windows' needs, and those of older ones."""

@@ -13,7 +13,7 @@ from meshjoin.node.pools import Budget
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import DutyPart, Hello, Order, Place, Watch
+from meshjoin.wire.messages import Address, DutyPart, Hello, Order, Place, Watch
 
 DUTY_PART_BYTES = 150
 
@@ -43,6 +43,10 @@ class Rollout:
         }
         self.uninstalled: set[int] = set()
         self._places_due = set(saved.get("places_due", ()))
+        self._slots_due = set(self._places_due)  # those of them that may not know their slot
+        self._rebooted = set(
+            saved.get("rebooted", ())
+        )  # since the survey, so their hello means nothing to them
         self._watches_due = set(saved.get("watches_due", ()))
         self._waking: set[int] = set()  # silent until their watch is sent
         self._next_part: dict[int, int] = {}
@@ -72,14 +76,27 @@ class Rollout:
 
     def commission(self, slots: list[int]) -> None:
         self.slots, self.station_of = slots, {slot: station for station, slot in enumerate(slots)}
+        self._slots_due = set(range(len(slots)))
 
     def add_hello(self, station: int, hello: Hello) -> bool:
         """True if it tells us something new about the links."""
         known = self.hellos.get(station)
+        if not hello.surveyed and station not in self._rebooted:
+            self._rebooted.add(station)
+            self._unsaved = True
         if known and known.surveyed and not hello.surveyed:
             return False
         self.hellos[station], self._unsaved_hellos = hello, True
         return known is None or known.neighbours != hello.neighbours
+
+    def has_short_addresses(self, station: int) -> bool:
+        return station in self.hellos and station not in self._rebooted
+
+    def address(self, station: int, neighbour: int) -> Address:
+        """By which `station` knows `neighbour`."""
+        node = self._deployment.stations[neighbour].node
+        listed = sorted(dict(self.hellos[station].neighbours)) if self.has_short_addresses(station) else []
+        return ~listed.index(node) if node in listed else node
 
     def set_parents(self, parent: list[int]) -> None:
         moved = {
@@ -112,6 +129,7 @@ class Rollout:
 
     def repeat_place(self, station: int) -> None:
         self._places_due.add(station)
+        self._slots_due.add(station)
 
     def repeat_watch(self, station: int) -> None:
         self._watches_due.add(station)
@@ -134,8 +152,10 @@ class Rollout:
         """All that this station is owed, but only one part of a duty."""
         place = watch = duty = None
         if station in self._places_due and self.parent[station] != NO_PARENT:
-            parent = self._deployment.stations[self.parent[station]].node
-            place = Place(self.slots[station], parent, introduce=station not in self.hellos)
+            place = Place(self.address(station, self.parent[station]))
+            if station in self._slots_due or station not in self.hellos:
+                place = place._replace(slot=self.slots[station], introduce=station not in self.hellos)
+            self._slots_due.discard(station)
         if station in self._watches_due:
             band, self.watch_sent_ms[station] = self.bands[station], now_ms
             watch = Watch(None) if band is None else Watch(band, self.round_ms, self.watches[station].serial)
@@ -153,7 +173,11 @@ class Rollout:
         if self._unsaved:
             plan = {name: getattr(self, name) for name in ("round_ms", "slots", "parent", "bands", "serial")}
             due = {"places_due": sorted(self._places_due), "watches_due": sorted(self._watches_due)}
-            held = {"watches": [watches.state for watches in self.watches], "on_duty": sorted(self.duties)}
+            held = {
+                "watches": [watches.state for watches in self.watches],
+                "on_duty": sorted(self.duties),
+                "rebooted": sorted(self._rebooted),
+            }
             self._store.put_state("plan", plan | due | held)
         self._unsaved = self._unsaved_hellos = False
 

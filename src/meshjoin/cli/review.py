@@ -68,11 +68,10 @@ def trace(
     from meshjoin.review.played import scenario_folder
     from meshjoin.review.wiretap import Role, Wiretap, frame_log
     from meshjoin.scenario.manifest import read_manifest
-    from meshjoin.wire.cadence import PACKET_LIFE_MS
 
     settings = read_manifest(scenario_folder(run, scenario) / "scenario.toml").settings
     from_us, nodes = round(from_s * 1e6), set(node or ())
-    log = frame_log(run, from_us - PACKET_LIFE_MS * 1000, None if to_s is None else round(to_s * 1e6))
+    log = frame_log(run, None if to_s is None else round(to_s * 1e6))
     for tapped in Wiretap(run, settings).read(log):
         concerned = not nodes or nodes.intersection([tapped.frame.src, tapped.frame.dst, *tapped.heard])
         if concerned and tapped.start_us >= from_us and (acks or tapped.role != Role.ACK):

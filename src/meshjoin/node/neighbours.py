@@ -17,7 +17,7 @@ from random import Random
 from meshjoin.deployment import BASE
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Call, Hello
+from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Address, Beacon, Call, Hello
 from meshjoin.wire.schedule import Schedule
 
 PERFECT_LINK_COST = 8
@@ -73,6 +73,7 @@ class Neighbours:
         self._cadence = cadence
         self._random = random
         self._table: dict[int, _Neighbour] = {}
+        self._listed: tuple[tuple[int, int], ...] = ()
         self._surveyed = now_ms < cadence.survey_ms // QUALITY_STEPS
         self._survey_beacons = QUALITY_STEPS if self._surveyed else 0
         self._route_beacons = ROUTE_BEACONS + 1 if node == BASE else 0
@@ -179,7 +180,16 @@ class Neighbours:
         ]
         return min(choices)[1] if choices else None
 
+    def node_at(self, address: Address) -> int | None:
+        """None if it rests on a hello from before this node rebooted."""
+        if address >= 0:
+            return address
+        return self._listed[~address][0] if ~address < len(self._listed) else None
+
     def hello(self, placed: bool) -> Hello:
+        """What it found in the survey never changes, as orders name its neighbours by their place in it."""
+        if self._listed:
+            return Hello(self._node, placed, True, self._listed)
         ranked = sorted(((n.heard, node) for node, n in self._table.items() if n.heard), reverse=True)
         listed = tuple(
             (node, heard)
@@ -187,6 +197,7 @@ class Neighbours:
             if heard >= WORTH_REPORTING or rank < ALWAYS_REPORTED
         )
         surveyed = self._surveyed and any(neighbour.surveyed for neighbour in self._table.values())
+        self._listed = tuple(sorted(listed)) if surveyed else ()
         return Hello(self._node, placed, surveyed, listed)
 
     def _join_rally(self, rally_s: int, call: Call | None) -> None:

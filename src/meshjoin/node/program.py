@@ -12,10 +12,10 @@ from meshjoin.node.link import Link
 from meshjoin.node.log import Log
 from meshjoin.node.neighbours import CALL_LIFE_MS, Neighbours
 from meshjoin.node.pools import Budget, Memory
+from meshjoin.node.porter import Porter
 from meshjoin.node.ports import NEVER, Flash
 from meshjoin.node.relay import Relay
 from meshjoin.node.source import Source
-from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
 from meshjoin.wire.frame import BROADCAST, Frame
@@ -32,6 +32,7 @@ from meshjoin.wire.messages import (
     Installed,
     Lane,
     Order,
+    Place,
     Prod,
 )
 from meshjoin.wire.slots import is_in
@@ -39,6 +40,7 @@ from meshjoin.wire.slots import is_in
 BATTERY_NEWS_MJ = 400
 """A node reports its battery each time its radio has used this much, so only busy nodes do."""
 
+NEWS_MJ_PER_COST = 6  # or less, near the base, where the news is cheap and the first battery dies
 FIRST_HELLO_RETRY_MS = 20_000
 LAST_HELLO_RETRY_MS = 600_000
 ROUTE_WAIT_MS = 3_000
@@ -58,7 +60,8 @@ class Node:
         self._neighbours = Neighbours(node, memory.neighbours, cadence, random, now_ms)
         self._link = Link(node, key, settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
-        self._relay = Relay(node, self._link, self._neighbours, memory, cadence)
+        self._porter = Porter(self._link, memory, cadence, now_ms)
+        self._relay = Relay(node, self._link, self._porter, self._neighbours, memory, cadence)
         table = settings.tables.get(station.kind)
         log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
         queue_bytes = Budget.of(settings.hardware.ram_bytes).relay_bytes
@@ -108,7 +111,7 @@ class Node:
         if not given_up:
             return
         self._neighbours.block(now_ms, dst)
-        messages = [packet.decode(data, now_ms, self._cadence) for data in given_up]
+        messages = self._porter.given_up(now_ms, dst, given_up)
         if any(isinstance(message, Dispatch) for message in messages):
             self._relay.add_reply(now_ms, dst, [Broken(self._node, dst, downward=True)], 0, last=True)
         if any(isinstance(message, Prod) for message in messages):
@@ -121,7 +124,7 @@ class Node:
         if self._link.wake_at_ms <= now_ms:
             self._link.on_timer(now_ms)
         if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
-            self._link.send(now_ms, BROADCAST, packet.encode(beacon, now_ms, self._cadence))
+            self._porter.send(now_ms, BROADCAST, beacon)
         if self._hello_at_ms <= now_ms:
             self._say_hello(now_ms)
         if self._answer_at_ms <= now_ms:
@@ -173,21 +176,23 @@ class Node:
         if parent != self._enrolled_with:
             for dst, height in ((self._enrolled_with, None), (parent, roll.height)):
                 if dst is not None and not self._neighbours.is_blocked(now_ms, dst):
-                    self._link.send(now_ms, dst, packet.encode(Enrol(height), now_ms, self._cadence))
+                    self._porter.send(now_ms, dst, Enrol(height))
             self._enrolled_with = parent
 
     def _battery_news(self, now_ms: int) -> list[Fact]:
         reserve_mj = self._battery_mj + self._idle_mw * now_ms / 1000  # falls only by radio use
         if self._reserve_told_mj is None:
             self._reserve_told_mj = reserve_mj
-        if self._reserve_told_mj - reserve_mj < BATTERY_NEWS_MJ:
+        if self._reserve_told_mj - reserve_mj < min(
+            BATTERY_NEWS_MJ, NEWS_MJ_PER_COST * self._neighbours.cost
+        ):
             return []
         self._reserve_told_mj = reserve_mj
         return [Battery(self._node, int(self._battery_mj))]
 
     def _on_packet(self, now_ms: int, src: int, data: bytes) -> None:
         try:
-            message = packet.decode(data, now_ms, self._cadence)
+            message = self._porter.read(now_ms, src, data)
             if isinstance(message, Beacon):
                 self._on_beacon(now_ms, src, message)
             elif isinstance(message, Enrol):
@@ -197,7 +202,7 @@ class Node:
                 self._on_prod(now_ms, src, message)
             elif isinstance(message, Bundle):
                 self._on_bundle(now_ms, src, message)
-            else:
+            elif isinstance(message, Dispatch):
                 self._on_dispatch(now_ms, src, message)
         except Malformed:
             self._link.rejected_frames += 1
@@ -206,7 +211,7 @@ class Node:
     def _on_prod(self, now_ms: int, src: int, prod: Prod) -> None:
         self._relay.trust.on_prod(now_ms, src, prod)
         if prod.insists and src != self._enrolled_with:
-            self._link.send(now_ms, src, packet.encode(Enrol(None), now_ms, self._cadence))
+            self._porter.send(now_ms, src, Enrol(None))
 
     def _on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
         rally_s = self._neighbours.rally_s
@@ -258,23 +263,32 @@ class Node:
         if now_ms - issued_ms > PACKET_LIFE_MS:
             return
         self._relay.way_back = src
-        for neighbour, onward in branch.onward.items():
-            self._link.send(
-                now_ms, neighbour, packet.encode(dispatch._replace(branch=onward), now_ms, self._cadence)
-            )
+        onward = {self._neighbours.node_at(address): further for address, further in branch.onward.items()}
         facts = self._obey(now_ms, issued_ms, branch.order) if branch.order else []
+        if None in onward:  # the base has not heard of this node's reboot, and must try again
+            facts, hurry = [*facts, self._neighbours.hello(self._slot is not None)], True
+        repliers = []
+        for neighbour, further in onward.items():
+            if neighbour is not None:
+                self._porter.send(now_ms, neighbour, dispatch._replace(branch=further))
+                repliers += [neighbour] if further.wants_reply else []
         if hurry:
             self._relay.hurry_replies(now_ms, facts)
-        elif facts or branch.wants_reply:
-            repliers = [neighbour for neighbour, onward in branch.onward.items() if onward.wants_reply]
+        elif facts or repliers:
             self._relay.expect_replies(now_ms, repliers, branch.height, facts)
+
+    def _take_place(self, issued_ms: int, place: Place) -> list[Fact]:
+        parent = self._neighbours.node_at(place.parent)
+        if parent is None:
+            return [] if self._slot is None else [self._neighbours.hello(placed=False)]
+        self._placed_ms, self._relay.parent = issued_ms, parent
+        self._slot = self._slot if place.slot is None else place.slot
+        return [self._neighbours.hello(placed=True)] if place.introduce else []
 
     def _obey(self, now_ms: int, issued_ms: int, order: Order) -> list[Fact]:
         facts: list[Fact] = []
         if order.place and issued_ms >= self._placed_ms:
-            self._placed_ms, self._slot, self._relay.parent = issued_ms, order.place.slot, order.place.parent
-            if order.place.introduce:
-                facts.append(self._neighbours.hello(placed=True))
+            facts += self._take_place(issued_ms, order.place)
         if order.place or order.watch:
             self._enrol_at_ms = now_ms + SETTLE_MS
         if order.ping:

@@ -11,16 +11,14 @@ from meshjoin.deployment import BASE
 from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
+from meshjoin.node.porter import Porter
 from meshjoin.node.ports import NEVER
 from meshjoin.node.roll import Roll
 from meshjoin.node.trust import Trust
-from meshjoin.wire import packet
 from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
-from meshjoin.wire.messages import Broken, Bundle, Claim, Fact, Lane, Topic
-from meshjoin.wire.notes import heading
+from meshjoin.wire.messages import Broken, Bundle, Fact, Lane, Topic
 from meshjoin.wire.upward import fact_bits
 
-PACKET_FRAMES = 8  # longer packets pack better, but each hop holds a packet until it has all of it
 HOLD_MS = 150  # for company, when nobody in particular is expected
 HELLO_HOLD_MS = 1_000
 NO_ROUTE_HOLD_MS = 25_000  # facts with nowhere to go wait for a rally, or for a failed neighbour to recover
@@ -45,19 +43,20 @@ class _Waiting:
 
 class Relay:
     def __init__(
-        self, node: int, link: Link, neighbours: Neighbours, memory: Memory, cadence: Cadence
+        self, node: int, link: Link, porter: Porter, neighbours: Neighbours, memory: Memory, cadence: Cadence
     ) -> None:
         self.parent: int | None = None
         self.way_back: int | None = None
         self.wake_at_ms = NEVER
         self._node = node
         self._link = link
+        self._porter = porter
         self._neighbours = neighbours
         self._memory = memory
         self._cadence = cadence
         self._waiting: dict[Key, _Waiting] = {}
         self.roll = Roll(memory.neighbours, cadence)
-        self.trust = Trust(link, neighbours, cadence, memory.neighbours)
+        self.trust = Trust(link, porter, neighbours, cadence, memory.neighbours)
         self._rolls = {(0, 0): self.roll}  # by cell and side
         self._toward_site: dict[int, int] = {}
         self._repliers: set[int] = set()
@@ -165,16 +164,15 @@ class Relay:
 
     def send(self, now_ms: int, dst: int, bundle: Bundle) -> None:
         """Sends a bundle at once, in as many packets as it needs."""
-        facts = bundle.facts
         while True:
-            whole = bundle._replace(facts=facts)
-            data, facts = self._cut(now_ms, whole)
-            if not facts and bundle.lane == Lane.ROUND:
-                self.trust.send(now_ms, dst, whole)
+            part, rest = self._porter.cut(now_ms, dst, bundle)
+            if part.last and bundle.lane == Lane.ROUND:
+                self.trust.send(now_ms, dst, part)
+            else:
+                self._porter.send(now_ms, dst, part)
+            if not rest:
                 return
-            self._link.send(now_ms, dst, data)
-            if not facts:
-                return
+            bundle = bundle._replace(facts=rest)
 
     def _round(self) -> Key | None:
         return next((key for key in self._waiting if key[0] == Lane.ROUND), None)
@@ -192,7 +190,7 @@ class Relay:
         if pool.take(size_bytes):
             waiting.facts += facts
             waiting.size_bytes += size_bytes
-        if waiting.size_bytes > min(2 * PACKET_FRAMES * self._link.room_bytes, pool.capacity_bytes // 4):
+        if waiting.size_bytes > min(2 * self._porter.room_bytes, pool.capacity_bytes // 4):
             self._send_ahead(now_ms, key, waiting, all_of_it=False)
         return waiting
 
@@ -204,10 +202,10 @@ class Relay:
         self._memory.queue.give_back(waiting.size_bytes)
         while waiting.facts:
             bundle = Bundle(key[0], waiting.facts, key[1], False, waiting.height, waiting.climbs)
-            data, rest = self._cut(now_ms, bundle)
+            part, rest = self._porter.cut(now_ms, dst, bundle)
             if not rest and not all_of_it:
                 break
-            self._link.send(now_ms, dst, data)
+            self._porter.send(now_ms, dst, part)
             waiting.facts = rest
         waiting.size_bytes = _size_bytes(waiting.facts)
         if not self._memory.queue.take(waiting.size_bytes):
@@ -251,27 +249,6 @@ class Relay:
             return self.way_back
         dst = self._toward_site.get(topic.cell) if topic and topic.cell else self.parent
         return None if dst is None or self._neighbours.is_blocked(now_ms, dst) else dst
-
-    def _cut(self, now_ms: int, bundle: Bundle) -> tuple[bytes, list[Fact]]:
-        """One packet with as many of the facts as fit, and the facts that are left."""
-        room_bytes = min(PACKET_FRAMES * self._link.room_bytes, self._memory.reassembly.capacity_bytes)
-        # A claim that has wandered this long could be taken for one about a later round.
-        facts = [
-            f for f in bundle.facts if not isinstance(f, Claim) or now_ms - f.topic.end_ms < PACKET_LIFE_MS
-        ]
-        data = packet.encode(bundle._replace(facts=facts), now_ms, self._cadence)
-        if len(data) <= room_bytes or len(facts) == 1:
-            return data, []
-        facts.sort(key=lambda fact: (0, fact[:2]) if isinstance(fact, Claim) else (1, heading(fact)))
-        fits, too_many, best = 0, len(facts), b""
-        while too_many - fits > 1:
-            count = (fits + too_many) // 2
-            data = packet.encode(bundle._replace(facts=facts[:count], last=False), now_ms, self._cadence)
-            if len(data) <= room_bytes or count == 1:
-                fits, best = count, data
-            else:
-                too_many = count
-        return best, facts[fits:]
 
     def _rearm(self) -> None:
         self.wake_at_ms = min((waiting.due_ms for waiting in self._waiting.values()), default=NEVER)

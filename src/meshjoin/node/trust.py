@@ -17,8 +17,8 @@ from dataclasses import dataclass
 
 from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.porter import Porter
 from meshjoin.node.ports import NEVER
-from meshjoin.wire import packet
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Bundle, Prod, Topic
 
@@ -35,9 +35,12 @@ class _Expected:
 
 
 class Trust:
-    def __init__(self, link: Link, neighbours: Neighbours, cadence: Cadence, capacity: int) -> None:
+    def __init__(
+        self, link: Link, porter: Porter, neighbours: Neighbours, cadence: Cadence, capacity: int
+    ) -> None:
         self.wake_at_ms = NEVER
         self._link = link
+        self._porter = porter
         self._neighbours = neighbours
         self._cadence = cadence
         self._capacity = capacity
@@ -61,8 +64,8 @@ class Trust:
         )
         promises &= not self._neighbours.is_feeble(parent)
         self._promise = (parent, _next_end_ms(topic)) if promises else None
-        data = packet.encode(bundle._replace(promises=promises), now_ms, cadence)
-        self._link.send(now_ms, parent, data, on_trust=is_promised and self.is_in_use(now_ms))
+        on_trust = is_promised and self.is_in_use(now_ms)
+        self._porter.send(now_ms, parent, bundle._replace(promises=promises), on_trust=on_trust)
 
     def on_failure(self) -> None:
         """The parent may never have had the promise."""
@@ -91,7 +94,7 @@ class Trust:
         """Whether they have promised or not: it is better to know if they are worth waiting for."""
         for child in children:
             self.release(now_ms, child)
-            self._link.send(now_ms, child, packet.encode(Prod(insists=True), now_ms, self._cadence))
+            self._porter.send(now_ms, child, Prod(insists=True))
 
     def on_timer(self, now_ms: int) -> None:
         for child, expected in list(self._expected.items()):
@@ -108,9 +111,7 @@ class Trust:
             if prod.insists or is_stale:
                 del self._expected[child]
             if not (is_stale or self._link.is_receiving_from(now_ms, child)):
-                self._link.send(
-                    now_ms, child, packet.encode(prod, now_ms, self._cadence), once=not prod.insists
-                )
+                self._porter.send(now_ms, child, prod, once=not prod.insists)
         self._rearm()
 
     def _rearm(self) -> None:

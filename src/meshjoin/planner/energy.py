@@ -1,7 +1,7 @@
 """The cost model: what it takes, in millijoules a round, to move bits over the mesh.
 
 A relay that speaks at all sends at least one frame, and pays for its overhead, its retries and its
-acknowledgement. Beyond that, cost grows with the bits that it carries.
+acknowledgement or prods. Beyond that, cost grows with the bits that it carries.
 """
 
 from typing import NamedTuple
@@ -10,14 +10,18 @@ import numpy as np
 
 from meshjoin.deployment import BASE, Deployment, Radio
 from meshjoin.node.assembly import HEADER_BYTES
+from meshjoin.node.neighbours import FEEBLE_LINK
 from meshjoin.planner.mesh import NO_PARENT, Mesh
+from meshjoin.wire.messages import QUALITY_STEPS
 
-BUNDLE_BITS = 44  # what a bundle takes before its first claim
-QUIET_BITS = 3  # to say that one more source is within its band
-SERIES_BITS = 7  # to name a source and frame its series
+BUNDLE_BITS = 36  # what a bundle takes before its first claim
+QUIET_BITS = 1  # to say that one more source is within its band
+SERIES_BITS = 6  # to name a source and frame its series
 VALUE_BITS = 5  # for a value not yet seen: history has no consecutive readings to judge noise by
 SPREAD_TREES = 24
 TRAIN_SHARE = 0.6  # of the fixed cost of a lone frame, for each further frame of a train
+TRUSTED_TRAIN_SHARE = 1.15  # a gap list costs more than a prod
+PRODS_PER_LOSS = 1.5  # some go to a child that is only waiting for its own
 
 HOTTEST_WORTH = 250
 """How many millijoules anywhere the planner will spend to spare the hottest node one."""
@@ -37,17 +41,21 @@ class LinkCost(NamedTuple):
     send_bit: float
     hear_frame: float
     hear_bit: float
+    train_share: float  # of a lone frame's fixed cost, for each further frame of a train
 
 
-def link_cost(radio: Radio, forward: float, back: float) -> LinkCost:
-    acks = 1 / back
-    tries = acks / forward
-    frame_s, ack_s = tries * radio.awake_s(HEADER_BYTES), acks * radio.awake_s(0)
+def link_cost(radio: Radio, forward: float, back: float, is_round: bool = False) -> LinkCost:
+    """A round goes on trust where it can. Then the frames that come back are prods, not acknowledgements."""
+    on_trust = (back > FEEBLE_LINK / QUALITY_STEPS) * (is_round and not radio.loss_burst_ms)
+    tries = (on_trust + (1 - on_trust) / back) / forward
+    replies = (1 - on_trust * (1 - PRODS_PER_LOSS * (1 - forward) / forward)) / back
+    frame_s, reply_s = tries * radio.awake_s(HEADER_BYTES), replies * radio.awake_s(0)
     return LinkCost(
-        frame_s * radio.tx_mw + ack_s * radio.rx_mw,
+        frame_s * radio.tx_mw + reply_s * radio.rx_mw,
         tries * radio.tx_mw / radio.bitrate,
-        frame_s * radio.rx_mw + ack_s * radio.tx_mw,
+        frame_s * radio.rx_mw + reply_s * radio.tx_mw,
         tries * radio.rx_mw / radio.bitrate,
+        TRAIN_SHARE + on_trust * (TRUSTED_TRAIN_SHARE - TRAIN_SHARE),
     )
 
 
@@ -74,15 +82,17 @@ def carried_by(parent: np.ndarray, own: np.ndarray) -> np.ndarray:
     return total
 
 
-def tree_mj(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> np.ndarray:
+def tree_mj(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_round: bool = True) -> np.ndarray:
     """By station: the cost of one wave up a tree. The base has mains power."""
     radio = mesh.deployment.settings.radio
     speaks = np.minimum(carried_by(parent, traffic.speaks), 1)
     senders = np.flatnonzero((parent != NO_PARENT) & (speaks > 0))
     to = parent[senders]
     bits = carried_by(parent, traffic.bits)[senders] + BUNDLE_BITS * speaks[senders]
-    frames = speaks[senders] + TRAIN_SHARE * np.maximum(0, bits / frame_bits(radio) - speaks[senders] / 2)
-    cost = link_cost(radio, mesh.quality[senders, to], mesh.quality[to, senders])
+    cost = link_cost(radio, mesh.quality[senders, to], mesh.quality[to, senders], is_round)
+    frames = speaks[senders] + cost.train_share * np.maximum(
+        0, bits / frame_bits(radio) - speaks[senders] / 2
+    )
     spent = np.zeros(mesh.size)
     spent[senders] = frames * cost.send_frame + bits * cost.send_bit
     spent += np.bincount(to, frames * cost.hear_frame + bits * cost.hear_bit, mesh.size)

@@ -196,7 +196,9 @@ class Operands:
         inside_mj = np.zeros(mesh.size)
         for bits, members in zip(self.bits, (stored, routed), strict=True):
             speaks = np.bincount(members, minlength=mesh.size)
-            inside_mj += tree_mj(mesh, parent, Traffic(speaks * (bits + QUIET_BITS), speaks))
+            inside_mj += tree_mj(
+                mesh, parent, Traffic(speaks * (bits + 3 * QUIET_BITS), speaks), is_round=False
+            )
         needed = self.holders_needed(cell.shape, stored)
         if cell.shape == Shape.PATH:
             inside_mj += self._walk_mj(cell, needed)

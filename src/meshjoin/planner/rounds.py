@@ -6,7 +6,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from meshjoin.deployment import Radio, Settings
-from meshjoin.node.relay import PACKET_FRAMES
+from meshjoin.node.porter import PACKET_FRAMES
 from meshjoin.planner.energy import carried_by, frame_bits, full_bits
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.query.model import Query

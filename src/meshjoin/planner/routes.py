@@ -14,7 +14,7 @@ from itertools import pairwise
 import numpy as np
 
 from meshjoin.deployment import BASE
-from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, TRAIN_SHARE, LinkCost, frame_bits, link_cost
+from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, LinkCost, frame_bits, link_cost
 from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 
 HORIZON_ROUNDS = 8
@@ -96,8 +96,7 @@ class Tree:
             if parent[node] != NO_PARENT and not linked[node, parent[node]]:
                 parent[node] = NO_PARENT
         for node in range(1, len(parent)):
-            is_orphan = parent[node] in self._shunned and node not in self._shunned
-            if (parent[node] == NO_PARENT or is_orphan) and best[node] != NO_PARENT:
+            if (parent[node] == NO_PARENT or parent[node] in self._shunned) and best[node] != NO_PARENT:
                 hops = route(best, node)
                 sound = next(i for i, hop in enumerate(hops) if self._is_sound(hop))
                 for hop, onward in pairwise(hops[: sound + 1]):
@@ -211,10 +210,8 @@ class Tree:
             if parent == NO_PARENT:
                 return
             old, new = old and old + BUNDLE_BITS, new and new + BUNDLE_BITS
-            frames = (
-                bool(new) - bool(old) + TRAIN_SHARE * (max(new / per_frame, 0.5) - max(old / per_frame, 0.5))
-            )
             cost = self._links.get((node, parent)) or self._link(node, parent)
+            frames = bool(new) - bool(old) + cost[4] * (max(new / per_frame, 0.5) - max(old / per_frame, 0.5))
             before.setdefault(node, energy[node])
             energy[node] += frames * cost[0] + (new - old) * cost[1]
             if parent != BASE:
@@ -224,7 +221,9 @@ class Tree:
 
     def _link(self, node: int, parent: int) -> LinkCost:
         quality = self._mesh.quality
-        cost = link_cost(self._radio, float(quality[node, parent]), float(quality[parent, node]))
+        cost = link_cost(
+            self._radio, float(quality[node, parent]), float(quality[parent, node]), is_round=True
+        )
         self._links[node, parent] = cost
         return cost
 

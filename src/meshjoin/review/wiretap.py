@@ -19,11 +19,12 @@ from meshjoin.deployment import BASE, Settings
 from meshjoin.emulator.run_folder import KEY_NAME
 from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, MAX_FRAMES, Assembly, read_gap_list
 from meshjoin.node.pools import Memory
+from meshjoin.node.rosters import Rosters
 from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Bundle, Message
+from meshjoin.wire.messages import Bundle, Lane, Message
 from meshjoin.wire.seal import Seal
 from meshjoin.wire.series import Series
 
@@ -60,6 +61,7 @@ class _Line:
     def __init__(self, dst: int, key: bytes) -> None:
         self.seal = Seal(BASE if dst == BROADCAST else dst, key, 0, senders=1)
         self.assembly = Assembly(Memory(RAM_BYTES).reassembly, repair_wait_ms=0)
+        self.rosters = Rosters(Memory(RAM_BYTES).queue)
         self.first_tries: dict[int, int] = {}  # by counter, oldest first
         self.original = -1
 
@@ -108,12 +110,16 @@ class Wiretap:
         for data in line.assembly.add(now_ms, tapped.frame, opened)[0]:
             carriers = tuple(line.first_tries.values())[-math.ceil(len(data) / self._room_bytes) :]
             with suppress(Malformed):
-                return tapped._replace(message=packet.decode(data, now_ms, self._cadence), carriers=carriers)
+                message = packet.decode(data, now_ms, self._cadence, line.rosters.recall(tapped.frame.src))
+                if isinstance(message, Bundle) and message.lane == Lane.ROUND:
+                    line.rosters.note(tapped.frame.src, message)
+                return tapped._replace(message=message, carriers=carriers)
         return tapped
 
 
-def frame_log(run: Path, from_us: int = 0, to_us: int | None = None) -> pa.Table:
-    span = [("start_us", ">=", from_us), *([] if to_us is None else [("start_us", "<", to_us)])]
+def frame_log(run: Path, to_us: int | None = None) -> pa.Table:
+    """Always from the start, as each round's sources are named by the round before."""
+    span = None if to_us is None else [("start_us", "<", to_us)]
     return pq.read_table(run / "frames.parquet", filters=span).sort_by("start_us")
 
 

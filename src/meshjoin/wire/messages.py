@@ -58,6 +58,10 @@ class Prod(NamedTuple):
     insists: bool  # send it, whenever that is, until it is acknowledged
 
 
+class Forgot(NamedTuple):
+    """To a child: I do not have the roster of your latest round, so name your sources in full."""
+
+
 class Leg(IntEnum):
     """Where a cell's readings are on their way through its site."""
 
@@ -176,10 +180,14 @@ class Bundle(NamedTuple):
     promises: bool = False  # the sender's share of the next round will come on trust, or it will say why not
 
 
+Address = int
+"""A neighbour's node id, or if negative, ~i for the i-th neighbour in this node's hello from the survey."""
+
+
 class Place(NamedTuple):
-    slot: int
-    parent: int
-    introduce: bool = False  # the base lacks this node's Hello
+    parent: Address
+    slot: int | None = None  # left out for a node that only moves
+    introduce: bool = False  # with a slot: the base lacks this node's Hello
 
 
 class Watch(NamedTuple):
@@ -216,7 +224,7 @@ class Branch(NamedTuple):
     """A node's own order, and the orders that it must pass on to each of some neighbours."""
 
     order: Order | None
-    onward: dict[int, "Branch"]
+    onward: dict[Address, "Branch"]
 
     @property
     def wants_reply(self) -> bool:
@@ -235,4 +243,4 @@ class Dispatch(NamedTuple):
 
 ISSUE_STEP_MS = 100
 
-Message = Beacon | Enrol | Prod | Bundle | Dispatch
+Message = Beacon | Enrol | Prod | Forgot | Bundle | Dispatch

@@ -3,28 +3,29 @@
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.downward import read_ask, read_dispatch, write_ask, write_dispatch
-from meshjoin.wire.messages import Beacon, Bundle, Call, Enrol, Lane, Message, Prod
+from meshjoin.wire.messages import Beacon, Bundle, Call, Enrol, Forgot, Lane, Message, Prod
+from meshjoin.wire.roster import Recall
 from meshjoin.wire.slots import read_runs, write_runs
 from meshjoin.wire.upward import read_bundle, write_bundle
 
 _DISPATCH, _BEACON, _ROLL = range(len(Lane), 8)
+_ENROL, _FORGOT, _PROD = range(3)  # the words between a parent and a child. A prod that insists is the fourth
 
 
-def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
+def encode(message: Message, now_ms: int, cadence: Cadence, recall: Recall | None = None) -> bytes:
     out = BitWriter()
     if isinstance(message, Bundle):
         out.put(message.lane, 3)
-        write_bundle(out, message, now_ms, cadence)
+        write_bundle(out, message, now_ms, cadence, recall)
     elif isinstance(message, Beacon):
         out.put(_BEACON, 3)
         _write_beacon(out, message, cadence)
     elif isinstance(message, Prod):
-        out.put(_ROLL, 3)
-        out.flag(True)
-        out.flag(message.insists)
+        out.put(_ROLL << 2 | _PROD + message.insists, 5)
+    elif isinstance(message, Forgot):
+        out.put(_ROLL << 2 | _FORGOT, 5)
     elif isinstance(message, Enrol):
-        out.put(_ROLL, 3)
-        out.flag(False)
+        out.put(_ROLL << 2 | _ENROL, 5)
         out.golomb(0 if message.height is None else message.height + 1, 2)
     else:
         out.put(_DISPATCH, 3)
@@ -32,18 +33,18 @@ def encode(message: Message, now_ms: int, cadence: Cadence) -> bytes:
     return out.to_bytes()
 
 
-def decode(packet: bytes, now_ms: int, cadence: Cadence) -> Message:
+def decode(packet: bytes, now_ms: int, cadence: Cadence, recall: Recall | None = None) -> Message:
     """Raises `Malformed`, and nothing else, for bytes that are no message."""
     source = BitReader.of(packet)
     kind = source.take(3)
     if kind < _DISPATCH:
-        return read_bundle(source, Lane(kind), now_ms, cadence)
+        return read_bundle(source, Lane(kind), now_ms, cadence, recall)
     if kind == _DISPATCH:
         return read_dispatch(source, now_ms, cadence)
     if kind == _BEACON:
         return _read_beacon(source, cadence)
-    if source.flag():
-        return Prod(source.flag())
+    if (word := source.take(2)) != _ENROL:
+        return Forgot() if word == _FORGOT else Prod(word > _PROD)
     code = source.golomb(2)
     return Enrol(code - 1 if code else None)
 

@@ -7,6 +7,8 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.messages import Runs
 
+SLOT_ORDER = 8
+
 
 def runs_of(slots: Iterable[int], bridged: int = 0) -> Runs:
     """Gaps of up to `bridged` slots are taken in."""
@@ -37,19 +39,19 @@ def slots_in(runs: Runs) -> list[int]:
     return [slot for start, end in runs for slot in range(start, end)]
 
 
-def write_runs(out: BitWriter, runs: Runs) -> None:
+def write_runs(out: BitWriter, runs: Runs, first_order: int = SLOT_ORDER) -> None:
     out.golomb(len(runs), 1)
     previous_end = None
     for start, end in runs:
-        out.golomb(start, 8) if previous_end is None else out.golomb(start - previous_end - 1, 1)
+        out.golomb(start, first_order) if previous_end is None else out.golomb(start - previous_end - 1, 1)
         out.golomb(end - start - 1)
         previous_end = end
 
 
-def read_runs(source: BitReader) -> Runs:
+def read_runs(source: BitReader, first_order: int = SLOT_ORDER) -> Runs:
     runs: list[tuple[int, int]] = []
     for _ in range(source.golomb(1)):
-        start = runs[-1][1] + 1 + source.golomb(1) if runs else source.golomb(8)
+        start = runs[-1][1] + 1 + source.golomb(1) if runs else source.golomb(first_order)
         runs.append((start, start + source.golomb() + 1))
         if runs[-1][1] > MAX_NODE_ID + 1:
             raise Malformed("no such slot")
