@@ -43,20 +43,20 @@ CROWD = "rain " * 10 + "soil " * 10
 
 
 def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on():
-    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000)).running(FLASH_FLOOD)
+    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=10_000)).running(FLASH_FLOOD)
     refusal = submit(mesh, EVERYTHING)
     node, needed, days, available, fitting_days = numbers(
         "energy: node # would need # J to last # days, and has # J. A season of # days would fit",
         refusal.reason,
     )
-    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 12_000 and days == 180
+    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 10_000 and days == 180
     assert [
         str(violation) for violation in mesh.verdict().violations if "everything" not in str(violation)
     ] == []
     assert {report.query for report in mesh.reports()} == {"flash_flood"}
     assert all(not report.missing for report in mesh.reports())
 
-    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000))
+    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=10_000))
     settings = replace(shorter.deployment.settings, season_days=fitting_days - 5)
     shorter.deployment = replace(shorter.deployment, settings=settings)
     assert submit(shorter.running(FLASH_FLOOD), EVERYTHING).admitted
@@ -147,7 +147,7 @@ def test_a_window_longer_than_the_log_is_refused_and_the_length_that_it_names_fi
 
 @pytest.mark.parametrize(("weather", "warned"), [({}, False), (STORM, True)])
 def test_a_season_wetter_than_history_brings_a_warning(weather, warned):
-    mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, seconds=1_200, hardware=Hardware(battery_j=8_000))
+    mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, seconds=1_200, hardware=Hardware(battery_j=7_000))
     mesh.noisy(9).running(FLASH_FLOOD)
     mesh.measure(**weather)
     warnings = mesh.run_to(1_400).base.desk.status(1_400_000)["warnings"]

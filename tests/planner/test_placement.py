@@ -37,7 +37,10 @@ def test_a_site_halves_the_round_only_where_it_saves_more_than_that_costs_or_is_
         {"gauges": 4, "probes": 12},
     )
     assert placed(**slight) and placed(hurried, **slight) == []
-    for cells in (placed(hurried), placed(replace(hurried, forced=Shape.PATH), **slight)):
+    for cells in (
+        placed(hurried, gauges=32, probes=96),
+        placed(replace(hurried, forced=Shape.PATH), **slight),
+    ):
         assert {cell.timing.round_ms for cell in cells} == {ROUND_MS // 2}
 
 
