@@ -127,8 +127,9 @@ class Courier:
         """
         issued_ms = now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
         # When something has gone wrong, short packets that carry nothing else cross the mesh soonest.
-        trouble = (muster.silent | muster.asked | self._reach.away)[list(urgent)].any()
-        hurry = bool(urgent) and (muster.collecting or bool(trouble))
+        lately_lost = list(urgent.keys() - self._reach.written_off)
+        trouble = (muster.silent | muster.asked | self._reach.away)[lately_lost].any()
+        hurry = bool(lately_lost) and (muster.collecting or bool(trouble))
         if issued_ms <= self._issued_ms or not (wishes := self._wishes(now_ms, urgent, spare, hurry, muster)):
             return []
         many, is_light = len(wishes) > MANY_ORDERS, self.has_air_to_spare

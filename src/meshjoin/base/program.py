@@ -43,6 +43,7 @@ GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is c
 LONGEST_GATHER_MS = 1_500
 CATCH_UP_GAP_MS = 2_000  # between looks at the older windows, while live ones are waiting
 STARVED_MS = 30_000  # older windows wait for the air to be free, but no longer than this
+PUT_OFF_SHARE = 0.9  # of a tick
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
@@ -253,20 +254,29 @@ class Base:
             (self._urgent_needs, self._live_needs), self._live_news = reporter.settle(now_ms), False
         courier.expire(now_ms, muster)
         deadline_ms = reporter.next_deadline_ms()
-        self._rallies.while_repairing(now_ms, muster, self._urgent_needs, deadline_ms)
+        put_off = self._put_off(deadline_ms)
+        urgent = {station: spans for station, spans in self._urgent_needs.items() if station not in put_off}
+        self._rallies.while_repairing(now_ms, muster, urgent, deadline_ms)
         air_is_wanted = muster.collecting or round_in_ms < CLEAR_AIR_MS
         is_starved = now_ms - self._caught_up_ms > STARVED_MS
-        if air_is_wanted and not (self._urgent_needs or is_starved):
+        if air_is_wanted and not (urgent or is_starved):
             return
-        if not self._rallies.is_under_way and (not self._urgent_needs or round_in_ms < MEND_BY_MS):
+        if not self._rallies.is_under_way and (not urgent or round_in_ms < MEND_BY_MS):
             self.steering.mend_tree(now_ms)
         has_air = courier.has_air_to_spare and not (air_is_wanted or self._rallies.is_under_way)
         spare = self._spare_needs(now_ms) if has_air or is_starved else {}
-        dispatches = courier.next_batch(now_ms, self._urgent_needs, spare, deadline_ms, muster)
+        spare = {station: spans for station, spans in spare.items() if station not in put_off}
+        dispatches = courier.next_batch(now_ms, urgent, spare, deadline_ms, muster)
         if dispatches:
             self.steering.rollout.save()
         for node, dispatch in dispatches:
             self._porter.send(now_ms, node, dispatch)
+
+    def _put_off(self, deadline_ms: int | None) -> set[int]:
+        """The sources that were out of reach when last tried, if they can still be tried after the next
+        round. One failure then answers for the windows of both."""
+        left_ms = (deadline_ms or 0) - self._muster.next_end_ms
+        return self.steering.reach.written_off if left_ms >= PUT_OFF_SHARE * self._cadence.tick_ms else set()
 
     def _spare_needs(self, now_ms: int) -> Needs:
         """What may follow in a revision: the rest of the live windows' needs, and those of older ones."""

@@ -80,6 +80,11 @@ class Reach:
         return self.doubted | self.absent
 
     @property
+    def written_off(self) -> set[int]:
+        """Those that have been found out of reach, and have not been heard since."""
+        return set(np.flatnonzero((self.cut_off_ms > self.heard_ms) & self.away).tolist())
+
+    @property
     def likely_down(self) -> np.ndarray:
         """Those that have failed a good link in this round, or any link if they were down before."""
         was_down = np.isin(np.arange(len(self._evidence)), self.down)

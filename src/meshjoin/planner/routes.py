@@ -18,8 +18,8 @@ from meshjoin.planner.energy import BUNDLE_BITS, HOTTEST_WORTH, LinkCost, frame_
 from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 
 HORIZON_ROUNDS = 8
-SOFTNESS = 0.15  # of the busiest node's round: nodes within about this much of the hottest also count
-ORDER_WORTH_MJ = 0.08 * HOTTEST_WORTH  # gain in a round that repays one order, with room for error
+SOFTNESS = 0.25  # of the busiest node's round: nodes within about this much of the hottest also count
+ORDER_WORTH_MJ = 0.048 * HOTTEST_WORTH  # gain in a round that repays one order, with room for error
 ADDED_ORDER_WORTH_MJ = 2.5  # the same, for a node that is being sent an order anyway
 FIRST_ORDER_WORTH_MJ = 0.3  # and while the first tree is planned
 GROWING_PASSES = 4
