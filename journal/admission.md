@@ -20,6 +20,9 @@ We took 1.9 and 2. No margin makes a wrong admission impossible, which is why me
 price is paid where the radio, not idling, is most of the drain: there a query can be refused that would
 have had room to spare.
 
+When rounds stopped being acknowledged the model fell, by more than noisy loads did, and a case was admitted that
+lasted 171 days. Only 1% of refusals then had room to spare, so the margin is now 2.2.
+
 **Air time.** The first check compared bits with what the base's neighbourhood can carry. It refused none of
 the cases, while runs missed deadlines from as little as 3% of that figure: on a long, narrow road the time
 to store and forward counts, not the last hop. The second used the round's collecting time, with a limit of
@@ -34,6 +37,8 @@ season's worst would take over 60% of that time. 900 nodes that all send take 32
 |---|---|---|---|
 | rounds as long as the present weather allows | 7 of 150 | 10.9 s (the worst snapshot) | 33 |
 | rounds as long as the worst weather allows | 9 of 250 | 21.8 s (that, and half of the other sources) | 12 |
+
+They also stay short if one source's long round may not fit one answer, which made case 1,008 late at 8.5 s.
 
 The limit is 21 s in every 30. It cannot be sharp, since history does not show noise: at 21.8 s a noisy case
 was late, and at 25.4 s a smooth one had reported within 16 s.

@@ -43,6 +43,7 @@ completed later. No seed has shown a false, repeated or silently missing row.
 
 The small seeds that still fail are in `tests/lab/still_failing.txt`:
 
+- 51495: 30% loss, and two relays die in one 60-second round, while forced sites are in retreat.
 - 10844, 11974, 21862: bursty loss, with faults.
 - 20682: a revision names a reachable node on a 12-node mesh. The cause has not been traced.
 

@@ -14,6 +14,7 @@ import numpy as np
 from meshjoin.deployment import BASE, Table
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
+from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, days_left, full_bits, spread_mj, tree_mj
 from meshjoin.planner.mesh import Mesh, depths, positions, route
@@ -23,12 +24,13 @@ from meshjoin.planner.waves import air_ms, wave_ms
 from meshjoin.wire.cadence import Cadence
 
 STEERING_OVERHEAD = 1.1  # orders, repairs and imperfect balance, on top of the rounds themselves
-ENERGY_MARGIN = 1.9  # history shows neither a sensor's noise nor how often its band will have to move
+ENERGY_MARGIN = 2.2  # history shows neither a sensor's noise nor how often its band will have to move
 NEAR_MISSES = 2  # a source is near enough to matching to be sent this many times as often as history says
 WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
 STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
 COLLECTING_SHARE = 0.7  # of a tick. Beyond it, rounds began to miss their deadlines
 ONSET_SHARE = 0.6  # of the time to the deadline: when weather sets in, its first round has to be asked for
+NOISE_MARGIN = 2  # on the size of one source's series
 BURST_VALUE_BITS = 5
 QUEUE_REFILLS = 13  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
@@ -76,7 +78,12 @@ def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
             loads.append(bursting * full_bits(mesh.deployment, table.burst * round_ms))
         needed_ms = max(wave_ms(mesh, parent, bits) for bits in loads)
         has_room = all(cluster.queue_bytes(round_ms) <= room_bytes for cluster in clusters)
-        if has_room and needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms):
+        is_one_answer = NOISE_MARGIN * loads[0].max() <= 8 * ANSWER_BYTES  # or each piece takes another ask
+        if (
+            has_room
+            and is_one_answer
+            and needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms)
+        ):
             break
         round_ms -= tick_ms
     return round_ms
