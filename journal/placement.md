@@ -75,6 +75,8 @@ each nearby cell had hidden that they share air. We timed 88 ship-all meshes, of
 | the same, fitted, plus the air at the busiest spot | 0.80 to 1.44 |
 | each hop waits for 38% of the air around it, plus the busiest spot (chosen) | 0.87 to 1.21 |
 
+Rounds on trust later made light waves some 35% slower than this, so the time for a hop went from 0.9 frames to 1.2.
+
 That failure also made windows late, since 128 sources take 18 s to fetch. So sites must leave the time to fetch
 all their sources, or take a shorter round. It has a price: 271 against 202 at that point. The base also stops
 waiting once claims are later than in the last six rounds, which swarm seed 619 needed when a relay died with them.

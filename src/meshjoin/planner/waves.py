@@ -11,7 +11,7 @@ from meshjoin.planner.energy import carried_by, frame_bits
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.wire.cadence import frame_ms
 
-HOP_FRAMES = 0.9
+HOP_FRAMES = 1.2  # a relay waits a while before it prods for a lost frame
 HOP_WAIT_SHARE = 0.38  # of the air around a hop: the rest is used before or after the wave's tail passes
 BUSIEST_SHARE = 1.15
 
