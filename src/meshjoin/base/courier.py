@@ -41,10 +41,11 @@ NOTE_BITS = 45
 CLAIM_BITS = 25
 FIRST_DENSITY = 0.7  # of the planner's cautious size for a series, until some have been measured
 DENSITY_WEIGHT = 0.05
-MANY_ORDERS = 120  # so many would crowd one cheap route, so they follow the balanced tree
+ORDER_BITS = 35  # with its share of the route
+HEAVY_BITS = 6_000  # so many would wear out one trunk, and be slow on it
+MANY_ORDERS = 400  # so many follow the balanced tree
 TRUNKS = 5
 TRUNK_SHARE = 0.4  # of the cost of a hop, for an order that only makes a packet longer
-HIGHEST_PRICE = 16.0
 
 
 class _Sent(NamedTuple):
@@ -132,10 +133,11 @@ class Courier:
         hurry = bool(lately_lost) and (muster.collecting or bool(trouble))
         if issued_ms <= self._issued_ms or not (wishes := self._wishes(now_ms, urgent, spare, hurry, muster)):
             return []
-        many, is_light = len(wishes) > MANY_ORDERS, self.has_air_to_spare
+        bits_back = sum(self._answer_bits(station, wish.ask) for station, wish in wishes.items())
+        is_heavy, is_light = ORDER_BITS * len(wishes) + bits_back > HEAVY_BITS, self.has_air_to_spare
         if not is_light and issued_ms < self._issued_ms + BUSY_BATCH_GAP_MS:
             return []  # a trickle of small batches would be mostly routes
-        parent = self._routes(now_ms, wishes, many, hurry, muster)
+        parent = self._routes(now_ms, wishes, not (hurry or is_heavy), muster)
         routes = {
             station: route(parent, station)[-2::-1] for station in wishes if parent[station] != NO_PARENT
         }
@@ -254,19 +256,17 @@ class Courier:
         )
         return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
-    def _routes(
-        self, now_ms: int, wishes: dict[int, Order], many: bool, hurry: bool, muster: Muster
-    ) -> np.ndarray:
+    def _routes(self, now_ms: int, wishes: dict[int, Order], on_trunks: bool, muster: Muster) -> np.ndarray:
         """A tree down from the base. Where an ask has no route, pings for what bars it join `wishes`."""
         mesh, parent = self._steering.mesh, np.array(self._rollout.parent)
-        if many:
+        if len(wishes) > MANY_ORDERS:
             cost = mesh.tries * np.where(parent[mesh.dst] == mesh.src, 0.6, 1.0)
         else:
             # An order that fails costs far more than its retries, so poor links count for more than those.
-            cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
+            cost = mesh.priced(self._steering.price) * mesh.tries
         reach, trunk = self._reach, np.zeros(mesh.size, bool)
         tree = reach.routes(now_ms, cost, parent, muster)
-        for _ in range(0 if hurry or many else TRUNKS):
+        for _ in range(TRUNKS * on_trunks):
             if not self._share_a_trunk(cost, tree, list(wishes), trunk):
                 break
             tree = reach.routes(now_ms, cost, parent, muster)

@@ -37,7 +37,7 @@ from meshjoin.wire.messages import (
 )
 from meshjoin.wire.slots import is_in
 
-BATTERY_NEWS_MJ = 400
+BATTERY_NEWS_MJ = 300
 """A node reports its battery each time its radio has used this much, so only busy nodes do."""
 
 NEWS_MJ_PER_COST = 6  # or less, near the base, where the news is cheap and the first battery dies
