@@ -27,7 +27,7 @@ from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, sums_to_root
 PROOF = 5.0
 PROOF_WHEN_DOWN_BEFORE = 3.0
 MOST_FROM_ONE_LINK = 4.5  # so that a first verdict rests on two neighbours
-MOST_FROM_ONE_LINK_IN_BURSTS = 1.8
+MOST_FROM_ONE_LINK_IN_BURSTS = 2.0
 FROM_A_RALLY = 3.0
 MERELY_A_POOR_LINK = 1.0  # so little casts no doubt on a node that has just been heard
 QUALITY_DOUBT = 0.1

@@ -4,6 +4,9 @@ An acknowledgement costs a third of a full frame, and a lost one costs a needles
 goes as a *train*: only its last frame is acknowledged, and repeated until it is. If the receiver then
 lacks some of the others it sends a *gap list*, and those go again as a train. A repeat is the very
 same sealed frame, so the replay filter also drops the copies that lost acknowledgements cause.
+
+In bursty air a bad spell would take a whole train, so its first frame goes ahead until it is acknowledged.
+The rest then follow while the link is known to be good.
 """
 
 from collections import deque
@@ -38,6 +41,7 @@ class _Packet:
     wants_ack: bool = True
     on_trust: bool = False  # kept, in case the receiver asks for it
     is_overtaken: bool = False
+    is_opening: bool = False  # only its first frame is out
     counter: int | None = None  # of its first frame, once it has been sealed
     numbers: list[int] = field(default_factory=list)  # of the frames to send
 
@@ -117,7 +121,9 @@ class Link:
         if flow.with_radio:
             return []
         given_up = []
-        if acked or dst == BROADCAST or not flow.packets[0].wants_ack:
+        if acked and flow.packets[0].is_opening:
+            flow.packets[0].is_opening, flow.packets[0].numbers = False, flow.packets[0].numbers[1:]
+        elif acked or dst == BROADCAST or not flow.packets[0].wants_ack:
             self._finish(now_ms, flow.packets.popleft())
         elif flow.tries < self._most_tries(flow.packets[0]):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
@@ -217,12 +223,13 @@ class Link:
             packet.numbers = list(range(-(-len(packet.data) // self.room_bytes)))
             for _, earlier in self._kept:
                 earlier.is_overtaken |= earlier.dst == dst
+            packet.is_opening = len(packet.numbers) > 2 and self._pause_ms > 0 and dst != BROADCAST
             packet.counter = self._seal.reserve(now_ms, len(packet.numbers))
+        numbers = packet.numbers[:1] if packet.is_opening else packet.numbers
         self.outbox += [
-            self._frame(packet, number, packet.wants_ack and number == packet.numbers[-1])
-            for number in packet.numbers
+            self._frame(packet, number, packet.wants_ack and number == numbers[-1]) for number in numbers
         ]
-        flow.frame, flow.with_radio, flow.tries = self.outbox[-1], len(packet.numbers), 1
+        flow.frame, flow.with_radio, flow.tries = self.outbox[-1], len(numbers), 1
 
     def _frame(self, packet: _Packet, number: int, wants_ack: bool) -> Frame:
         assert packet.counter is not None

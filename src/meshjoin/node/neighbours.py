@@ -47,6 +47,7 @@ class _Neighbour:
     route_beacons: int = 0
     cost: int = NO_ROUTE
     blocked_until_ms: int = 0
+    has_failed_twice: bool = False
 
     @property
     def heard(self) -> int:
@@ -145,7 +146,9 @@ class Neighbours:
         return True
 
     def block(self, now_ms: int, node: int) -> None:
-        (self._table.get(node) or self._admit(node)).blocked_until_ms = now_ms + BLOCK_MS
+        neighbour = self._table.get(node) or self._admit(node)
+        neighbour.has_failed_twice = now_ms < neighbour.blocked_until_ms
+        neighbour.blocked_until_ms = now_ms + BLOCK_MS
 
     def is_blocked(self, now_ms: int, node: int) -> bool:
         return node in self._table and now_ms < self._table[node].blocked_until_ms
@@ -176,7 +179,7 @@ class Neighbours:
             for node, neighbour in self._table.items()
             if neighbour.cost < self.cost
             and neighbour.blocked_until_ms - BLOCK_MS + SECOND_CHANCE_MS <= now_ms
-            if self._cadence.is_bursty or self.is_poor(node)
+            if not neighbour.has_failed_twice and (self._cadence.is_bursty or self.is_poor(node))
         ]
         return min(choices)[1] if choices else None
 

@@ -214,7 +214,7 @@ class Relay:
     def _flush(self, now_ms: int, key: Key) -> None:
         lane, topic = key
         waiting = self._waiting[key]
-        if lane == Lane.ROUND and self.roll.awaited and not waiting.has_insisted:
+        if lane == Lane.ROUND and self.roll.awaited and not (waiting.has_insisted or self._cadence.is_bursty):
             # Stragglers cost a packet of their own at every hop, so a child that is alive gets more time.
             self.trust.insist(now_ms, self.roll.awaited)
             waiting.due_ms, waiting.has_insisted = now_ms + self.roll.grace_ms, True
