@@ -42,6 +42,7 @@ CLAIM_BITS = 25
 FIRST_DENSITY = 0.7  # of the planner's cautious size for a series, until some have been measured
 DENSITY_WEIGHT = 0.05
 ORDER_BITS = 35  # with its share of the route
+DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
 HEAVY_BITS = 6_000  # so many would wear out one trunk, and be slow on it
 MANY_ORDERS = 400  # so many follow the balanced tree
 TRUNKS = 5
@@ -205,7 +206,7 @@ class Courier:
         bits, load = np.zeros(len(self._tick_bits)), Counter[int]()  # load is by first hop
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
-        with_duty = urgent.keys().isdisjoint(wishes)  # duties are bulky
+        with_duty = not urgent  # duties are bulky
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits
@@ -224,6 +225,7 @@ class Courier:
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
                 bits[station] = self._packer.bits(order, now_ms) + self._answer_bits(station, order.ask)
+                bits[station] *= DUTY_WEIGHT if order.duty else 1
                 load[first_hop] += int(bits[station])
         return orders, bits
 

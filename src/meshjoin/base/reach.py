@@ -42,7 +42,7 @@ UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
 BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
 UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
 SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
-DOUBTED_HOPS = 60.0  # or through one that has just failed someone: only if there is no other way
+DOUBTED_HOPS = 60.0  # or through one that has failed someone, times the square of how often
 
 
 class Reach:
@@ -61,6 +61,7 @@ class Reach:
         self._round_end_ms = 0
         self._evidence = np.zeros(size)
         self._down_since_ms: dict[int, int] = {}
+        self._strikes = np.zeros(size)  # failures since it was last heard
         self._tried_ms = np.zeros(size, int)
         self._missed_rally = np.zeros(size, bool)  # in this round
         self._failed_ms: dict[tuple[int, int], int] = {}  # links, in this round
@@ -100,7 +101,7 @@ class Reach:
         self.called[station] = False
         if self.doubted[station] or self.absent[station]:
             self.doubted[station] = self.absent[station] = self._missed_rally[station] = False
-            self._evidence[station], self._out_of_reach = 0, None
+            self._evidence[station], self._strikes[station], self._out_of_reach = 0, 0, None
             if self._down_since_ms.pop(station, None) is None:
                 self._blame_links(station)
 
@@ -123,6 +124,7 @@ class Reach:
         if not self.doubted[station]:
             self._reopen_around(station)
         self.doubted[station] = True
+        self._strikes[station] += 1
         if is_evidence:
             self._evidence[station] += min(most, evidence)
             self._tried_ms[station] = now_ms
@@ -198,7 +200,7 @@ class Reach:
         ) * ~alive
         risk += SWALLOWED_HOPS * muster.swallowed
         cost = cost + risk[mesh.src] * mesh.tries
-        cost += DOUBTED_HOPS * self.doubted[mesh.src]
+        cost += DOUBTED_HOPS * self._strikes[mesh.src] ** 2
         closed = self._no_transit()[mesh.src] | (self._proved_down() | self.called)[mesh.dst]
         cost[closed | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]

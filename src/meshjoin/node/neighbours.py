@@ -47,6 +47,7 @@ class _Neighbour:
     route_beacons: int = 0
     cost: int = NO_ROUTE
     blocked_until_ms: int = 0
+    was_nearer: bool = False  # when its cost was last known
     has_failed_twice: bool = False
 
     @property
@@ -163,13 +164,16 @@ class Neighbours:
         return node in self._table and self._table[node].cost < self.cost
 
     def toward_base(self, now_ms: int, may_climb: bool) -> int | None:
-        """The best neighbour that has not just failed, and is nearer the base if one is."""
+        """The best neighbour that has not just failed: one that is nearer the base, or else was so before a
+        rally whose beacons may only have been lost, or else any that has a route."""
         choices = [
-            (neighbour.cost >= self.cost, neighbour.cost_through, node)
+            (0, neighbour.cost_through, node) if neighbour.cost < self.cost
+            else (1, -neighbour.heard, node) if neighbour.cost == NO_ROUTE
+            else (2, neighbour.cost_through, node)
             for node, neighbour in self._table.items()
-            if neighbour.cost != NO_ROUTE and neighbour.blocked_until_ms <= now_ms
-            if may_climb or neighbour.cost < self.cost
-        ]
+            if neighbour.blocked_until_ms <= now_ms and (may_climb or neighbour.cost < self.cost)
+            if neighbour.cost != NO_ROUTE or (neighbour.was_nearer and self._cadence.is_bursty)
+        ]  # fmt: skip
         return min(choices)[2] if choices else None
 
     def second_chance(self, now_ms: int) -> int | None:
@@ -209,6 +213,7 @@ class Neighbours:
         self.wake_at_ms = self.wake_at_ms if self._survey_beacons or self._node == BASE else NEVER
         self.schedule.note_rally(rally_s)
         for known in self._table.values():
+            known.was_nearer = known.was_nearer if known.cost == NO_ROUTE else known.cost < self.cost
             known.cost, known.blocked_until_ms = NO_ROUTE, 0
 
     def _pass_rally_on(self, now_ms: int, through: _Neighbour, beacons: int) -> None:
