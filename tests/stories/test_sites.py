@@ -75,9 +75,6 @@ def test_after_the_storm_the_first_node_of_the_path_holds_everything_again():
 @pytest.mark.parametrize("strategy", ["path", "region", "centroid"])
 def test_a_match_survives_the_crash_of_its_join_site(strategy):
     mesh = cluster(strategy).run_to(539)
-    site = mesh.site()[0]
-    mesh.fault("crash", site, for_s=5, when=lambda: holders_with_tuples(mesh))
+    mesh.fault("crash", mesh.site()[0], for_s=5, when=lambda: holders_with_tuples(mesh))
     mesh.keeps_every_promise()
-    # A centroid sits on the dry probe, and crashes before that has vouched for the end of the window.
-    named = {DRY_PROBE: "hole"} if (strategy, site) == ("centroid", DRY_PROBE) else {}
-    assert mesh.story_of(510) == [(9 * len(GAUGES), named)]
+    assert mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]

@@ -26,6 +26,8 @@ TRIES = 12
 is found in under a second."""
 
 MORE_TRIES = 24  # in bursty air, on a poor link, and for a gap list, whose loss nobody would learn of
+FEWEST_TRIES = 10
+LONGEST_SPELLS = 7  # times the mean length of a bad one
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 10_000  # if there is room, a train is kept so long in case part of it is asked for
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
@@ -54,6 +56,7 @@ class _Flow:
     frame: Frame | None = None  # the one that must be acknowledged
     with_radio: int = 0
     tries: int = 0
+    first_try_ms: int = 0
     retry_ms: int = NEVER
 
 
@@ -78,6 +81,7 @@ class Link:
         self._pool, memory.shed = memory.queue, self._shed
         self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
         self._pause_ms = retry_pause_ms(radio)
+        self._longest_spell_ms = LONGEST_SPELLS * radio.loss_burst_ms
         self._flows: dict[int, _Flow] = {}
         self._kept: deque[tuple[int, _Packet]] = deque()  # trains that have been sent, and until when
 
@@ -125,7 +129,7 @@ class Link:
             flow.packets[0].is_opening, flow.packets[0].numbers = False, flow.packets[0].numbers[1:]
         elif acked or dst == BROADCAST or not flow.packets[0].wants_ack:
             self._finish(now_ms, flow.packets.popleft())
-        elif flow.tries < self._most_tries(flow.packets[0]):
+        elif self._is_worth_a_try(now_ms, flow):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
             self._retry(now_ms, flow)
             return []
@@ -157,8 +161,18 @@ class Link:
         for flow in list(self._flows.values()):
             self._retry(now_ms, flow)
 
-    def _most_tries(self, packet: _Packet) -> int:
-        return MORE_TRIES if self._pause_ms or packet.is_gap_list or self._is_poor(packet.dst) else TRIES
+    def _is_worth_a_try(self, now_ms: int, flow: _Flow) -> bool:
+        """Tries at a dead neighbour take air from the living. In bursty air, what counts is their time."""
+        packet = flow.packets[0]
+        if (
+            self._pause_ms
+            and flow.tries >= FEWEST_TRIES
+            and now_ms - flow.first_try_ms > self._longest_spell_ms
+        ):
+            return False
+        return flow.tries < (
+            MORE_TRIES if self._pause_ms or packet.is_gap_list or self._is_poor(packet.dst) else TRIES
+        )
 
     def _retry(self, now_ms: int, flow: _Flow) -> None:
         if flow.retry_ms > now_ms:
@@ -230,6 +244,7 @@ class Link:
             self._frame(packet, number, packet.wants_ack and number == numbers[-1]) for number in numbers
         ]
         flow.frame, flow.with_radio, flow.tries = self.outbox[-1], len(numbers), 1
+        flow.first_try_ms = now_ms
 
     def _frame(self, packet: _Packet, number: int, wants_ack: bool) -> Frame:
         assert packet.counter is not None

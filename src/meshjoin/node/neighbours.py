@@ -33,6 +33,8 @@ WAIT_MS_PER_COST = 12  # a rally that came over a poor link is passed on late, s
 LONGEST_LINK_WAIT_MS = 1_000
 CALL_LIFE_MS = 20_000
 BLOCK_MS = 15_000  # a neighbour that failed is left alone for the rest of the round's traffic
+MANY_FAILED = 3  # then the damage is wide, and trying the rest one after another would only drown the rally
+GROPING_GAP_MS = 3_000
 SECOND_CHANCE_MS = 2_500  # unless it is the only way on
 POOR_LINK = QUALITY_STEPS * 11 // 16
 FEEBLE_LINK = QUALITY_STEPS * 9 // 16
@@ -149,7 +151,7 @@ class Neighbours:
     def block(self, now_ms: int, node: int) -> None:
         neighbour = self._table.get(node) or self._admit(node)
         neighbour.has_failed_twice = now_ms < neighbour.blocked_until_ms
-        neighbour.blocked_until_ms = now_ms + BLOCK_MS
+        neighbour.blocked_until_ms, neighbour.was_nearer = now_ms + BLOCK_MS, False
 
     def is_blocked(self, now_ms: int, node: int) -> bool:
         return node in self._table and now_ms < self._table[node].blocked_until_ms
@@ -166,6 +168,11 @@ class Neighbours:
     def toward_base(self, now_ms: int, may_climb: bool) -> int | None:
         """The best neighbour that has not just failed: one that is nearer the base, or else was so before a
         rally whose beacons may only have been lost, or else any that has a route."""
+        failed_ms = [
+            n.blocked_until_ms - BLOCK_MS for n in self._table.values() if n.blocked_until_ms > now_ms
+        ]
+        if len(failed_ms) >= MANY_FAILED and now_ms < max(failed_ms) + GROPING_GAP_MS:
+            return None
         choices = [
             (0, neighbour.cost_through, node) if neighbour.cost < self.cost
             else (1, -neighbour.heard, node) if neighbour.cost == NO_ROUTE
