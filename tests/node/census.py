@@ -14,8 +14,9 @@ from meshjoin.node.log import _Ring
 from meshjoin.node.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import Topic
+from meshjoin.wire.messages import Call, Topic
 from meshjoin.wire.series import Series
+from meshjoin.wire.slots import runs_bits
 
 CHARGED_TO = {
     "Neighbours._table": "neighbours",
@@ -28,6 +29,7 @@ CHARGED_TO = {
     "Link._flows": "queue",
     "Rosters._rosters": "queue",
     "Link._kept": "queue",
+    "Call.slots": "queue",
     "Relay._waiting": "queue",
     "Cells._parts": "duty",
     "Cells._roles": "duty",
@@ -80,6 +82,9 @@ def _packed_bytes(thing) -> float:
 def _parts(thing) -> list[tuple[str | None, object]]:
     if isinstance(thing, dict):
         return [(None, part) for part in (*thing, *thing.values())]
+    if isinstance(thing, Call):
+        packed = bytes(runs_bits(thing.slots) // 8) if thing.slots else b""
+        return [(None, thing.ask), (None, thing.since_s), ("Call.slots", packed)]
     if isinstance(thing, list | tuple | set | deque):
         return [(None, part) for part in thing]
     names = getattr(thing, "__slots__", None) or vars(thing)

@@ -12,6 +12,7 @@ from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.duty import Feed, Hold, Match, Role, Timing, encode_duty
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNTS_PER_MS, FRESH_MS
+from meshjoin.wire.slots import runs_of
 from tests.node.census import overdrafts
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
 
@@ -70,6 +71,7 @@ class Insider:
     def __init__(self, mesh, seed):
         self.mesh, self.random = mesh, Random(seed)
         self.cadence = Cadence.of(mesh.deployment.settings)
+        self.kinds = [self.bundle, self.dispatch]
 
     def say(self, src, dst, data):
         simulation, radio = self.mesh.simulation, self.mesh.deployment.settings.radio
@@ -81,7 +83,7 @@ class Insider:
 
     def nonsense(self):
         random, now_ms = self.random, self.mesh.simulation.now_ms
-        data = packet.encode(random.choice([self.bundle, self.dispatch])(now_ms), now_ms, self.cadence)
+        data = packet.encode(random.choice(self.kinds)(now_ms), now_ms, self.cadence)
         flipped = (int.from_bytes(data) ^ 1 << random.randrange(8 * len(data))).to_bytes(len(data))
         return random.choice([data, data, flipped, random.randbytes(random.randint(1, 60))])
 
@@ -124,6 +126,25 @@ class Insider:
             random.choice([*m.Lane]), random.sample(facts, 2), topic, random.random() < 0.5, number()
         )
 
+    def word(self, now_ms):
+        """One of the short messages between neighbours, or a dispatch by short addresses."""
+        random, number, tick_ms = self.random, self.number, self.cadence.tick_ms
+        rally_s = now_ms // 1000 + random.choice([-30, 0, 0, 0, 30])
+        end_ms = (rally_s * 1000 // tick_ms - number()) * tick_ms
+        ask = m.Ask(end_ms - (1 + number()) * tick_ms, end_ms, random.random() < 0.5)
+        slots = random.choice([None, (), ((0, 1 + number()),), runs_of(range(0, 900, 3))])
+        moved = m.Branch(m.Order(m.Place(~number())), {})
+        topic = m.Topic((now_ms // tick_ms + random.randint(-1, 1)) * tick_ms, tick_ms)
+        words = [
+            m.Beacon(False, number() % (m.NO_ROUTE + 1), rally_s, m.Call(ask, slots, rally_s - number())),
+            m.Prod(random.random() < 0.5),
+            m.Forgot(),
+            m.Enrol(random.choice([None, number()])),
+            m.Dispatch(now_ms // 100 * 100, moved._replace(onward={~number(): moved})),
+            m.Bundle(m.Lane.ROUND, [m.Claim(topic, number())], topic, height=number(), promises=True),
+        ]
+        return random.choice(words)
+
     def duty(self):
         random, number = self.random, self.number
         times_ms = [random.choice([0, 5_000, 30_000, 30_000, 30_000]) for _ in range(7)]
@@ -151,10 +172,11 @@ class Insider:
         return m.Dispatch(now_ms // 100 * 100, random.choice([branch, m.Branch(None, {number(): branch})]))
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(12))
 def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
     mesh = stormy_mesh(("auto", "path", "region")[seed % 3])
     insider, nodes = Insider(mesh, seed), range(len(mesh.deployment.stations))
+    insider.kinds += [insider.word] * (seed >= 6)
     while mesh.now_s < 480:
         mesh.run_to(mesh.now_s + insider.random.random() / 2)
         insider.say(*insider.random.sample(nodes, 2), insider.nonsense())

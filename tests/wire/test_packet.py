@@ -10,7 +10,7 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.cadence import PACKET_LIFE_MS
-from meshjoin.wire.messages import Branch, Bundle, Claim, Dispatch, Lane, Order, Topic
+from meshjoin.wire.messages import Branch, Bundle, Claim, Dispatch, Lane, Order, Topic, Watch
 from tests.wire.strategies import CADENCE, NOW_MS, ROUND_END_MS, TICK_MS, bundles, dispatches, greetings
 
 delays_ms = st.integers(0, 2 * PACKET_LIFE_MS)
@@ -77,3 +77,10 @@ def test_a_route_cannot_be_deep_enough_to_overflow_the_stack():
         branch = Branch(None, {1: branch})
     with pytest.raises(Malformed):
         carried(Dispatch(ROUND_END_MS, branch))
+
+
+def test_a_band_cannot_end_at_an_earlier_bound_that_lies_below_its_start():
+    """A relay that passed it on without that earlier bound would have no way to write it."""
+    upside_down = Branch(Order(watch=Watch(((500, 0),), TICK_MS)), {})
+    with pytest.raises(Malformed):
+        carried(Dispatch(ROUND_END_MS, Branch(Order(watch=Watch(((0, 9),), TICK_MS)), {1: upside_down})))

@@ -62,7 +62,7 @@ class Base:
         self._deployment = deployment
         self._cadence = cadence = Cadence.of(deployment.settings)
         memory = Memory(RAM_BYTES)
-        self._neighbours = Neighbours(BASE, memory.neighbours, cadence, Random(f"{seed}/{now_ms}"), now_ms)
+        self._neighbours = Neighbours(BASE, memory, cadence, Random(f"{seed}/{now_ms}"), now_ms)
         self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
         self._roll = Roll(memory.neighbours, cadence)

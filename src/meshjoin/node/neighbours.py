@@ -15,10 +15,12 @@ from dataclasses import dataclass
 from random import Random
 
 from meshjoin.deployment import BASE
+from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Address, Beacon, Call, Hello
 from meshjoin.wire.schedule import Schedule
+from meshjoin.wire.slots import runs_bits
 
 PERFECT_LINK_COST = 8
 ROUTE_BEACONS = 3
@@ -71,9 +73,9 @@ class _Neighbour:
 
 
 class Neighbours:
-    def __init__(self, node: int, capacity: int, cadence: Cadence, random: Random, now_ms: int) -> None:
+    def __init__(self, node: int, memory: Memory, cadence: Cadence, random: Random, now_ms: int) -> None:
         self._node = node
-        self._capacity = capacity
+        self._memory = memory
         self._cadence = cadence
         self._random = random
         self._table: dict[int, _Neighbour] = {}
@@ -92,7 +94,8 @@ class Neighbours:
     def next_beacon(self, now_ms: int) -> Beacon | None:
         """To be sent now that `wake_at_ms` has come."""
         if now_ms > self.rally_s * 1000 + CALL_LIFE_MS:
-            self.call, self._spare_beacons = None, 0
+            self._keep_call(None)
+            self._spare_beacons = 0
         call = self.call
         if call and self._lists_heard >= ENOUGH_LISTS and self._route_beacons:
             call = call._replace(slots=None)
@@ -134,7 +137,7 @@ class Neighbours:
             self.cost = NO_ROUTE
         neighbour.cost = beacon.cost if beacon.rally_s == self.rally_s else NO_ROUTE
         if beacon.rally_s == self.rally_s and self.call and beacon.call and beacon.call.slots is not None:
-            self.call = beacon.call
+            self._keep_call(beacon.call)
             self._lists_heard += self._node != BASE and 2 * neighbour.heard > QUALITY_STEPS
         if beacon.cost == NO_ROUTE and self.cost != NO_ROUTE:
             self.announce(now_ms)
@@ -215,13 +218,20 @@ class Neighbours:
         return Hello(self._node, placed, surveyed, listed)
 
     def _join_rally(self, rally_s: int, call: Call | None) -> None:
-        self.rally_s, self.call, self._spare_beacons = rally_s, call, SPARE_BEACONS
-        self._lists_heard = 0
+        self.rally_s, self._spare_beacons, self._lists_heard = rally_s, SPARE_BEACONS, 0
+        self._keep_call(call)
         self.wake_at_ms = self.wake_at_ms if self._survey_beacons or self._node == BASE else NEVER
         self.schedule.note_rally(rally_s)
         for known in self._table.values():
             known.was_nearer = known.was_nearer if known.cost == NO_ROUTE else known.cost < self.cost
             known.cost, known.blocked_until_ms = NO_ROUTE, 0
+
+    def _keep_call(self, call: Call | None) -> None:
+        """With no room for its slots, it is as if they had not been heard."""
+        self._memory.queue.give_back(_slots_bytes(self.call))
+        if call and call.slots and not self._memory.queue.take(_slots_bytes(call)):
+            call = call._replace(slots=None)
+        self.call = call
 
     def _pass_rally_on(self, now_ms: int, through: _Neighbour, beacons: int) -> None:
         self._route_beacons = max(self._route_beacons, beacons)
@@ -238,7 +248,7 @@ class Neighbours:
         return unheard >= UNHEARD_SHARE * sum(known.heard for known in self._table.values())
 
     def _admit(self, node: int) -> _Neighbour:
-        if len(self._table) >= self._capacity:
+        if len(self._table) >= self._memory.neighbours:
             del self._table[min(self._table, key=lambda known: self._table[known].heard)]
         self._table[node] = _Neighbour()
         return self._table[node]
@@ -255,3 +265,7 @@ class Neighbours:
             self.wake_at_ms = now_ms + SPARE_GAP_MS + self._random.randrange(SPARE_GAP_MS)
         else:
             self.wake_at_ms = NEVER
+
+
+def _slots_bytes(call: Call | None) -> int:
+    return (runs_bits(call.slots) + 7) // 8 if call and call.slots else 0

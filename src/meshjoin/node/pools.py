@@ -9,7 +9,7 @@ a full pool turns away, the base can still fetch from the source's log.
     registers    timers, the place, the watch, the log's head       (its size is fixed)
     neighbours   link qualities, replay filter, the round's roll    the weakest or oldest is forgotten
     reassembly   packets that are partly received                   the oldest is given up
-    queue        facts and packets on their way, and sent trains    those trains go, then the newcomer
+    queue        facts, packets, rosters, a call, and sent trains   those trains go, then the newcomer
     duty         this node's roles in cells, and their rolls        the duty is not installed
     tuples       a site's stored share, and a hub's routed batches  passed on, at last unjoined; unclaimed
 """

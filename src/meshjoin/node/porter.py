@@ -23,15 +23,16 @@ class Porter:
         self._cadence = cadence
         self._sent, self._heard = Rosters(memory.queue), Rosters(memory.queue)
         # Before a reboot, this node may have sent another roster for the same round.
-        self._plain_until_ms = self._forgot_ms = now_ms
+        self._plain_until_ms = self._forgot_ms = self._latest_end_ms = now_ms
 
     def send(
         self, now_ms: int, dst: int, message: Message, once: bool = False, on_trust: bool = False
     ) -> None:
-        """A bundle must fit one packet."""
+        """A bundle must have come from `cut`."""
         data = packet.encode(message, now_ms, self._cadence, self._sent.recall(dst))
         is_queued = self._link.send(now_ms, dst, data, once, on_trust)
         if isinstance(message, Bundle) and message.lane == Lane.ROUND and message.topic:
+            self._latest_end_ms = message.topic.end_ms
             is_wanted = message.topic.end_ms > self._plain_until_ms and not self._cadence.is_bursty
             if not (is_queued and is_wanted and self._sent.note(dst, message)):
                 self._sent.spoil(dst, message.topic.end_ms)
@@ -40,6 +41,9 @@ class Porter:
     def cut(self, now_ms: int, dst: int, bundle: Bundle) -> tuple[Bundle, list[Fact]]:
         """As many of the facts as fit one packet, and the facts that are left."""
         recall = self._sent.recall(dst)
+        if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms < self._latest_end_ms:
+            # It must not add to a roster that a later round, which may still be on its way, has relied on.
+            bundle = bundle._replace(lane=Lane.TREE, topic=None)
         # A claim that has wandered this long could be taken for one about a later round.
         facts = [
             f for f in bundle.facts if not isinstance(f, Claim) or now_ms - f.topic.end_ms < PACKET_LIFE_MS

@@ -57,7 +57,7 @@ class Node:
         self._idle_mw = settings.hardware.idle_mw
         random = Random(f"{seed}/{node}/{now_ms}")
         self.memory = memory = Memory(settings.hardware.ram_bytes)
-        self._neighbours = Neighbours(node, memory.neighbours, cadence, random, now_ms)
+        self._neighbours = Neighbours(node, memory, cadence, random, now_ms)
         self._link = Link(node, key, settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
         self._porter = Porter(self._link, memory, cadence, now_ms)

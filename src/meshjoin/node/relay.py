@@ -166,7 +166,7 @@ class Relay:
         """Sends a bundle at once, in as many packets as it needs."""
         while True:
             part, rest = self._porter.cut(now_ms, dst, bundle)
-            if part.last and bundle.lane == Lane.ROUND:
+            if part.last and part.lane == Lane.ROUND:
                 self.trust.send(now_ms, dst, part)
             else:
                 self._porter.send(now_ms, dst, part)

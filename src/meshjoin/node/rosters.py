@@ -1,7 +1,8 @@
 """The rosters of the latest two rounds, as they crossed each link in one direction.
 
-A sender relies on a roster only if it has seen the whole of it go, and each slot once. So whatever part
-of it the receiver has, agrees with it (see wire/roster.py). Forgetting one is always safe.
+A sender relies on a roster only if it has seen the whole of it go, and each slot once, and it adds nothing
+once a later round has gone. So whatever part of it the receiver has, agrees with it (see wire/roster.py).
+Forgetting one is always safe.
 """
 
 from meshjoin.node.pools import Pool

@@ -197,4 +197,6 @@ class _OrderReader(_Said):
             return bounds[-1]
         if (index := source.take((len(bounds) - 1).bit_length())) >= len(bounds):
             raise Malformed("no such bound")
+        if above is not None and bounds[index] < above:
+            raise Malformed("a band that ends below its start")
         return bounds[index]

@@ -24,11 +24,16 @@ def covering(slots: Iterable[int], room_bits: int) -> Runs:
     ordered = sorted(slots)
     runs: Runs = ()
     for bridged in sorted({0, *(later - earlier - 1 for earlier, later in pairwise(ordered))}):
-        runs, out = runs_of(ordered, bridged), BitWriter()
-        write_runs(out, runs)
-        if out.length <= room_bits:
+        runs = runs_of(ordered, bridged)
+        if runs_bits(runs) <= room_bits:
             break
     return runs
+
+
+def runs_bits(runs: Runs) -> int:
+    out = BitWriter()
+    write_runs(out, runs)
+    return out.length
 
 
 def is_in(slot: int, runs: Runs) -> bool:
