@@ -10,20 +10,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.ledger import Ledger, Span
+from meshjoin.base.asks import Asks
+from meshjoin.base.ledger import Ledger
 from meshjoin.base.muster import Muster
 from meshjoin.base.parcels import Dispatches, Packer
 from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.node.pools import Budget
 from meshjoin.node.porter import PACKET_FRAMES
-from meshjoin.node.source import ANSWER_BYTES
-from meshjoin.planner.energy import Traffic, carried_by, frame_bits, full_bits, tree_mj
+from meshjoin.planner.energy import Traffic, carried_by, frame_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route, sums_to_root
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
-from meshjoin.wire.band import contains
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
+from meshjoin.wire.messages import ISSUE_STEP_MS, Order
 
 STRAGGLER_MS = 1_500  # while answers keep coming, the rest are probably queued behind them...
 LONGEST_EXTRA_WAIT_MS = 5_000  # ...but not for longer than this
@@ -35,12 +34,6 @@ ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its wat
 BUSY_BATCH_GAP_MS = 2_500
 FEW_SOURCES = 30
 HURRIED_FRAMES = 2
-SHORT_ASK_MS = 150_000  # readings for this long are not much dearer than their bounds
-LONGEST_ASK_MS = 1_200_000
-NOTE_BITS = 45
-CLAIM_BITS = 25
-FIRST_DENSITY = 0.7  # of the planner's cautious size for a series, until some have been measured
-DENSITY_WEIGHT = 0.05
 ORDER_BITS = 35  # with its share of the route
 DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
 HEAVY_BITS = 6_000  # so many would wear out one trunk, and be slow on it
@@ -65,11 +58,9 @@ class Courier:
         self._steering = steering
         self._rollout = steering.rollout
         self._reach = steering.reach
-        self._ledger = ledger
+        self.asks = Asks(steering, ledger)
         self._packer = Packer(deployment, steering.rollout)
-        self._tick_ms = Cadence.of(settings).tick_ms
         self._frame_ms = Cadence.of(settings).frame_ms
-        self._tick_bits = full_bits(deployment, self._tick_ms)
         self._bits_per_ms = air_bits_per_s(settings.radio) / 1000
         self._frame_bits = frame_bits(settings.radio)
         budget = Budget.of(settings.hardware.ram_bytes)
@@ -77,7 +68,6 @@ class Courier:
         self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
-        self._density = FIRST_DENSITY
         self._issued_ms = 0
         self._air_free_ms = 0
 
@@ -105,12 +95,6 @@ class Courier:
             for hop in sent.route if by_its_route else ():
                 self._reach.heard(now_ms, hop)
 
-    def note_series(self, station: int, span_ms: int, bits: int) -> None:
-        """What answers have weighed is the best guess at what the next will."""
-        if span_ms >= self._tick_ms and self._tick_bits[station]:
-            density = bits * self._tick_ms / span_ms / self._tick_bits[station]
-            self._density += DENSITY_WEIGHT * (density - self._density)
-
     def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
         """Nothing that was to go through this station has got there. True if any was sent in this round."""
         behind = {target: sent for target, sent in self._sent.items() if station in sent.route}
@@ -134,7 +118,7 @@ class Courier:
         hurry = bool(lately_lost) and (muster.collecting or bool(trouble))
         if issued_ms <= self._issued_ms or not (wishes := self._wishes(now_ms, urgent, spare, hurry, muster)):
             return []
-        bits_back = sum(self._answer_bits(station, wish.ask) for station, wish in wishes.items())
+        bits_back = sum(self.asks.answer_bits(station, wish.ask) for station, wish in wishes.items())
         is_heavy, is_light = ORDER_BITS * len(wishes) + bits_back > HEAVY_BITS, self.has_air_to_spare
         if not is_light and issued_ms < self._issued_ms + BUSY_BATCH_GAP_MS:
             return []  # a trickle of small batches would be mostly routes
@@ -173,7 +157,7 @@ class Courier:
         asked = {s for s, sent in awaited.items() if sent.order.ask and (sent.is_urgent or s not in urgent)}
         in_a_rush = len(urgent) <= FEW_SOURCES and now_ms - muster.end_ms > SECOND_TRY_MS
         asks = {
-            station: Order(ask=self._ask(station, spans, station in urgent, in_a_rush, muster))
+            station: Order(ask=self.asks.word(station, spans, station in urgent, in_a_rush, muster))
             for station, spans in (spare | urgent).items()
             if spans and station not in asked and not reach.called[station]
         }
@@ -203,7 +187,7 @@ class Courier:
     ) -> tuple[dict[int, Order], np.ndarray]:
         """As many orders as the air and the relays' queues will take, and each one's bits, both ways."""
         orders: dict[int, Order] = {}
-        bits, load = np.zeros(len(self._tick_bits)), Counter[int]()  # load is by first hop
+        bits, load = np.zeros(self._steering.mesh.size), Counter[int]()  # load is by first hop
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
         with_duty = not urgent  # duties are bulky
@@ -224,39 +208,10 @@ class Courier:
             owed = self._rollout.take_order(now_ms, station, with_duty)
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
-                bits[station] = self._packer.bits(order, now_ms) + self._answer_bits(station, order.ask)
+                bits[station] = self._packer.bits(order, now_ms) + self.asks.answer_bits(station, order.ask)
                 bits[station] *= DUTY_WEIGHT if order.duty else 1
                 load[first_hop] += int(bits[station])
         return orders, bits
-
-    def _ask(self, station: int, spans: list[Span], is_urgent: bool, in_a_rush: bool, muster: Muster) -> Ask:
-        """One span of whole ticks. Of a long absence, the newest part comes first."""
-        band, anything = self._rollout.bands[station], self._ledger.anything[station]
-        untold = [span for span in spans if span.unseen is anything]
-        # Bounds or the usual claim will do, unless the source has given those already.
-        futile = not untold and (
-            band is None or muster.answered[station] or any(contains(band, span.unseen) for span in spans)
-        )
-        is_short = max(span.end_ms for span in spans) - min(span.start_ms for span in spans) <= SHORT_ASK_MS
-        exact = futile or (is_urgent and is_short and (in_a_rush or band is None))
-        spans = spans if exact else untold or spans
-        end_ms = -(-max(span.end_ms for span in spans) // self._tick_ms) * self._tick_ms
-        start_ms = min(span.start_ms for span in spans if span.end_ms > end_ms - LONGEST_ASK_MS)
-        start_ms = max(start_ms, end_ms - LONGEST_ASK_MS) // self._tick_ms * self._tick_ms
-        if exact or start_ms < muster.end_ms - muster.round_ms:
-            return Ask(start_ms, end_ms, exact)
-        return Ask(muster.end_ms - muster.round_ms, muster.end_ms, exact=False)
-
-    def _answer_bits(self, station: int, ask: Ask | None) -> float:
-        if ask is None:
-            return 0
-        if not ask.exact and ask.end_ms - ask.start_ms <= self._rollout.round_ms:
-            return max(CLAIM_BITS, self._steering.sent_bits[station])
-        tick_bits = max(
-            self._density * self._tick_bits[station],
-            self._steering.sent_bits[station] * self._tick_ms / self._rollout.round_ms,
-        )
-        return NOTE_BITS + min(tick_bits * (ask.end_ms - ask.start_ms) / self._tick_ms, 8 * ANSWER_BYTES)
 
     def _routes(self, now_ms: int, wishes: dict[int, Order], on_trunks: bool, muster: Muster) -> np.ndarray:
         """A tree down from the base. Where an ask has no route, pings for what bars it join `wishes`."""

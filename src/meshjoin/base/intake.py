@@ -112,7 +112,7 @@ class Intake:
             muster.spoke[station] = True
         if isinstance(note, Logged):
             readings = self._decode(station, note.series, note.start_ms, note.end_ms)
-            self._courier.note_series(
+            self._courier.asks.note_series(
                 station, note.end_ms - note.start_ms, max(0, note.series.length - UNANCHORED_BITS)
             )
             muster.bits[station] += muster.collecting * note.series.length

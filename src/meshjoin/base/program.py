@@ -17,7 +17,8 @@ from meshjoin.base.desk import Decision, Desk, NoSuchQuery
 from meshjoin.base.intake import Intake
 from meshjoin.base.muster import Muster
 from meshjoin.base.rally import Rallies
-from meshjoin.base.reporter import Needs, Reporter
+from meshjoin.base.repair import Repair
+from meshjoin.base.reporter import Reporter
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
 from meshjoin.deployment import BASE, Deployment
@@ -39,13 +40,6 @@ BUSY_STEP_MS = 200
 IDLE_STEP_MS = 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 SURVEY_QUIET_MS = 6_000
-GATHER_MS = 400  # replies come in bursts, and one batch of asks after them is cheaper than several
-LONGEST_GATHER_MS = 1_500
-CATCH_UP_GAP_MS = 2_000  # between looks at the older windows, while live ones are waiting
-STARVED_MS = 30_000  # older windows wait for the air to be free, but no longer than this
-PUT_OFF_SHARE = 0.9  # of a tick
-MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
-CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
 
 class Base:
@@ -73,18 +67,14 @@ class Base:
         self.steering = steering = Steering(deployment, store, self._catalogue, Strategy(strategy))
         self.desk = Desk(deployment, store, self._catalogue, steering)
         self.reporter = Reporter(deployment, store, self._catalogue, steering, now_ms)
-        self._courier = Courier(steering, self.reporter.ledger)
-        self._intake = Intake(deployment, self.reporter.ledger, steering, self._courier)
+        courier = Courier(steering, self.reporter.ledger)
+        self._intake = Intake(deployment, self.reporter.ledger, steering, courier)
         self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), cadence, 0, 0)
-        self._last_frame_ms = self._repaired_ms = self._step_at_ms = self.wake_at_ms = now_ms
-        self._live_news = self._old_news = True  # since those windows were last looked at
+        self._last_frame_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = now_ms
         self._due = self._muster.due
-        self._urgent_needs: Needs = {}
-        self._live_needs: Needs = {}
-        self._old_needs: Needs = {}
-        self._caught_up_ms = self._listening_ms = now_ms
         self._schedule = self._neighbours.schedule
         self._rallies = Rallies(self._neighbours, steering, store)
+        self._repair = Repair(self.reporter, steering, courier, self._rallies, now_ms)
         if not steering.rollout.commissioned:
             self._neighbours.rally(now_ms, None)
 
@@ -136,7 +126,7 @@ class Base:
         if self._link.on_sent(now_ms, dst, acked):
             self._enrol(now_ms, dst, None)
             self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], True, self._muster)
-            self._live_news = self._old_news = True
+            self._repair.note_news()
         self._rearm()
 
     def _rearm(self) -> None:
@@ -166,7 +156,7 @@ class Base:
             self._rallies.note_answer(now_ms)
         for fact in bundle.facts:
             self._intake.take(now_ms, fact, self._muster, bundle.lane)
-        self._live_news = self._old_news = True
+        self._repair.note_news()
 
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
@@ -186,18 +176,12 @@ class Base:
             self._collect(now_ms)
             if muster.collecting and not reporter.waiting:
                 return True
-        overdue = now_ms >= (reporter.next_deadline_ms() or now_ms + 1)
-        gathering = (
-            now_ms - self._last_frame_ms < GATHER_MS and now_ms - self._repaired_ms < LONGEST_GATHER_MS
-        )
-        if overdue or not gathering:
-            self._repair(now_ms, overdue)
-        return (
-            muster.collecting
-            or reporter.waiting
-            or self._rallies.is_under_way
-            or self._courier.is_asking(now_ms)
-        )
+        dispatches = self._repair.step(now_ms, muster, self._last_frame_ms)
+        if dispatches:
+            steering.rollout.save()
+        for node, dispatch in dispatches:
+            self._porter.send(now_ms, node, dispatch)
+        return muster.collecting or self._repair.is_busy(now_ms)
 
     def _collect(self, now_ms: int) -> None:
         steering, muster, reach = self.steering, self._muster, self.steering.reach
@@ -228,7 +212,11 @@ class Base:
         round_ms, listening = end_ms - start_ms, self._listening_ms <= end_ms
         due = steering.rollout.watching
         queries = [entry.join.query for entry in self._catalogue.owing]
-        left_ms = min(time_left_ms(self._deployment.settings, queries, round_ms), 3 * round_ms // 2)
+        # Sites keep to their own rounds, so their windows may have waited longer than this one.
+        rounds_ms = {round_ms, *(cell.timing.round_ms for cell in steering.siting.cells.values())}
+        left_ms = min(
+            3 * round_ms // 2, *(time_left_ms(self._deployment.settings, queries, ms) for ms in rounds_ms)
+        )
         self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.collect_ms, left_ms)
         self._muster.collecting = listening
         self._roll.begin(end_ms)
@@ -242,48 +230,5 @@ class Base:
             self._rallies.after_outage(now_ms, self._muster, self.reporter.unheard(due, start_ms, end_ms))
 
     def _open_windows(self, now_ms: int) -> None:
-        self._live_news = self._old_news = True
-        self._old_needs = {}
+        self._repair.note_news()
         self.reporter.open_windows(now_ms, self._muster.end_ms, self._due)
-
-    def _repair(self, now_ms: int, overdue: bool) -> None:
-        reporter, courier, muster = self.reporter, self._courier, self._muster
-        is_stale = now_ms // IDLE_STEP_MS != self._repaired_ms // IDLE_STEP_MS
-        self._repaired_ms, round_in_ms = now_ms, muster.next_end_ms - now_ms
-        if self._live_news or overdue or is_stale:
-            (self._urgent_needs, self._live_needs), self._live_news = reporter.settle(now_ms), False
-        courier.expire(now_ms, muster)
-        deadline_ms = reporter.next_deadline_ms()
-        put_off = self._put_off(deadline_ms)
-        urgent = {station: spans for station, spans in self._urgent_needs.items() if station not in put_off}
-        self._rallies.while_repairing(now_ms, muster, urgent, deadline_ms)
-        air_is_wanted = muster.collecting or round_in_ms < CLEAR_AIR_MS
-        is_starved = now_ms - self._caught_up_ms > STARVED_MS
-        if air_is_wanted and not (urgent or is_starved):
-            return
-        if not self._rallies.is_under_way and (not urgent or round_in_ms < MEND_BY_MS):
-            self.steering.mend_tree(now_ms)
-        has_air = courier.has_air_to_spare and not (air_is_wanted or self._rallies.is_under_way)
-        spare = self._spare_needs(now_ms) if has_air or is_starved else {}
-        spare = {station: spans for station, spans in spare.items() if station not in put_off}
-        dispatches = courier.next_batch(now_ms, urgent, spare, deadline_ms, muster)
-        if dispatches:
-            self.steering.rollout.save()
-        for node, dispatch in dispatches:
-            self._porter.send(now_ms, node, dispatch)
-
-    def _put_off(self, deadline_ms: int | None) -> set[int]:
-        """The sources that were out of reach when last tried, if they can still be tried after the next
-        round. One failure then answers for the windows of both."""
-        left_ms = (deadline_ms or 0) - self._muster.next_end_ms
-        return self.steering.reach.written_off if left_ms >= PUT_OFF_SHARE * self._cadence.tick_ms else set()
-
-    def _spare_needs(self, now_ms: int) -> Needs:
-        """What may follow in a revision: the rest of the live windows' needs, and those of older ones."""
-        is_free = not (self.reporter.waiting or self._courier.is_asking(now_ms))
-        if now_ms - self._caught_up_ms < CATCH_UP_GAP_MS and not is_free:
-            return self._live_needs if self._old_news else self._old_needs | self._live_needs
-        if self._old_news:
-            self._old_needs, self._old_news = self.reporter.catch_up(now_ms), False
-        self._caught_up_ms = now_ms
-        return self._old_needs | self._live_needs
