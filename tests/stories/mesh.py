@@ -17,8 +17,8 @@ from meshjoin.query.statements import statement_name
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
 from meshjoin.verify.verdict import Verdict, verify
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.frame import BROADCAST
-from meshjoin.wire.messages import Bundle, Claim
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import Bundle, Claim, Message
 
 WARMUP_S = 240
 PERIOD_MS = 10_000
@@ -155,7 +155,25 @@ class Mesh:
 
     def overhear(self) -> list[Claim]:
         """A list that fills with every claim that is sent from now on."""
-        claims, links, porters, settings = [], {}, {}, self.deployment.settings
+        claims = []
+
+        def on_message(frame, message):
+            facts = message.facts if isinstance(message, Bundle) else []
+            claims.extend(fact for fact in facts if isinstance(fact, Claim))
+
+        self.listen(on_message)
+        return claims
+
+    def transcript(self) -> list[tuple[Frame, Message]]:
+        """A list that fills with every message that is sent from now on, and its last frame."""
+        said = []
+        self.listen(lambda frame, message: said.append((frame, message)))
+        return said
+
+    def listen(self, on_message) -> None:
+        """It is called as a message's last frame goes out for the first time, before anyone has heard it.
+        One that rests on a roster from before the listening began is None."""
+        links, porters, settings = {}, {}, self.deployment.settings
 
         def on_frame(frame):
             now_ms, ear = self.simulation.now_ms, frame.src if frame.dst == BROADCAST else frame.dst
@@ -163,12 +181,12 @@ class Mesh:
                 links[ear] = Link(ear, self.simulation.key, settings.radio, Memory(1 << 20), 0)
                 porters[ear] = Porter(links[ear], Memory(1 << 20), Cadence.of(settings), 0)
             for data in links[ear].on_frame(now_ms, frame):
-                message = porters[ear].read(now_ms, frame.src, data)
-                facts = message.facts if isinstance(message, Bundle) else []
-                claims.extend(fact for fact in facts if isinstance(fact, Claim))
+                on_message(frame, porters[ear].read(now_ms, frame.src, data))
 
         self.simulation.eavesdrop(on_frame)
-        return claims
+
+    def set_link(self, src: int, dst: int, delivers: float) -> None:
+        self.simulation.world.medium.transceivers[src].links[dst] = delivers
 
     def reports(self, window_s: float | None = None) -> list[Report]:
         """All so far, or the revisions of the window that starts then."""

@@ -33,6 +33,7 @@ MERELY_A_POOR_LINK = 1.0  # so little casts no doubt on a node that has just bee
 QUALITY_DOUBT = 0.1
 
 OVERLAP_MS = 2_000  # for news of a failure to arrive
+FEW_AWAY = 2  # within two hops
 OPENED_BY_NODES = 2
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it
 BURST_BAN_MS = 3_000
@@ -122,7 +123,7 @@ class Reach:
             self._blame_links(station)
             return
         if not self.doubted[station]:
-            self._reopen_around(station)
+            self._reopen_around(now_ms, station)
         self.doubted[station] = True
         self._strikes[station] += 1
         if is_evidence:
@@ -205,20 +206,18 @@ class Reach:
         cost[closed | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]
 
-    def _reopen_around(self, station: int) -> None:
-        """Two nodes cut a third off only if both are down at once. This one was still alive after some of
-        those nearby had failed, so they may have come back before it went."""
+    def _reopen_around(self, now_ms: int, station: int) -> None:
+        """Two nodes cut a third off only if both are down at once, and those nearby that failed earlier may
+        have come back before this one went. A few are all tried again. Of many, or in bursty air, where
+        failures are common, only those that this one is known to have outlived."""
         nearby = {far for near in self._mesh.neighbours[station] for far in self._mesh.neighbours[near]}
-        stale = {
-            other
-            for other in nearby
-            if self.away[other] and self._tried_ms[other] < self.heard_ms[station] - OVERLAP_MS
-        }
+        stale, alive_ms = nearby - {station}, now_ms
+        if self._bursty or self.away[list(stale)].sum() > FEW_AWAY:
+            alive_ms = self.heard_ms[station]
+            stale = {o for o in nearby if self.away[o] and self._tried_ms[o] < alive_ms - OVERLAP_MS}
         self._evidence[list(stale)], self._missed_rally[list(stale)] = 0, False
         self._failed_ms = {
-            link: ms
-            for link, ms in self._failed_ms.items()
-            if link[1] not in stale or ms > self.heard_ms[station]
+            link: ms for link, ms in self._failed_ms.items() if link[1] not in stale or ms > alive_ms
         }
 
     def _no_transit(self) -> np.ndarray:
