@@ -97,7 +97,8 @@ def bundles(draw):
     facts = [claim for topic in about for claim in draw(claims(topic))] + draw(st.lists(notes, max_size=4))
     wave = about[0] if lane in (m.Lane.ROUND, m.Lane.SITE) else None
     climbs = draw(st.integers(0, 3)) if lane == m.Lane.DETOUR else 0
-    return m.Bundle(lane, facts, wave, draw(st.booleans()), draw(st.integers(0, 120)), climbs)
+    promises = lane == m.Lane.ROUND and draw(st.booleans())
+    return m.Bundle(lane, facts, wave, draw(st.booleans()), draw(st.integers(0, 120)), climbs, promises)
 
 
 addresses = ids | st.integers(-30, -1)
@@ -134,4 +135,6 @@ greetings = st.one_of(
     st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.integers(0, 10**8), st.none()),
     st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.just(NOW_MS // 1000), _calls),
     st.builds(m.Enrol, st.none() | _small),
+    st.builds(m.Prod, st.booleans()),
+    st.just(m.Forgot()),
 )
