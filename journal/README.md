@@ -11,10 +11,13 @@ option was chosen. Figures belong to the commits that the entries name; docs/ben
 | [admission.md](admission.md) | refusing what would not fit, and only that |
 | [waves.md](waves.md) | gathering a round into full frames |
 | [trains.md](trains.md) | one acknowledgement for a packet |
+| [trust.md](trust.md) | and none for a round |
+| [rosters.md](rosters.md) | naming sources and routes in next to no bits |
 | [retries.md](retries.md) | hop by hop against end to end |
 | [coding.md](coding.md) | a minute of readings in three bytes |
 | [routes.md](routes.md) | spreading the load over the base's neighbours |
-| [repair.md](repair.md) | finding a way round damage in time, and where that still fails |
+| [repair.md](repair.md) | finding a way round damage in time |
+| [calls.md](calls.md) | fetching readings with no route down, and where repair still fails |
 
 | around it | |
 |---|---|

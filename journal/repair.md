@@ -33,25 +33,10 @@ battery days while nodes keep failing. A promise comes before days, so we pay it
 frame takes over 300 ms a hop, sites are not used, and a mesh that can carry everything does, since every
 ask is a risk.
 
-**Not solved.** A reachable source can still be named. The window is then reported on time as incomplete, and
-completed later. No seed has shown a false, repeated or silently missing row.
+**This was not enough.** A reachable source could still be named. The window was then reported on time as
+incomplete, and completed later. [calls.md](calls.md) goes on from here.
 
 | fresh seeds, each run once | 8 to 80 nodes | 900 nodes |
 |---|---|---|
 | at `0ba76f3` | 7 of 1,980 fail | 2 of 20 |
 | at `9584b69` | 3 of 1,980 | 4 of 20 |
-
-The small seeds that still fail are in `tests/lab/still_failing.txt`:
-
-- 51495: 30% loss, and two relays die in one 60-second round, while forced sites are in retreat.
-- 10844, 11974, 21862: bursty loss, with faults.
-- 20682: a revision names a reachable node on a 12-node mesh. The cause has not been traced.
-
-On 900 nodes (`meshjoin swarm --full-size --seed N`, for N = 18, 103, 203, 209, 216 and 218; 2, 4, 20 and 120
-have failed before) all are patchy or bursty but 18, and all have a dozen faults or more. In those that were
-traced, the air near the base was not enough for everything at once, such as a restart of the base during a
-partition, an area crash and a sudden storm. Two things that might close it: sources that keep their last claims
-and repeat them on one flood, instead of being asked one by one; and downward routes that nodes mend themselves.
-
-Probing dead sources every round, so that a return is never missed, is also dear when many are dead: with every
-fourth node of 1,000 down, the radios used 237 J against 22.

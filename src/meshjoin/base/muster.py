@@ -53,7 +53,10 @@ class Muster:
         doubted: np.ndarray,
         sites_close_ms: int,
         sites_overdue_ms: int,
+        has_failures: bool,
     ) -> bool:
+        """`roll_ms` is how long the base's own children are waited for, or 0 if they have all spoken. Then
+        what is still missing after a failure is lost, not slow."""
         silent = (self.due & ~self.spoke & ~doubted).sum()
         longest_ms = max(
             LONGEST_SHARE * self._time_left_ms,
@@ -66,5 +69,6 @@ class Muster:
             min(sites_close_ms + self._expected_ms, max(sites_overdue_ms, self._expected_ms)),
             roll_ms and roll_ms + LAST_HOP_MS,
         )
+        wait_ms *= bool(roll_ms or sites_close_ms or not has_failures)
         quiet_ms = LONG_QUIET_MS if silent >= MANY_SILENT else QUIET_MS * (2 if roll_ms else 1)
         return now_ms >= max(self.end_ms + wait_ms, last_frame_ms + quiet_ms)

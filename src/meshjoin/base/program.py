@@ -39,6 +39,7 @@ RAM_BYTES = 1 << 26
 BUSY_STEP_MS = 200
 IDLE_STEP_MS = 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
+TRAIN_MS = 1_000  # for a long packet to arrive
 SURVEY_QUIET_MS = 6_000
 
 
@@ -70,7 +71,9 @@ class Base:
         courier = Courier(steering, self.reporter.ledger)
         self._intake = Intake(deployment, self.reporter.ledger, steering, courier)
         self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), cadence, 0, 0)
-        self._last_frame_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = now_ms
+        self._last_frame_ms = self._unasked_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = (
+            now_ms
+        )
         self._due = self._muster.due
         self._schedule = self._neighbours.schedule
         self._rallies = Rallies(self._neighbours, steering, store)
@@ -152,6 +155,8 @@ class Base:
         if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
             self._trust.heard(now_ms, src, bundle)
             self._roll.heard(src, bundle.height, bundle.last, now_ms - bundle.topic.end_ms)
+        if bundle.lane != Lane.REPLY:
+            self._unasked_ms = now_ms
         if bundle.lane == Lane.DETOUR:
             self._rallies.note_answer(now_ms)
         for fact in bundle.facts:
@@ -192,7 +197,14 @@ class Base:
             self._trust.insist(now_ms, roll.awaited)
             muster.has_insisted = True
         roll_ms = (patience_ms + roll.grace_ms) * bool(roll.awaited)
-        if not muster.is_over(now_ms, roll_ms, self._last_frame_ms, reach.away, sites_ms, overdue_ms):
+        # Answers to asks keep the air busy too, but are no sign that the round is still coming in.
+        heard_ms = (
+            min(self._last_frame_ms, self._unasked_ms + TRAIN_MS)
+            if self.reporter.waiting
+            else self._last_frame_ms
+        )
+        has_failures = self._rallies.newly_failed > 0
+        if not muster.is_over(now_ms, roll_ms, heard_ms, reach.away, sites_ms, overdue_ms, has_failures):
             return
         muster.collecting = False
         self._rallies.after_collecting(now_ms, muster)

@@ -34,6 +34,7 @@ WAITS_PER_HOP_MS = 200  # for a rally to go out and its answers to come back, be
 QUIET_MS = 1_500  # with no answer for this long, all have come
 LONGEST_SHARE = 3  # of the shortest time that a rally takes, for one that has to go a long way round
 GAP_SHARE = 2  # of that time, between rallies: one that is called into a busy mesh only makes it busier
+IDLE_GAP_MS = 60_000  # or this, if no window waits for it
 LAST_CHANCE_SHARE = 2.0  # of that time: so near a deadline, routes that keep failing are given up
 LONGEST_CALL_MS = 120_000  # of readings
 
@@ -75,7 +76,7 @@ class Rallies:
     def while_collecting(self, now_ms: int, muster: Muster) -> None:
         """Most claims that have yet to come are only on their way. Those behind a failure are lost."""
         reach = self._reach
-        if not self._is_busy(now_ms) and self._failed() >= NEWLY_DOUBTED_NODES:
+        if not self._is_busy(now_ms) and self.newly_failed >= NEWLY_DOUBTED_NODES:
             behind = sums_to_root(np.array(self._steering.rollout.parent), reach.doubted.astype(int)) > 0
             lost = np.flatnonzero(muster.due & ~muster.spoke & behind)
             self._call(now_ms, _latest_round(muster), lost.tolist(), census=True)
@@ -84,13 +85,14 @@ class Rallies:
         """`deadline_ms` is that of the most urgent window that has no report yet."""
         if self._is_busy(now_ms):
             return
-        reach, failed = self._reach, self._failed()
+        reach, failed = self._reach, self.newly_failed
         wanted = [station for station, spans in needs.items() if spans]
         lost = (self._newly_silent & muster.silent).sum()
         is_spreading = failed >= NEWLY_DOUBTED_NODES or (lost >= NEWLY_SILENT_SOURCES and failed >= 2)
         absent = [station for station in wanted if reach.absent[station]]
+        may_reopen = not muster.collecting and (bool(absent) or now_ms > self._called_ms + IDLE_GAP_MS)
         is_first = self._called_ms < muster.end_ms and not muster.collecting
-        if (is_spreading and wanted) or (not muster.collecting and reach.is_opening(self._absent)):
+        if (is_spreading and wanted) or (may_reopen and reach.is_opening(self._absent)):
             unheard = [station for station in wanted if reach.heard_ms[station] < muster.end_ms]
             self._call(now_ms, self._ask(needs, unheard, muster), unheard, census=True)
         elif is_first and len(absent) >= MANY_ABSENT:
@@ -102,7 +104,9 @@ class Rallies:
                 self._last_chance_ms = deadline_ms
                 self._call(now_ms, self._ask(needs, failing, muster), failing, census=False)
 
-    def _failed(self) -> int:
+    @property
+    def newly_failed(self) -> int:
+        """Nodes, in this round or since its latest rally."""
         return int((self._reach.doubted & ~self._away).sum())
 
     def _is_last_chance(self, now_ms: int, deadline_ms: int) -> bool:

@@ -63,6 +63,7 @@ class Reach:
         self._evidence = np.zeros(size)
         self._down_since_ms: dict[int, int] = {}
         self._strikes = np.zeros(size)  # failures since it was last heard
+        self._cut_off_before_ms = self.cut_off_ms.copy()  # the latest rally was counted
         self._tried_ms = np.zeros(size, int)
         self._missed_rally = np.zeros(size, bool)  # in this round
         self._failed_ms: dict[tuple[int, int], int] = {}  # links, in this round
@@ -100,6 +101,8 @@ class Reach:
     def heard(self, now_ms: int, station: int) -> None:
         self.heard_ms[station] = now_ms
         self.called[station] = False
+        if now_ms < self.certain_ms:  # it may only have been slow to answer the rally
+            self.cut_off_ms[station] = self._cut_off_before_ms[station]
         if self.doubted[station] or self.absent[station]:
             self.doubted[station] = self.absent[station] = self._missed_rally[station] = False
             self._evidence[station], self._strikes[station], self._out_of_reach = 0, 0, None
@@ -131,12 +134,14 @@ class Reach:
             self._tried_ms[station] = now_ms
 
     def count_absent(self, called_ms: int, certain_ms: int | None, must_answer: np.ndarray) -> None:
-        """The rally is over. Silence is evidence only if the air has emptied: then `certain_ms` is when
+        """The rally is over. Silence means something only if the air has emptied: then `certain_ms` is when
         even an answer that had to go a long way round would have come."""
-        missed, self.absent = self.called & must_answer, self.absent | self.called
-        self.called = np.zeros_like(self.called)
+        called, self.called = self.called, np.zeros_like(self.called)
+        missed = called & must_answer
+        self.absent |= called & bool(certain_ms)
         if certain_ms and called_ms >= self._round_end_ms and missed.any():
             self._missed_rally |= missed
+            self._cut_off_before_ms = self.cut_off_ms.copy()
             self._tried_ms[missed], self.certain_ms, self._out_of_reach = called_ms, certain_ms, None
 
     def is_opening(self, was_absent: np.ndarray) -> bool:

@@ -84,7 +84,7 @@ class Rollout:
         if not hello.surveyed and station not in self._rebooted:
             self._rebooted.add(station)
             self._unsaved = True
-        if known and known.surveyed and not hello.surveyed:
+        if not hello.neighbours or (known and known.surveyed and not hello.surveyed):
             return False
         self.hellos[station], self._unsaved_hellos = hello, True
         return known is None or known.neighbours != hello.neighbours

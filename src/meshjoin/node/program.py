@@ -226,9 +226,7 @@ class Node:
     def _answer_rally(self, now_ms: int) -> None:
         call, slot, self._answer_at_ms = self._neighbours.call, self._slot, NEVER
         facts: list[Fact] = []
-        if call and slot is None:
-            facts = [self._neighbours.hello(placed=False)]
-        elif call and slot is not None and self._source and is_in(slot, call.slots or ()):
+        if call and slot is not None and self._source and is_in(slot, call.slots or ()):
             facts, self._shown_s = self._source.answer(now_ms, slot, call.ask), self._neighbours.rally_s
         elif call and (self._earlier_rally_s < call.since_s or call.slots is None):
             facts = self._sign_of_life(now_ms)
@@ -266,7 +264,7 @@ class Node:
         onward = {self._neighbours.node_at(address): further for address, further in branch.onward.items()}
         facts = self._obey(now_ms, issued_ms, branch.order) if branch.order else []
         if None in onward:  # the base has not heard of this node's reboot, and must try again
-            facts, hurry = [*facts, self._neighbours.hello(self._slot is not None)], True
+            facts, hurry = [*facts, self._brief_hello()], True
         repliers = []
         for neighbour, further in onward.items():
             if neighbour is not None:
@@ -276,6 +274,10 @@ class Node:
             self._relay.hurry_replies(now_ms, facts)
         elif facts or repliers:
             self._relay.expect_replies(now_ms, repliers, branch.height, facts)
+
+    def _brief_hello(self) -> Fact:
+        """Without its neighbours: a base that lacks them asks, along with a place."""
+        return self._neighbours.hello(placed=self._slot is not None)._replace(neighbours=())
 
     def _take_place(self, issued_ms: int, place: Place) -> list[Fact]:
         parent = self._neighbours.node_at(place.parent)
@@ -294,7 +296,7 @@ class Node:
         if order.ping:
             facts.append(Alive(self._node))
         if self._slot is None:
-            return [*facts, self._neighbours.hello(placed=False)]
+            return [*facts, self._brief_hello()]
         if order.duty and self._cells.on_part(now_ms, order.duty):
             facts.append(Installed(self._node, order.duty.version))
         if self._source and order.watch and issued_ms >= self._watched_ms:
