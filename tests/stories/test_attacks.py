@@ -172,7 +172,7 @@ class Insider:
         return m.Dispatch(now_ms // 100 * 100, random.choice([branch, m.Branch(None, {number(): branch})]))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 105, 107])
 def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
     mesh = stormy_mesh(("auto", "path", "region")[seed % 3])
     insider, nodes = Insider(mesh, seed), range(len(mesh.deployment.stations))

@@ -11,7 +11,7 @@ from meshjoin.node.relay import ROLL_CHILDREN, Relay
 from meshjoin.node.site import TO_BASE, Outgoing, Share
 from meshjoin.query.code import Predicate
 from meshjoin.wire import series
-from meshjoin.wire.cadence import Cadence, next_multiple
+from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, next_multiple
 from meshjoin.wire.duty import Feed, Role, decode_duty
 from meshjoin.wire.messages import ROUTED, Bundle, Claim, DutyPart, Fact, Lane, Leg, Topic
 
@@ -50,7 +50,8 @@ class Cells:
         duty = b"".join(data for _, data in sorted(self._parts.items()))
         roles = decode_duty(duty)
         installed_bytes = len(duty) + len(roles) * ROLE_BYTES  # in place of the parts
-        if not all(map(_can_run, roles)) or not pool.take(installed_bytes - pool.used_bytes):
+        can_run = all(_can_run(role, self._cadence.tick_ms) for role in roles)
+        if not can_run or not pool.take(installed_bytes - pool.used_bytes):
             return False
         self._version, self._parts = part.version, {}
         self._install(now_ms, roles)
@@ -145,11 +146,12 @@ def _held_bytes(part: DutyPart) -> int:
     return len(part.data) + part.number.bit_length() // 8 + 1
 
 
-def _can_run(role: Role) -> bool:
+def _can_run(role: Role, tick_ms: int) -> bool:
     matches = role.hold.matches if role.hold else ()
     try:
         for code in (*(feed.code for feed in role.feeds), *(match.code for match in matches)):
             Predicate(code)
     except ValueError:
         return False
-    return all((role.cell, role.timing.round_ms, role.timing.advance_ms, *(m.advance_ms for m in matches)))
+    is_round = role.timing.round_ms in range(tick_ms, MAX_ROUND_TICKS * tick_ms + 1, tick_ms)
+    return all((role.cell, is_round, role.timing.advance_ms, *(m.advance_ms for m in matches)))
