@@ -67,7 +67,8 @@ def read_bundle(
 def fact_bits(fact: Fact) -> int:
     """About how much room a fact takes, in a bundle or in a node's memory. It errs on the high side."""
     if isinstance(fact, Claim):
-        return 16 + fact.marks.bit_length() + (fact.series.length if fact.series else 0)
+        head_bits = max(16, 4 + fact.slot.bit_length())
+        return head_bits + fact.marks.bit_length() + (fact.series.length if fact.series else 0)
     if isinstance(fact, Logged):
         return 96 + fact.series.length
     if isinstance(fact, Bounded):
