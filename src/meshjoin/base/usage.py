@@ -101,9 +101,12 @@ class Usage:
         return bool((self.sizes.pace[stations] > BURST_PACE).any())
 
     def _note_bulk(self, muster: Muster, anchored: np.ndarray | bool) -> None:
+        """What a missing anchor adds is known only roughly, so a size that it could explain is kept."""
         sent, bulk = muster.bits > QUIET_BITS, self.sizes.bulk
-        bits = np.where(anchored, muster.bits, np.maximum(muster.bits - FRESH_SERIES_BITS / 2, QUIET_BITS))
-        latest = bits / np.maximum(full_bits(self._deployment, muster.round_ms), 1)
+        usual_bits = np.maximum(full_bits(self._deployment, muster.round_ms), 1)
+        least, most = (np.maximum(muster.bits - share * FRESH_SERIES_BITS, QUIET_BITS) for share in (1, 0.5))
+        bits = np.where(anchored, muster.bits, np.fmin(np.maximum(bulk * usual_bits, least), most))
+        latest = bits / usual_bits
         bulk[sent] = np.where(np.isnan(bulk), latest, _blend(bulk, latest, NEWEST_SIZE_WEIGHT))[sent]
 
     def _note_pace(self, seen: np.ndarray, whole: np.ndarray) -> None:

@@ -4,6 +4,7 @@ A relay that speaks at all sends at least one frame, and pays for its overhead, 
 acknowledgement or prods. Beyond that, cost grows with the bits that it carries.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -100,7 +101,12 @@ def tree_mj(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_round: bool = T
     return spent
 
 
-def spread_mj(mesh: Mesh, traffic: Traffic, other_mj: np.ndarray | float = 0.0) -> np.ndarray:
+def spread_mj(
+    mesh: Mesh,
+    traffic: Traffic,
+    other_mj: np.ndarray | float = 0.0,
+    wave_mj: Callable[[Mesh, np.ndarray, Traffic], np.ndarray] = tree_mj,
+) -> np.ndarray:
     """By station: the cost of a round once routes have been rotated to spare the busiest nodes.
 
     Each tree is the cheapest one under prices that rise with the load of the trees before it.
@@ -111,7 +117,7 @@ def spread_mj(mesh: Mesh, traffic: Traffic, other_mj: np.ndarray | float = 0.0) 
     detour = np.where(traffic.speaks > 0.5, 1.0, 1.5)  # a silent node costs a whole frame to involve
     total, price = np.zeros(mesh.size), detour
     for count in range(1, SPREAD_TREES + 1):
-        total += tree_mj(mesh, mesh.tree(BASE, mesh.priced(price))[1], traffic)
+        total += wave_mj(mesh, mesh.tree(BASE, mesh.priced(price))[1], traffic)
         drain = (total / count + other_mj) / battery_j
         price = detour + 40 * (drain / max(drain.max(), 1e-12)) ** 6
     return total / SPREAD_TREES + other_mj

@@ -1,6 +1,7 @@
 """What one query would cost in each place where it could be joined, as plain data."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -8,11 +9,12 @@ import numpy as np
 from meshjoin.deployment import Deployment
 from meshjoin.planner.admission import season_days
 from meshjoin.planner.demand import Demand, with_bounds, without_bounds
-from meshjoin.planner.energy import full_bits, score, spread_mj
+from meshjoin.planner.energy import full_bits, score, spread_mj, tree_mj
 from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.operands import Cell, Operands, round_mj
+from meshjoin.planner.operands import Cell, Operands, traffic_of
 from meshjoin.planner.sites import Siter
 from meshjoin.planner.strategy import Shape, Strategy
+from meshjoin.planner.waves import crowded_mj
 
 MOST_SOURCES_PLANNED = 150  # for more, sites are only sketched, since an operator is waiting
 
@@ -25,11 +27,12 @@ def price_places(
 ) -> list[dict[str, Any]]:
     """The query on its own, cheapest place first. A shape that is running is priced as it is laid out."""
     bits = full_bits(mesh.deployment, round_ms)
-    spent_mj = {
-        BOUNDS: spread_mj(mesh, with_bounds([demand], bits)),
-        Strategy.FILTER_ONLY.value: spread_mj(mesh, without_bounds(demand, bits, filtered=True)),
-        Strategy.SHIP_ALL.value: spread_mj(mesh, without_bounds(demand, bits, filtered=False)),
+    at_base = {
+        BOUNDS: with_bounds([demand], bits),
+        Strategy.FILTER_ONLY.value: without_bounds(demand, bits, filtered=True),
+        Strategy.SHIP_ALL.value: without_bounds(demand, bits, filtered=False),
     }
+    spent_mj = {place: spread_mj(mesh, traffic, wave_mj=crowded_mj) for place, traffic in at_base.items()}
     if len(demand.join.left):
         siter = Siter(Operands(mesh, [demand], round_ms), np.ones(mesh.size))
         is_large = demand.join.sources.sum() > MOST_SOURCES_PLANNED
@@ -39,7 +42,7 @@ def price_places(
                 layouts = [list(map(Operands(mesh, [demand], round_ms, (side,)).priced, running))]
             else:
                 layouts = [siter.sketch(shape)] if is_large else siter.layouts(shape)
-            spent_mj[shape.value] = min((round_mj(mesh, cells) for cells in layouts), key=score)
+            spent_mj[shape.value] = min((_sited_mj(mesh, cells) for cells in layouts), key=score)
     return [
         {
             "place": place,
@@ -49,6 +52,12 @@ def price_places(
         }
         for place, spent in sorted(spent_mj.items(), key=lambda item: score(item[1]))
     ]
+
+
+def _sited_mj(mesh: Mesh, cells: Sequence[Cell]) -> np.ndarray:
+    """A site closes at no fixed time, so its claims cannot go on trust."""
+    inside_mj, sifted = traffic_of(cells, mesh.size)
+    return spread_mj(mesh, sifted, inside_mj, partial(tree_mj, is_round=False))
 
 
 def describe_operands(deployment: Deployment, demand: Demand) -> list[dict[str, Any]]:

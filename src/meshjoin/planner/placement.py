@@ -23,7 +23,7 @@ from meshjoin.wire.cadence import Cadence
 
 SITE_IF_CHEAPER = 0.98
 LEAVE_IF_CHEAPER = 0.88
-UNEVEN_SPREAD = 1.08  # routes to the base are never rotated as finely as the model has it
+UNEVEN_SPREAD = 1.2  # routes to the base are never rotated as finely as the model has it, and rounds run late
 RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
 WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
 MOST_SHARE_LEFT = 0.85  # of the objective, if a group cost nothing: with more, no site for it can pay

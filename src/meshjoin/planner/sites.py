@@ -13,7 +13,7 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.node.pools import Budget
-from meshjoin.planner.energy import score, tree_mj
+from meshjoin.planner.energy import HOTTEST_WORTH, score, tree_mj
 from meshjoin.planner.gathering import Gathering
 from meshjoin.planner.mesh import Mesh, positions, route
 from meshjoin.planner.operands import (
@@ -32,8 +32,10 @@ FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
 SMALLEST_CUT = 4  # routed sources
 MANY_SOURCES = 120  # routed ones. With more, only the most promising cut is planned with care
 CUTS_TRIED = 3
-HEADS_TRIED = 6  # for one cell
-COOLING_TRIES = 12  # for all the cells of a layout
+HEADS_TRIED = 10  # for one cell
+COOLING_TRIES = 40  # for all the cells of a layout
+WORTH_COOLING = 1.4  # times the best cut's objective: other heads seldom gain more
+MODEL_ERROR = 0.08  # of a busy node's energy
 SPREAD_SHARE = 0.5  # of a shortest route's load, that stays on it once routes are rotated
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
 TAKEN_PRICE = 4  # two sites on one node share its memory
@@ -57,6 +59,11 @@ def timed(cell: Cell, needed_ms: tuple[float, float], latest_ms: float) -> Cell:
     times_ms = store_ms * min(stretch, MOST_PROBE_STRETCH), (store_ms + route_ms) * stretch
     probe_ms, close_ms = (int(time_ms / TIME_STEP_MS) * TIME_STEP_MS for time_ms in times_ms)
     return replace(cell, timing=cell.timing._replace(probe_ms=probe_ms, close_ms=close_ms))
+
+
+def _likely_score(spent_mj: np.ndarray) -> float:
+    """The objective with a soft maximum: any node that is nearly the hottest may turn out to be so."""
+    return float(spent_mj.sum() + HOTTEST_WORTH * np.linalg.norm(spent_mj, 1 / MODEL_ERROR))
 
 
 class Siter:
@@ -87,7 +94,11 @@ class Siter:
             sketches = [[*beside, *self._lay_out(shape, cut, beside, polish=False)] for cut in cuts]
             cuts = [cuts[int(np.argmin([score(round_mj(self._mesh, cells)) for cells in sketches]))]]
         layouts = [self._lay_out(shape, cut, beside, polish=True) for cut in cuts]
-        return layouts if is_large else [self._cooled(cells, beside) for cells in layouts]
+        scores = [_likely_score(self._own_mj([*beside, *cells])) for cells in layouts]
+        return [
+            cells if is_large or own > WORTH_COOLING * min(scores) else self._cooled(cells, beside)
+            for cells, own in zip(layouts, scores, strict=True)
+        ]
 
     def _parts(self, shape: Shape) -> list[np.ndarray]:
         return self._cut(shape, np.unique(self._operands.routed))[1]
@@ -108,7 +119,7 @@ class Siter:
     def _cooled(self, cells: list[Cell], beside: Sequence[Cell]) -> list[Cell]:
         """The cell that weighs most on the hottest node tries its other heads, knowing all the rest."""
         cells, tried = list(cells), [0] * len(cells)
-        for _ in range(COOLING_TRIES * bool(cells)):
+        for _ in range(min(COOLING_TRIES, HEADS_TRIED * len(cells))):
             spent_mj = self._own_mj([*beside, *cells])
             hottest = int(spent_mj.argmax())
             index = max(
@@ -122,9 +133,9 @@ class Siter:
             load_mj = traffic_of(others, self._mesh.size)[0]
             for head in self._heads(cell.shape, routed, taken)[tried[index] :][:1]:
                 option = self._cell(cell.shape, head, routed, taken, load_mj, polish=True)
-                if option.sources == cell.sources and score(self._own_mj([*others, option])) < score(
-                    spent_mj
-                ):
+                if option.sources == cell.sources and _likely_score(
+                    self._own_mj([*others, option])
+                ) < _likely_score(spent_mj):
                     cells[index] = option
             tried[index] += 1
         return cells
@@ -132,7 +143,7 @@ class Siter:
     def _own_mj(self, cells: Sequence[Cell]) -> np.ndarray:
         """By station, at its price. Only a site's own hop toward the base cannot be spread over others."""
         inside_mj, sifted = traffic_of(cells, self._mesh.size)
-        outbound_mj = tree_mj(self._mesh, self._to_base, sifted)
+        outbound_mj = tree_mj(self._mesh, self._to_base, sifted, is_round=False)
         outbound_mj[sifted.bits == 0] *= SPREAD_SHARE
         return self._price * (inside_mj + outbound_mj)
 
