@@ -73,6 +73,8 @@ class Siting:
         """Once a round. Sites keep to a timetable, which harsh air can defeat round after round. The slow
         path then carries their whole load as well, so even a forced strategy falls back on bands a while."""
         self._retreat_rounds_left = max(0, self._retreat_rounds_left - 1)
+        if self.cells and all(end_ms % cell.timing.round_ms for cell in self.cells.values()):
+            return  # the rest of the mesh is speaking at every tick, which says nothing for the sites
         failed = self.awaited_ms(end_ms, doubted) > 0
         self._failures = max(0.0, self._failures + (1 if failed else -SITE_FAILURES_FORGIVEN))
         if self._failures >= SITE_FAILURES:

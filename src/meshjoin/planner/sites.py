@@ -133,9 +133,8 @@ class Siter:
             load_mj = traffic_of(others, self._mesh.size)[0]
             for head in self._heads(cell.shape, routed, taken)[tried[index] :][:1]:
                 option = self._cell(cell.shape, head, routed, taken, load_mj, polish=True)
-                if option.sources == cell.sources and _likely_score(
-                    self._own_mj([*others, option])
-                ) < _likely_score(spent_mj):
+                does_as_much = option.sources == cell.sources and option.overflows <= cell.overflows
+                if does_as_much and _likely_score(self._own_mj([*others, option])) < _likely_score(spent_mj):
                     cells[index] = option
             tried[index] += 1
         return cells
