@@ -15,7 +15,8 @@ from meshjoin.deployment import BASE, Table
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
 from meshjoin.node.source import ANSWER_BYTES
-from meshjoin.planner.demand import expected_demands, with_bounds
+from meshjoin.planner.bounds import sources_of
+from meshjoin.planner.demand import Demand, expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, days_left, full_bits, spread_mj, tree_mj
 from meshjoin.planner.mesh import Mesh, depths, positions, route
 from meshjoin.planner.rounds import longest_round_ms, time_left_ms
@@ -45,6 +46,11 @@ class _Cluster(NamedTuple):
     route: list[int]  # from its centre to the last node before the base
     members: np.ndarray
 
+    def bits(self, mesh: Mesh, span_ms: int) -> np.ndarray:
+        """By station, for a burst of this length."""
+        bursting = np.bincount(self.members, minlength=mesh.size)
+        return bursting * full_bits(mesh.deployment, self.table.burst * span_ms)
+
     def queue_bytes(self, span_ms: int) -> int:
         """That the relays on its route need, for a burst of this length."""
         values = (
@@ -70,12 +76,10 @@ def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
     settings, queries = mesh.deployment.settings, [profile.join.query for profile in profiles]
     tick_ms, round_ms = Cadence.of(settings).tick_ms, longest_round_ms(settings, queries)
     parent, room_bytes = mesh.tree(BASE, mesh.tries)[1], Budget.of(settings.hardware.ram_bytes).relay_bytes
-    clusters = list(_worst_clusters(mesh, profiles, parent)) if profiles else []
+    clusters = list(_worst_clusters(mesh, _senders(profiles), parent)) if profiles else []
     while profiles and round_ms > tick_ms:
         loads = [_worst_weather_bits(mesh, profiles, round_ms)]
-        for table, _, members in clusters:
-            bursting = np.bincount(members, minlength=mesh.size)
-            loads.append(bursting * full_bits(mesh.deployment, table.burst * round_ms))
+        loads += [cluster.bits(mesh, round_ms) for cluster in clusters]
         needed_ms = max(wave_ms(mesh, parent, bits) for bits in loads)
         has_room = all(cluster.queue_bytes(round_ms) <= room_bytes for cluster in clusters)
         is_one_answer = NOISE_MARGIN * loads[0].max() <= 8 * ANSWER_BYTES  # or each piece takes another ask
@@ -87,6 +91,16 @@ def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
             break
         round_ms -= tick_ms
     return round_ms
+
+
+def has_air_for_a_failed_site(mesh: Mesh, group: Sequence[Demand]) -> bool:
+    """A burst defeats a site's timetable, and then crosses the air twice: to the site, and when asked for."""
+    parent, tick_ms = mesh.tree(BASE, mesh.tries)[1], Cadence.of(mesh.deployment.settings).tick_ms
+    sources, noise = sources_of([demand.join for demand in group], mesh.size), group[0].sizes.noise
+    return all(
+        2 * air_ms(mesh, parent, noise * cluster.bits(mesh, tick_ms)).max() <= COLLECTING_SHARE * tick_ms
+        for cluster in _worst_clusters(mesh, sources, parent)
+    )
 
 
 def season_traffic(mesh: Mesh, profiles: Sequence[Profile], near_misses: float = 1) -> tuple[Traffic, int]:
@@ -120,11 +134,15 @@ def _flash(mesh: Mesh, profile: Profile) -> Objection | None:
     return None
 
 
-def _worst_clusters(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Iterator[_Cluster]:
+def _senders(profiles: Sequence[Profile]) -> np.ndarray:
+    return np.asarray(in_any([profile.sends for profile in profiles]).any(axis=0))
+
+
+def _worst_clusters(mesh: Mesh, senders: np.ndarray, parent: np.ndarray) -> Iterator[_Cluster]:
     """For each table that can burst: the sources in range of one of them that have most to carry home."""
     deployment, settings = mesh.deployment, mesh.deployment.settings
-    senders, hops = in_any([profile.sends for profile in profiles]).any(axis=0), depths(parent)
-    senders &= hops > 0
+    hops = depths(parent)
+    senders = senders & (hops > 0)
     places = positions(deployment)
     for table in settings.tables.values():
         members = np.flatnonzero(senders & [station.kind == table.name for station in deployment.stations])
@@ -142,7 +160,7 @@ def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objecti
         Budget.of(settings.hardware.ram_bytes).relay_bytes,
         profiles[-1].join.query.tables,
     )
-    for cluster in _worst_clusters(mesh, profiles, parent):
+    for cluster in _worst_clusters(mesh, _senders(profiles), parent):
         (table, hops, members), needed_bytes = cluster, cluster.queue_bytes(Cadence.of(settings).tick_ms)
         if table.name in kinds and needed_bytes > available_bytes:
             return Objection(

@@ -26,10 +26,14 @@ class Sizes(NamedTuple):
         return cls(np.full(stations, np.nan), np.full(stations, np.nan))
 
     @property
+    def noise(self) -> np.ndarray:
+        """The bits of each reading, as a multiple of the usual."""
+        return self.scaled(np.ones(len(self.bulk))) / np.fmax(self.pace, 1)
+
+    @property
     def fresh_bits(self) -> np.ndarray:
         """What a series gains without an anchor. The noisier it is, the less its first value stands out."""
-        value_bits = self.scaled(np.full(len(self.bulk), VALUE_BITS)) / np.fmax(self.pace, 1)
-        return FRESH_SERIES_BITS - np.clip(value_bits - VALUE_BITS, 0, FRESH_SERIES_BITS / 2)
+        return FRESH_SERIES_BITS - np.clip(VALUE_BITS * (self.noise - 1), 0, FRESH_SERIES_BITS / 2)
 
     def scaled(self, usual_bits: np.ndarray) -> np.ndarray:
         """A source that has never sent is taken to be as noisy as those that have."""

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from meshjoin.planner.admission import has_air_for_a_failed_site
 from meshjoin.planner.demand import Demand, with_bounds
 from meshjoin.planner.duties import fits
 from meshjoin.planner.energy import full_bits, score
@@ -77,7 +78,7 @@ class _Plan:
         self._bits = full_bits(mesh.deployment, round_ms)
         self._price = self._wear_price()
         for group in grouped(demands, round_ms):
-            if situation.forced or self._is_wasteful(group):
+            if situation.forced or (self._is_wasteful(group) and has_air_for_a_failed_site(mesh, group)):
                 self._consider(group)
 
     def cost(self, more: Sequence[Cell] = ()) -> float:
