@@ -36,9 +36,9 @@ def test_a_site_halves_the_round_only_where_it_saves_more_than_that_costs_or_is_
         Situation(ROUND_MS, lambda round_ms, fetch_ms: ROUND_MS - round_ms),
         {"gauges": 4, "probes": 12},
     )
-    assert placed(hurried) == []
     assert placed(**slight) and placed(hurried, **slight) == []
     for cells in (
+        placed(hurried),
         placed(hurried, gauges=32, probes=96),
         placed(replace(hurried, forced=Shape.PATH)),
         placed(replace(hurried, forced=Shape.PATH), **slight),
