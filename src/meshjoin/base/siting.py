@@ -86,6 +86,7 @@ class Siting:
         """Once a round. Weighing sites takes seconds, so a search that keeps finding none is made more
         rarely, unless the load has grown since. Duties are bulky, so no first site is set up in a rush."""
         changed |= self._count_round(usage)
+        changed &= bool(self.cells) or not np.isnan(usage.sizes.bulk).all()  # nor before any size is known
         self._rounds_unplaced += 1
         has_grown = usage.load_bits > GROWN_LOAD * self._placed_for_bits and not self._look_rounds_left
         gap = REPLACE_ROUNDS if self.cells else self._search_gap
