@@ -126,7 +126,7 @@ class Reach:
             self._blame_links(station)
             return
         if not self.doubted[station]:
-            self._reopen_around(now_ms, station)
+            self._reopen_around(now_ms, station, is_sure=min(most, evidence) >= PROOF_WHEN_DOWN_BEFORE)
         self.doubted[station] = True
         self._strikes[station] += 1
         if is_evidence:
@@ -211,13 +211,13 @@ class Reach:
         cost[closed | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]
 
-    def _reopen_around(self, now_ms: int, station: int) -> None:
+    def _reopen_around(self, now_ms: int, station: int, is_sure: bool) -> None:
         """Two nodes cut a third off only if both are down at once, and those nearby that failed earlier may
-        have come back before this one went. A few are all tried again. Of many, or in bursty air, where
-        failures are common, only those that this one is known to have outlived."""
+        have come back before this one went. A few are all tried again. Of many, or where the air may
+        be to blame for this failure, only those that this one is known to have outlived."""
         nearby = {far for near in self._mesh.neighbours[station] for far in self._mesh.neighbours[near]}
         stale, alive_ms = nearby - {station}, now_ms
-        if self._bursty or self.away[list(stale)].sum() > FEW_AWAY:
+        if not is_sure or self.away[list(stale)].sum() > FEW_AWAY:
             alive_ms = self.heard_ms[station]
             stale = {o for o in nearby if self.away[o] and self._tried_ms[o] < alive_ms - OVERLAP_MS}
         self._evidence[list(stale)], self._missed_rally[list(stale)] = 0, False
