@@ -32,4 +32,5 @@ no shared list, but save half as much and can collide.
 
 **Where orders go.** Sharing trunks made one neighbour of the base the door for all orders, and it became the hottest
 node. Sending heavy batches down the balanced tree instead was worse: 348 days on cloudburst against 456, as the tree
-is balanced over an hour and not for one batch. PRICING
+is balanced over an hour and not for one batch. We also priced routes for orders by what each node had spent, instead of by the
+tree's own prices (`bdf6d7f`). Over five scenarios and seeds 2 and 3 that gave 454 days against 456, so it was removed.

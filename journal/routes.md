@@ -28,3 +28,7 @@ pulled toward links of the same length, less one standard error. With the gap-li
 
 **What is left.** Idling alone allows 758 days. In dry weather the hottest node is any relay with two
 children, and a one-hour run is too short for swapping those to repay the orders.
+
+**Tuned again once orders were cheaper.** Mean days over four seeds of patchy, cloudburst and front: 432 as it was,
+443 with five spare hops instead of three, 441 with twice the search, and 416 with a harder maximum. We took four
+hops, as each one delays repair, and most of the wider search. Patchy's seed 3 stays near 400 days under all of them.

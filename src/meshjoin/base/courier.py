@@ -38,6 +38,7 @@ ORDER_BITS = 35  # with its share of the route
 DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
 HEAVY_BITS = 6_000  # so many would wear out one trunk, and be slow on it
 MANY_ORDERS = 400  # so many follow the balanced tree
+HIGHEST_PRICE = 16.0
 TRUNKS = 5
 TRUNK_SHARE = 0.4  # of the cost of a hop, for an order that only makes a packet longer
 
@@ -220,7 +221,7 @@ class Courier:
             cost = mesh.tries * np.where(parent[mesh.dst] == mesh.src, 0.6, 1.0)
         else:
             # An order that fails costs far more than its retries, so poor links count for more than those.
-            cost = mesh.priced(self._steering.price) * mesh.tries
+            cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
         reach, trunk = self._reach, np.zeros(mesh.size, bool)
         tree = reach.routes(now_ms, cost, parent, muster)
         for _ in range(TRUNKS * on_trunks):

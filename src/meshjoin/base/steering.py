@@ -203,7 +203,7 @@ class Steering:
         self._bits = bits
         tree = self._mended_tree(now_ms)
         tree.adjust(rollout.owed)
-        self.price = tree.wear_price
+        self.price = tree.price
         self._pacing.expect(collect_ms(self.mesh, np.array(tree.parent), bits), muster)
         rollout.set_parents(tree.parent)
 

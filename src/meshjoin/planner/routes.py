@@ -22,13 +22,11 @@ SOFTNESS = 0.25  # of the busiest node's round: nodes within about this much of 
 ORDER_WORTH_MJ = 0.048 * HOTTEST_WORTH  # gain in a round that repays one order, with room for error
 ADDED_ORDER_WORTH_MJ = 2.5  # the same, for a node that is being sent an order anyway
 FIRST_ORDER_WORTH_MJ = 0.3  # and while the first tree is planned
-WEAR_SOFTNESS = 7.0  # times that
-HIGHEST_WEAR_PRICE = 30
 GROWING_PASSES = 4
-REROUTES = 6
-REROUTE_CANDIDATES = 14
-RESHUFFLED_NODES = 24
-SPARE_HOPS = 3  # beyond the longest shortest route: every hop delays the round and its repair
+REROUTES = 10
+REROUTE_CANDIDATES = 22
+RESHUFFLED_NODES = 42
+SPARE_HOPS = 4  # beyond the longest shortest route: every hop delays the round and its repair
 
 
 class Tree:
@@ -69,19 +67,12 @@ class Tree:
         """By station: how much the objective rises with each millijoule spent there."""
         return 1 + HOTTEST_WORTH * self._weakness * np.array(self._heat) / self._heat_sum
 
-    @property
-    def wear_price(self) -> np.ndarray:
-        """The same for traffic that does not follow the tree, which can go wherever least has been spent."""
-        strain = self._past * self._weakness
-        heat = np.exp((strain - strain[1:].max()) / (WEAR_SOFTNESS * self._scale_mj))
-        return 1 + HIGHEST_WEAR_PRICE * self._weakness * np.minimum(heat, 1) * (np.arange(len(heat)) != BASE)
-
     def grow(self) -> None:
         """Improves the tree for as long as that helps, as if orders were free."""
         everyone, self._added_order_mj = range(1, self._mesh.size), FIRST_ORDER_WORTH_MJ
         for _ in range(GROWING_PASSES):
             self._reshuffle([node for node in everyone if self._carried[node]], everyone)
-            self._reroute(everyone, 3 * REROUTES)
+            self._reroute(everyone, 2 * REROUTES)
         _, best = self._cheapest_routes()
         for node in everyone:
             if not self._carried[node] and best[node] != NO_PARENT:
