@@ -14,7 +14,10 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 
 SHORT_SWARM = range(1, 13)
-ONCE_FAILED = [int(line) for line in (Path(__file__).parent / "once_failed.txt").read_text().split()]
+ONCE_FAILED, STILL_FAILING = (
+    [int(line) for line in (Path(__file__).parent / name).read_text().split()]
+    for name in ("once_failed.txt", "still_failing.txt")
+)
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 
 
@@ -22,6 +25,16 @@ QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes
 def test_every_promise_holds(seed):
     outcome = run_seed(seed)
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, outcome.replay_command])
+
+
+@pytest.mark.parametrize("seed", STILL_FAILING)
+def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(seed):
+    """These are open bugs, described in journal/calls.md. One that is mended moves to once_failed.txt."""
+    outcome = run_seed(seed)
+    assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
+    assert all(problem.startswith("on time") for problem in outcome.problems)
+    if not outcome.ok:
+        pytest.xfail(outcome.problems[0])
 
 
 def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_path):

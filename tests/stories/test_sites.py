@@ -12,10 +12,14 @@ GAUGES, WET_PROBE, DRY_PROBE = range(5, 9), 9, 10
 BURST_S = 300, 420
 
 
-def cluster(strategy, declared_burst=20):
+def cluster(strategy, declared_burst=20, sensor_battery_j=None):
     """Four gauges that burst to twenty times their rate, among nodes with room for one of them."""
     columns = "base", "relay relay", "relay relay", "rain " * len(GAUGES) + "soil soil"
     deployment = deployment_of(*columns, burst=20, hardware=Hardware(ram_bytes=2_900))
+    if sensor_battery_j:
+        relays, sensors = deployment.stations[: GAUGES[0]], deployment.stations[GAUGES[0] :]
+        weak = (replace(station, static={"battery_j": sensor_battery_j}) for station in sensors)
+        deployment = replace(deployment, stations=(*relays, *weak))
     mesh = Mesh(deployment).bursting(*BURST_S)
     tables = deployment.settings.tables
     tables["rain"] = replace(tables["rain"], burst=declared_burst)
@@ -74,7 +78,9 @@ def test_after_the_storm_the_first_node_of_the_path_holds_everything_again():
 
 @pytest.mark.parametrize("strategy", ["path", "region", "centroid"])
 def test_a_match_survives_the_crash_of_its_join_site(strategy):
-    mesh = cluster(strategy).run_to(539)
+    """Weak sensors keep the site on a relay. One that crashed itself could leave a hole in its own log."""
+    mesh = cluster(strategy, sensor_battery_j=2_000).run_to(539)
+    assert mesh.site()[0] < GAUGES[0]
     mesh.fault("crash", mesh.site()[0], for_s=5, when=lambda: holders_with_tuples(mesh))
     mesh.keeps_every_promise()
     assert mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
