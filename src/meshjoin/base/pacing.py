@@ -24,20 +24,28 @@ SITE_TO_BASE_MS = 3_000
 class Pacing:
     def __init__(self) -> None:
         self.collect_ms = 0  # that the next round is expected to take
+        self._modelled_ms = 0
         self._crowded_rounds = 0
         self._recent: list[Muster] = []
 
     def expect(self, modelled_ms: int, muster: Muster) -> None:
         """The model knows nothing of roads that share their air. One slow round, though, may be a fault."""
-        self._recent = [*self._recent[-2:], muster]
+        self._recent, self._modelled_ms = [*self._recent[-2:], muster], modelled_ms
         self.collect_ms = max(modelled_ms, min(earlier.took_ms for earlier in self._recent[:2]))
 
     def next_round_ms(self, mesh: Mesh, queries: list[Query], rollout: Rollout, bits: np.ndarray) -> int:
         """`bits` is what each station adds to a round."""
         settings, present_ms, repair_ms = mesh.deployment.settings, rollout.round_ms, _repair_ms(mesh)
+        # Waiting to prod for a lost frame takes time once, whatever the load.
+        cadence = Cadence.of(settings)
+        waits_ms = min(
+            self.collect_ms - self._modelled_ms,
+            cadence.due_ms(mesh.deepest) - mesh.deepest * cadence.frame_ms,
+        )
+        repair_ms += waits_ms
         # A relay that dies holding a round loses its branch, which then has to cross the mesh again.
         carried = carried_by(np.array(rollout.parent), bits)
-        share = (1 + carried[1:].max() / max(carried[BASE], 1)) * self.collect_ms / present_ms
+        share = (1 + carried[1:].max() / max(carried[BASE], 1)) * (self.collect_ms - waits_ms) / present_ms
         fitting_ms = longest_round_ms(settings, queries, share, repair_ms)
         self._crowded_rounds = self._crowded_rounds + 1 if fitting_ms < present_ms else 0
         if self._crowded_rounds < CROWDED_ROUNDS and present_ms <= round_with_sites(mesh, queries, 0):

@@ -33,7 +33,7 @@ COLLECTING_SHARE = 0.7  # of a tick. Beyond it, rounds began to miss their deadl
 ONSET_SHARE = 0.6  # of the time to the deadline: when weather sets in, its first round has to be asked for
 NOISE_MARGIN = 2  # on the size of one source's series
 BURST_VALUE_BITS = 5
-QUEUE_REFILLS = 13  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
+QUEUE_REFILLS = 11  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
 
 class Objection(NamedTuple):
