@@ -61,7 +61,7 @@ class Porter:
         return bundle._replace(facts=facts[:fits], last=False), facts[fits:]
 
     def read(self, now_ms: int, src: int, data: bytes) -> Message | None:
-        """None if it is the link's own business. Raises `Malformed` for bytes that are no message."""
+        """None if it rests on a roster that is not here. Raises `Malformed` for bytes that are no message."""
         try:
             message = packet.decode(data, now_ms, self._cadence, self._heard.recall(src))
         except Unrecalled:
@@ -74,7 +74,6 @@ class Porter:
             if now_ms - self._forgot_ms < PLAIN_MS // 2:
                 self._plain_until_ms = now_ms + PLAIN_MS
             self._forgot_ms = now_ms
-            return None
         is_round = isinstance(message, Bundle) and message.lane == Lane.ROUND and not self._cadence.is_bursty
         if is_round and isinstance(message, Bundle) and not self._heard.note(src, message) and message.last:
             self.send(now_ms, src, Forgot())

@@ -29,6 +29,7 @@ from meshjoin.wire.messages import (
     Dispatch,
     Enrol,
     Fact,
+    Forgot,
     Installed,
     Lane,
     Order,
@@ -177,6 +178,8 @@ class Node:
             for dst, height in ((self._enrolled_with, None), (parent, roll.height)):
                 if dst is not None and not self._neighbours.is_blocked(now_ms, dst):
                     self._porter.send(now_ms, dst, Enrol(height))
+            if self._enrolled_with is not None:
+                self._relay.trust.withdraw()
             self._enrolled_with = parent
 
     def _battery_news(self, now_ms: int) -> list[Fact]:
@@ -198,6 +201,8 @@ class Node:
             elif isinstance(message, Enrol):
                 self._relay.enrol(now_ms, src, message.height)
                 self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
+            elif isinstance(message, Forgot):
+                self._relay.trust.withdraw()
             elif isinstance(message, Prod):
                 self._on_prod(now_ms, src, message)
             elif isinstance(message, Bundle):
@@ -212,6 +217,7 @@ class Node:
         self._relay.trust.on_prod(now_ms, src, prod)
         if prod.insists and src != self._enrolled_with:
             self._porter.send(now_ms, src, Enrol(None))
+            self._relay.trust.withdraw()
 
     def _on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
         rally_s = self._neighbours.rally_s

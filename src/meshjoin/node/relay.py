@@ -131,7 +131,7 @@ class Relay:
         self._rearm()
 
     def on_undeliverable(self, now_ms: int, dst: int, bundles: list[Bundle]) -> None:
-        self.trust.on_failure()
+        self.trust.withdraw()
         news: list[Fact] = [] if dst == BASE else [Broken(self._node, dst, downward=False)]
         for bundle in bundles:
             if bundle.lane == Lane.SITE and news:

@@ -67,8 +67,8 @@ class Trust:
         on_trust = is_promised and self.is_in_use(now_ms)
         self._porter.send(now_ms, parent, bundle._replace(promises=promises), on_trust=on_trust)
 
-    def on_failure(self) -> None:
-        """The parent may never have had the promise."""
+    def withdraw(self) -> None:
+        """The parent may never have had the promise, or has been told not to wait."""
         self._promise = None
 
     def on_prod(self, now_ms: int, parent: int, prod: Prod) -> None:
