@@ -31,4 +31,9 @@ children, and a one-hour run is too short for swapping those to repay the orders
 
 **Tuned again once orders were cheaper.** Mean days over four seeds of patchy, cloudburst and front: 432 as it was,
 443 with five spare hops instead of three, 441 with twice the search, and 416 with a harder maximum. We took four
-hops, as each one delays repair, and most of the wider search. Patchy's seed 3 stays near 400 days under all of them.
+hops, as each one delays repair, and most of the wider search.
+
+Patchy's seed 3 stayed near 400 days under all of them, and then cloudburst fell to 368. The cause was a change of our
+own (`bdf6d7f`), made without measuring it: a node's first gauge reading was taken to correct the accounts, so its
+start-up counted as wear. That one idle node then held all of the soft maximum, and nothing else was balanced. With the
+change undone they last 505 and 485 days. Capping the heat of idle nodes as well gained nothing (483 against 484).

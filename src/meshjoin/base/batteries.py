@@ -37,11 +37,8 @@ class Batteries:
     def read_gauge(self, now_ms: int, station: int, level_mj: int) -> None:
         capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[station])
         radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)
-        unmodelled_mj, known = radio_mj - self._model_mj[station], ~np.isnan(self._unmodelled_mj)
-        if now_ms < self._since_ms or not known.any():
-            self._unmodelled_mj[station] = unmodelled_mj
-        elif not known[station]:  # start-up cannot have cost it more than it cost the busy nodes
-            self._unmodelled_mj[station] = min(unmodelled_mj, np.median(self._unmodelled_mj[known]))
+        if now_ms < self._since_ms or np.isnan(self._unmodelled_mj[station]):
+            self._unmodelled_mj[station] = radio_mj - self._model_mj[station]
         self._model_mj[station] = radio_mj - self._unmodelled_mj[station]
 
     def spent_mj(self, now_ms: int) -> np.ndarray:
