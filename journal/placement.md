@@ -91,5 +91,26 @@ operand outgrows a node. There the path has the least total energy by 40% (19.9 
 47.1 for a centroid that spills), but the base still has the cooler hottest node: 543 against 680. Not tried:
 stored sources that feed the nearest holder, which would spare the head the stored operand.
 
-**Still wrong.** Two layouts that the model prices alike can measure 10% apart in a run of 35 rounds. So `auto`
-can miss the best forced shape by a little more than that, by the luck of the layout.
+**The last misses of the sweep.** At `75b38f4`, `auto` lost 11 to 21% at four points, and two forecasts were too
+low. We traced each run round by round, and found five causes.
+
+| cause | change | before | after |
+|---|---|---|---|
+| Twelve tries ended the search for heads wherever the sizes of the moment had led it | 40 tries among 10 heads, judged by a soft maximum, on the promising cuts only | 45 with 4+12 sources within 200 m | 38 |
+| The model flattered the base, so `auto` moved ten rounds late and paid for its duties in the measured time | the base's traffic is marked up by 20%, not 8%: its hottest node measured 16 to 19% above the model at three points, and more in a crowd | 133 at a selectivity of 0.01 | 120 |
+| One round without anchors raised every size by 10%, and four cells were laid out afresh for it | a size that a missing anchor could explain is kept | 107 at 3,000 m | 88 |
+| In a crowd children are late: 50 prods a round where loss explains 18, and 44 repeats for 16 | the forecast charges a late child a prod and an acknowledgement (`crowded_mj`) | 0.66 of the measured energy at 200 m | 0.81 |
+| A site's claims were priced as if they went on trust | they are priced with acknowledgements | 0.87 with 4+12 in two regions | 0.96 |
+
+The first three were measured together. The soft maximum alone changed almost nothing, and nor did 24 tries among
+six heads. A fourth cut, into eight cells, modelled 4% better at 3,000 m, and was not run. Charging a late child
+only its acknowledgement gave 0.73.
+
+Other heads then showed three older faults. A hub could be swapped for one that overflows. A site that failed in
+every round was half forgiven by the short rounds between its own. And `auto` chose sites in air too slow to carry a
+burst twice, to the site and again when asked for, so that two windows of a 2,400 bit/s storm were never completed.
+A first site now also waits until some size has been measured.
+
+**Still wrong.** Two layouts that the model prices alike can measure 7% apart in a run of 30 rounds, so the 10%
+holds with little room. The forecast leaves out orders and enrolments, 7% of the energy next to the base. A
+replacement layout counts as serving before its duties have arrived, so a slow rollout can end in a retreat.
