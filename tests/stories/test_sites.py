@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware
+from meshjoin.node.site import batch_bytes
 from meshjoin.wire.messages import ROUTED, STORED, Leg
 from tests.stories.mesh import WETTER, Mesh, complete, deployment_of
 
@@ -76,11 +77,31 @@ def test_after_the_storm_the_first_node_of_the_path_holds_everything_again():
     mesh.keeps_every_promise()
 
 
+def crash_the_site(mesh, gauges_stored):
+    """Its first node, once that holds so many gauges' readings of the round from 480 to 540 s."""
+    victim = mesh.run_to(539).site()[0]
+    tuples, stored_bytes = mesh.node(victim).memory.tuples, gauges_stored * batch_bytes(readings=6, columns=1)
+    mesh.fault("crash", victim, for_s=5, when=lambda: tuples.used_bytes >= stored_bytes)
+    assert not any(mesh.base.reporter.ledger.readings_of(gauge, 480_000, 540_000) for gauge in GAUGES)
+    return victim
+
+
+@pytest.mark.parametrize("gauges_stored", [1, len(GAUGES)])
 @pytest.mark.parametrize("strategy", ["path", "region", "centroid"])
-def test_a_match_survives_the_crash_of_its_join_site(strategy):
+def test_a_match_survives_the_crash_of_its_join_site(strategy, gauges_stored):
     """Weak sensors keep the site on a relay. One that crashed itself could leave a hole in its own log."""
-    mesh = cluster(strategy, sensor_battery_j=2_000).run_to(539)
-    assert mesh.site()[0] < GAUGES[0]
-    mesh.fault("crash", mesh.site()[0], for_s=5, when=lambda: holders_with_tuples(mesh))
+    mesh = cluster(strategy, sensor_battery_j=2_000)
+    assert crash_the_site(mesh, gauges_stored) in mesh.nodes_of("relay")
     mesh.keeps_every_promise()
-    assert mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
+    assert mesh.story_of(480) == mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
+
+
+@pytest.mark.parametrize("strategy", ["path", "region", "centroid"])
+def test_a_sensor_that_crashes_as_a_join_site_loses_no_row_and_is_named_only_for_its_own_hole(strategy):
+    """Its log cannot vouch for the time since its last sample, which was before 540 s."""
+    mesh, rows = cluster(strategy), 9 * len(GAUGES)
+    victim = crash_the_site(mesh, len(GAUGES))
+    assert victim not in mesh.nodes_of("relay")
+    mesh.keeps_every_promise()
+    assert mesh.story_of(480) == [complete(rows)]
+    assert mesh.story_of(510) in ([complete(rows)], [(rows, {victim: "hole"})])
