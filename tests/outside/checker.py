@@ -22,6 +22,7 @@ class Promise(StrEnum):
     NEVER_PARTIAL = "never silently partial"
     ON_TIME = "on time"
     NAMES_FAIRLY = "names only who is away"
+    CAUSES = "a cause means what it says"
     NOT_LOST = "delayed, not lost"
     QUERIES_KEPT = "confirmed changes are kept"
     REPORTS_KEPT = "published reports are kept"
@@ -63,6 +64,7 @@ class Check:
             self._check_order(term, revisions)
             self._check_rows(question.distinct, revisions, matches[start_ms])
             self._check_naming(revisions, sources)
+            self._check_causes(revisions)
             self.counts.update(windows=1, revisions=len(revisions) - 1)
 
     def _check_order(self, term: Term, revisions: list[Event]) -> None:
@@ -112,7 +114,7 @@ class Check:
             away = outages.cut_off(from_ms, max(at_ms, outages.due_ms(end_ms)))
             wronged = sorted(_named(report) - (sources & (holed | away)))
             self._demand(not wronged, Promise.NAMES_FAIRLY, f"{where}: names {wronged}")
-            wronged = sorted({m["node"] for m in report["missing"] if m["cause"] == "hole"} - holed)
+            wronged = sorted(_named_as(report, "hole") - holed)
             self._demand(not wronged, Promise.NAMES_FAIRLY, f"{where}: finds a hole in {wronged}")
         quiet_ms = max((outage.latest_ms for outage in outages.all if outage.nodes != {0}), default=0)
         settled_ms = max(quiet_ms + CATCH_UP_MS, first["reported_at_ms"])
@@ -122,6 +124,17 @@ class Check:
         self.counts["windows incomplete at first"] += bool(first["missing"])
         self.counts["windows incomplete at last"] += bool(revisions[-1]["missing"])
         self.counts["windows whose naming no outage of the base excuses"] += 0 not in away
+
+    def _check_causes(self, revisions: list[Event]) -> None:
+        """`unreachable` takes a failure since the window began, and `hole` is for good."""
+        for report in revisions:
+            away = self._outages.cut_off(report["window_start_ms"], report["reported_at_ms"])
+            wronged = sorted(_named_as(report, "unreachable") - away)
+            self._demand(not wronged, Promise.CAUSES, f"{_where(report)}: calls {wronged} unreachable")
+            self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
+        holed, last = sorted({n for r in revisions for n in _named_as(r, "hole")}), revisions[-1]
+        mended = holed and last["status"] == "complete"
+        self._demand(not mended, Promise.CAUSES, f"{_where(last)}: is complete after a hole in {holed}")
 
     def _check_the_archive(self) -> None:
         """Against all that was seen of it along the way."""
@@ -166,6 +179,10 @@ class Check:
 
 def _named(report: Event) -> set[int]:
     return {missing["node"] for missing in report["missing"]}
+
+
+def _named_as(report: Event, cause: str) -> set[int]:
+    return {missing["node"] for missing in report["missing"] if missing["cause"] == cause}
 
 
 def _where(report: Event) -> str:

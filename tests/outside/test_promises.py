@@ -79,6 +79,15 @@ def name_a_node_that_was_there(record):
     last.update(status="incomplete", missing=[{"node": 1, "cause": "unreachable"}])
 
 
+def call_a_node_unreachable_that_never_failed(record):
+    record.events["outage"].clear()
+
+
+def complete_a_window_that_has_a_hole(record):
+    holed = next(r for r in record.reports if any(missing["cause"] == "hole" for missing in r["missing"]))
+    record.reports.append(holed | {"revision": holed["revision"] + 1, "status": "complete", "missing": []})
+
+
 def never_revise(record):
     record.reports[:] = [report for report in record.reports if report["revision"] == 0]
 
@@ -117,6 +126,8 @@ DOCTORS = {
     report_a_second_late: Promise.ON_TIME,
     backdate_the_reports: Promise.ON_TIME,
     name_a_node_that_was_there: Promise.NAMES_FAIRLY,
+    call_a_node_unreachable_that_never_failed: Promise.CAUSES,
+    complete_a_window_that_has_a_hole: Promise.CAUSES,
     never_revise: Promise.NOT_LOST,
     forget_a_query: Promise.QUERIES_KEPT,
     alter_published_rows: Promise.REPORTS_KEPT,
