@@ -3,8 +3,8 @@
 **Problem.** Of 60 fresh swarm seeds with 900 nodes, 14 named reachable sources at `ac75456`. Their timelines all
 looked alike. After a restart or a partition the base asked hundreds of sources one by one, for long spans, along routes
 that it only guessed at. Each answer took ten bytes or more, the air near the base carries about 250 a second, and the
-asks that a promise depended on queued behind those that could have waited. The obligatory data was a fifth of what the
-air could carry. It was not short of air; it spent it in the wrong order.
+asks that a promise depended on queued behind those that could have waited. By our estimate the obligatory data was a quarter
+of what the air could carry. The base was not short of air; it spent it in the wrong order.
 
 **What we built** (`440c37e`, and the commits up to `4e263c0`).
 
@@ -34,16 +34,27 @@ air could carry. It was not short of air; it spent it in the wrong order.
 could stay "on its way" for a minute. A node that always failed stayed cheaper than a poor link round it.
 
 **Trying the dead less often.** A source that is still away is now tried once for two short rounds. With the rest, chaos
-went from 206 days to about 235. Shortening the caution after a rally from 8 minutes to 3 gained nothing (235 and 234).
+went from 206 days to between 232 and 255. Shortening the caution after a rally from 8 minutes to 3 gained nothing (235 and 234).
 
 ## Not solved
 
 A reachable source can still be named. The window is then reported on time as incomplete, and completed later. No seed
 has shown a false, repeated or silently missing row.
 
-FRESH
+| fresh seeds, each run once | 8 to 80 nodes | 900 nodes |
+|---|---|---|
+| at `ac75456` | not run | 14 of 60 fail |
+| at `e777e02` | not run | 0 of 27 |
+| about `ec6fccf` | not run | 0 of 28 |
+| about `bdf6d7f` | 3 of 1,000 | not run |
+| at `23be722`, and `81f33cf` for 900 nodes | 1 of 1,500 | 4 of 44 |
+| at `4e263c0` | 4 of 1,980 | 2 of 20 |
 
-What is left is of three kinds.
+So failures on 900 nodes fell from about a quarter to a tenth or less, and those on small meshes did not fall. The last
+row's seeds are 60161, 60178, 61086 and 61563, and with `--full-size` 713 and 716. They have not been traced, and 713 has
+neither bursts nor patchy links.
+
+Those that were traced are of three kinds.
 
 - **One-second bursts on a long road.** A round takes 15 to 25 s there, so there is time for one more try at most. Seeds
   10844 and 32288 (`tests/lab/still_failing.txt`) pass or fail with almost any change. On 900 nodes catching up can also

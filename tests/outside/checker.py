@@ -126,15 +126,17 @@ class Check:
         self.counts["windows whose naming no outage of the base excuses"] += 0 not in away
 
     def _check_causes(self, revisions: list[Event]) -> None:
-        """`unreachable` takes a failure since the window began, and `hole` is for good."""
+        """`unreachable` takes a failure since the window began, and `hole` one that harmed the log."""
         for report in revisions:
             away = self._outages.cut_off(report["window_start_ms"], report["reported_at_ms"])
             wronged = sorted(_named_as(report, "unreachable") - away)
             self._demand(not wronged, Promise.CAUSES, f"{_where(report)}: calls {wronged} unreachable")
+            holed = self._outages.holed(
+                report["window_start_ms"], report["window_end_ms"], report["reported_at_ms"]
+            )
+            whole = sorted(_named_as(report, "hole") - holed)
+            self._demand(not whole, Promise.CAUSES, f"{_where(report)}: finds a hole in {whole}")
             self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
-        holed, last = sorted({n for r in revisions for n in _named_as(r, "hole")}), revisions[-1]
-        mended = holed and last["status"] == "complete"
-        self._demand(not mended, Promise.CAUSES, f"{_where(last)}: is complete after a hole in {holed}")
 
     def _check_the_archive(self) -> None:
         """Against all that was seen of it along the way."""

@@ -83,9 +83,8 @@ def call_a_node_unreachable_that_never_failed(record):
     record.events["outage"].clear()
 
 
-def complete_a_window_that_has_a_hole(record):
-    holed = next(r for r in record.reports if any(missing["cause"] == "hole" for missing in r["missing"]))
-    record.reports.append(holed | {"revision": holed["revision"] + 1, "status": "complete", "missing": []})
+def find_a_hole_in_a_whole_log(record):
+    next(r for r in record.reports if r["missing"])["missing"].append({"node": -1, "cause": "hole"})
 
 
 def never_revise(record):
@@ -127,7 +126,7 @@ DOCTORS = {
     backdate_the_reports: Promise.ON_TIME,
     name_a_node_that_was_there: Promise.NAMES_FAIRLY,
     call_a_node_unreachable_that_never_failed: Promise.CAUSES,
-    complete_a_window_that_has_a_hole: Promise.CAUSES,
+    find_a_hole_in_a_whole_log: Promise.CAUSES,
     never_revise: Promise.NOT_LOST,
     forget_a_query: Promise.QUERIES_KEPT,
     alter_published_rows: Promise.REPORTS_KEPT,
