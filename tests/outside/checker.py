@@ -11,7 +11,7 @@ from enum import StrEnum
 from tests.outside.outages import SLACK_MS, Outages
 from tests.outside.record import Event, Record, Row
 from tests.outside.terms import Term, Terms
-from tests.outside.truth import Fate, Match, Truth
+from tests.outside.truth import Fate, Match, Question, Truth
 
 CATCH_UP_MS = 600_000
 
@@ -64,7 +64,7 @@ class Check:
             self._check_order(term, revisions)
             self._check_rows(question.distinct, revisions, matches[start_ms])
             self._check_naming(revisions, sources)
-            self._check_causes(revisions)
+            self._check_causes(question, revisions)
             self.counts.update(windows=1, revisions=len(revisions) - 1)
 
     def _check_order(self, term: Term, revisions: list[Event]) -> None:
@@ -125,18 +125,20 @@ class Check:
         self.counts["windows incomplete at last"] += bool(revisions[-1]["missing"])
         self.counts["windows whose naming no outage of the base excuses"] += 0 not in away
 
-    def _check_causes(self, revisions: list[Event]) -> None:
-        """`unreachable` takes a failure since the window began, and `hole` one that harmed the log."""
+    def _check_causes(self, question: Question, revisions: list[Event]) -> None:
+        """`unreachable` takes a failure since the window began. A `hole` that could hide a match stays."""
         for report in revisions:
             away = self._outages.cut_off(report["window_start_ms"], report["reported_at_ms"])
             wronged = sorted(_named_as(report, "unreachable") - away)
             self._demand(not wronged, Promise.CAUSES, f"{_where(report)}: calls {wronged} unreachable")
-            holed = self._outages.holed(
-                report["window_start_ms"], report["window_end_ms"], report["reported_at_ms"]
-            )
-            whole = sorted(_named_as(report, "hole") - holed)
-            self._demand(not whole, Promise.CAUSES, f"{_where(report)}: finds a hole in {whole}")
             self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
+        last = revisions[-1]
+        holed = {n for r in revisions for n in _named_as(r, "hole")} if last["status"] == "complete" else ()
+        start_ms = last["window_start_ms"]
+        hiding = next(
+            (n for n in sorted(holed) if self._truth.could_have_matched(question, start_ms, n)), None
+        )
+        self._demand(hiding is None, Promise.CAUSES, f"{_where(last)}: is complete after a hole in {hiding}")
 
     def _check_the_archive(self) -> None:
         """Against all that was seen of it along the way."""

@@ -83,8 +83,11 @@ def call_a_node_unreachable_that_never_failed(record):
     record.events["outage"].clear()
 
 
-def find_a_hole_in_a_whole_log(record):
-    next(r for r in record.reports if r["missing"])["missing"].append({"node": -1, "cause": "hole"})
+def complete_the_windows_that_have_holes(record):
+    lasts = {(r["query_id"], r["window_start_ms"]): r for r in record.reports}.values()
+    holed = [last for last in lasts if any(missing["cause"] == "hole" for missing in last["missing"])]
+    for last in holed[:: len(holed) // 40 + 1]:
+        record.reports.append(last | {"revision": last["revision"] + 1, "status": "complete", "missing": []})
 
 
 def never_revise(record):
@@ -126,7 +129,7 @@ DOCTORS = {
     backdate_the_reports: Promise.ON_TIME,
     name_a_node_that_was_there: Promise.NAMES_FAIRLY,
     call_a_node_unreachable_that_never_failed: Promise.CAUSES,
-    find_a_hole_in_a_whole_log: Promise.CAUSES,
+    complete_the_windows_that_have_holes: Promise.CAUSES,
     never_revise: Promise.NOT_LOST,
     forget_a_query: Promise.QUERIES_KEPT,
     alter_published_rows: Promise.REPORTS_KEPT,

@@ -58,6 +58,7 @@ class Question:
 class Truth:
     def __init__(self, scenario: Path, outages: Outages) -> None:
         self._db = db = duckdb.connect(config={"threads": 2})
+        self._columns = {name: list(table["columns"]) for name, table in outages.settings["tables"].items()}
         self._measured = {"ts"}.union(*(table["columns"] for table in outages.settings["tables"].values()))
         db.sql("CREATE MACRO st_dwithin(a, b, m) AS (a.x-b.x) * (a.x-b.x) + (a.y-b.y) * (a.y-b.y) <= m * m")
         db.sql(f"CREATE TABLE nodes AS SELECT *, {{x: x, y: y}} AS pos FROM '{scenario}/nodes.csv'")
@@ -84,6 +85,21 @@ class Truth:
         for start_ms, left, right, fate, *row in found.fetchall():
             matches[start_ms].append(Match(tuple(row), left, right, fate))
         return matches
+
+    def could_have_matched(self, question: Question, start_ms: int, node: int) -> bool:
+        """Whether a reading that this node was down for, at some value of its table, matches a partner's."""
+        in_window = f"ts >= {start_ms} AND ts < {start_ms + question.size_ms}"
+        for (own, alias), (other, other_alias) in (question.sides, question.sides[::-1]):
+            columns = ", ".join(self._columns[own])
+            found = self._db.sql(
+                f"FROM (FROM (SELECT * EXCLUDE ({columns}) FROM {own} WHERE node = {node} AND fate = 0 "
+                f"AND {in_window} ORDER BY ts LIMIT 1), (SELECT DISTINCT {columns} FROM {own})) {alias}, "
+                f"(FROM {other} WHERE fate >= {Fate.SAVED:d} AND {in_window}) {other_alias} "
+                f"WHERE {_all_of(question.conditions)} LIMIT 1"
+            )
+            if found.fetchall():
+                return True
+        return False
 
     def sources(self, question: Question) -> set[int]:
         (_, a), (_, b) = question.sides
