@@ -68,3 +68,6 @@ Even so, fresh seeds (3,009, and 3 of 300 from 610,000) were late near 10 or bel
 would outgrow the air or the queues. The last two late cases had sources that needed several asks for one round,
 since an answer was held to a third of the queue before borrowing. With that mended, none of 900 cases was late,
 up to 16.4. The limit is 13: few cases lie above it, so it marks the end of what was tried more than a cliff.
+
+**Memory, once more.** An independent review found a burst of 70 times, on 1,280 bytes, that was admitted and then named
+reachable sources. A burst of 60 runs on time. The limit went from 13 queuefuls to 11 (`3852c1e`), which lies between them.

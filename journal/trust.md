@@ -37,3 +37,9 @@ at 3.5 and 454 at 4.5, where front's rounds took so long that they were halved. 
 **The price.** Collecting a dry round takes 6 s instead of 2, out of the 30 that a long round leaves. And a child no
 longer learns that its parent is dead: the grandparent does. So after a rally, and in bursty air, frames are
 acknowledged as before.
+
+**Two faults that showed only on a long road** (valley, seed 1, which had lasted 530 days).
+
+- The wait for prods was counted as load, so rounds were halved: 466 days. It now counts once (`3852c1e`).
+- That uncovered the second, at 399 days. A relay that told its parent not to wait, and then enrolled again, kept its
+  promise, so nobody prodded for its lost frame. It now withdraws it (`a8e50c7`): 519 days, and 569 at `4e263c0`.
