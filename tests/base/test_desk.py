@@ -81,6 +81,6 @@ def test_a_dropped_query_cannot_be_resumed_but_its_name_is_free(mesh):
 
 
 def test_a_preview_changes_nothing(mesh):
-    assert mesh.base.desk.preview(305_000, query("other"))["admitted"]
-    assert "inches" in mesh.base.desk.preview(305_000, BROKEN)["error"]["problem"]
+    assert mesh.base.desk.begin_preview(305_000, query("other"))()["admitted"]
+    assert "inches" in mesh.base.desk.begin_preview(305_000, BROKEN)()["error"]["problem"]
     assert [record.name for record in mesh.archive.queries()] == ["flash_flood"]

@@ -1,11 +1,15 @@
 """What readers may cost the base, and how it shows that it is alive."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+from meshjoin.base.explanation import Study
 from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
-from tests.serve.meshes import eventually
+from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
 
 
 def test_many_readers_cost_the_base_one_call_a_second(mesh, client):
@@ -24,6 +28,23 @@ def test_a_slow_answer_is_not_worked_out_again_until_the_base_has_rested():
     assert [eager.get("plan", slowly(n)) for n in (1, 2)] == [1, 2]
     assert [resting.get("plan", slowly(n)) for n in (1, 2)] == [1, 1]
     assert resting.get("another", slowly(3)) == 3
+
+
+@pytest.mark.parametrize("ask", [lambda c: c.explain("flood"), lambda c: c.preview(flood("other"))])
+def test_reports_are_published_while_a_plan_is_being_worked_out(mesh, client, monkeypatch, ask):
+    begun, expected_plan = threading.Event(), Study.expected_plan
+
+    def until_there_is_a_report(study):
+        begun.set()
+        eventually(client.latest)
+        return expected_plan(study)
+
+    monkeypatch.setattr(Study, "expected_plan", until_there_is_a_report)
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(ask, client)
+        assert begun.wait(PATIENCE_S)
+        mesh.advance(WARMUP_S + 170)
+        assert answer.result().plan.place == "bounds"
 
 
 def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):

@@ -2,26 +2,21 @@
 and see the state of the mesh. Answers are plain data. A change is durable before it is confirmed.
 """
 
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import Any
 
 from meshjoin.base.catalogue import Catalogue, Entry
-from meshjoin.base.explanation import expected_plan, running_plan
+from meshjoin.base.explanation import Decision, Study
 from meshjoin.base.overview import describe_mesh
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import QueryRecord, Store
 from meshjoin.deployment import Deployment
-from meshjoin.planner.admission import objections
 from meshjoin.planner.rounds import longest_round_ms
-from meshjoin.planner.strategy import Strategy
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name
 
-
-class Decision(NamedTuple):
-    query: str
-    admitted: bool
-    reason: str | None = None
-    warning: str | None = None
+Unfinished = Callable[[], dict[str, Any]]
+"""The slow part of an answer. Any thread may call it, while the base goes on."""
 
 
 class NoSuchQuery(LookupError):
@@ -82,29 +77,28 @@ class Desk:
             raise NoSuchQuery(f"{name} was dropped, not paused")
         return self.submit(now_ms, record.sql)
 
-    def preview(self, now_ms: int, sql: str) -> dict[str, Any]:
+    def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
         """What `submit` would decide, and at what cost. Changes nothing."""
         record = self._record(sql, now_ms)
-        known = self._catalogue.latest(record.name)
-        record, entry = self._judge(record, known)
-        decision = Decision(record.name, record.admitted, record.reason, record.warning)._asdict()
         try:
-            entry = entry or self._catalogue.draft(record)
+            entry = self._catalogue.draft(record)
         except QueryError as error:
-            return decision | {
-                "error": {"problem": error.problem, "line": error.line, "column": error.column}
-            }
-        return decision | expected_plan(self._steering, entry, self._others(known))
+            mistake = {"problem": error.problem, "line": error.line, "column": error.column}
+            refusal = Decision(record.name, False, str(error))
+            return lambda: refusal._asdict() | {"error": mistake}
+        study = self._study(entry, instead_of=self._catalogue.latest(record.name))
+        return lambda: study.decision()._asdict() | study.expected_plan()
 
-    def explain(self, name: str) -> dict[str, Any]:
+    def begin_explaining(self, name: str) -> Unfinished:
         """The plan that is running, with what was expected of it and what has been measured."""
         record = self._admitted(name)
-        entry = self._catalogue.entry(record.id)
-        return (
-            Decision(record.name, True, None, record.warning)._asdict()
-            | expected_plan(self._steering, entry, self._others(record))
-            | running_plan(self._steering, entry.join)
-        )
+        study = self._study(self._catalogue.entry(record.id), instead_of=record)
+        decision = Decision(record.name, True, None, record.warning)
+        return lambda: decision._asdict() | study.expected_plan() | study.running_plan()
+
+    def explain(self, name: str) -> dict[str, Any]:
+        """All at once, for virtual time, where nothing waits."""
+        return self.begin_explaining(name)()
 
     def status(self, now_ms: int) -> dict[str, Any]:
         return describe_mesh(now_ms, self._steering)
@@ -127,16 +121,14 @@ class Desk:
             entry = self._catalogue.draft(record)
         except QueryError as error:
             return record._replace(reason=str(error)), None
-        found = objections(self._steering.mesh, [e.profile for e in (*self._others(instead_of), entry)])
-        strict = self._deployment.settings.must_last_season and self._steering.strategy == Strategy.AUTO
-        if binding := [objection.reason for objection in found if strict or objection.budget == "memory"]:
-            return record._replace(reason=". ".join(binding)), None
-        return record._replace(admitted=True, warning=". ".join(o.reason for o in found) or None), entry
+        _, admitted, reason, warning = self._study(entry, instead_of).decision()
+        return record._replace(admitted=admitted, reason=reason, warning=warning), entry if admitted else None
 
-    def _others(self, instead_of: QueryRecord | None) -> list[Entry]:
-        return [
-            entry for entry in self._catalogue.running if not instead_of or entry.record.id != instead_of.id
-        ]
+    def _study(self, entry: Entry, instead_of: QueryRecord | None) -> Study:
+        replaced = instead_of and instead_of.id
+        return Study.of(
+            self._steering, entry, [e for e in self._catalogue.running if e.record.id != replaced]
+        )
 
     def _admitted(self, name: str) -> QueryRecord:
         record = self._catalogue.latest(name)

@@ -84,7 +84,7 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
             quiet = not console.is_terminal
             for other in track(scenario.queries, "Admitting", console=console, transient=True, disable=quiet):
                 base.desk.submit(0, other.sql)
-            return Explanation.of(base.desk.preview(0, sql))
+            return Explanation.of(base.desk.begin_preview(0, sql)())
 
 
 def _show(explanation: Explanation, analyze: bool) -> None:

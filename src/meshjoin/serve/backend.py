@@ -10,6 +10,7 @@ from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
 
 from meshjoin.base.archive import Archive
+from meshjoin.base.desk import Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.store import QueryRecord
 from meshjoin.scenario.model import Origin
@@ -62,6 +63,7 @@ class Backend:
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
+        self._planning = threading.Lock()
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:
@@ -85,10 +87,12 @@ class Backend:
         return schemas.Emulated.model_validate({"faults": map(vars, faults), "memory": memory})
 
     def explain(self, query: schemas.Query) -> schemas.Explanation:
-        described = self._plans.get(
-            query.query_id, lambda: self.host.call(lambda base, _: base.desk.explain(query.name))
+        return self._plans.get(
+            query.query_id, lambda: self._work_out(lambda base, _: base.desk.begin_explaining(query.name))
         )
-        return schemas.Explanation.of(described)
+
+    def preview(self, sql: str) -> schemas.Explanation:
+        return self._work_out(lambda base, now_ms: base.desk.begin_preview(now_ms, sql))
 
     def change(self, function: Callable[[Base, int], T]) -> T:
         """Changes queries on the base's loop. Whoever reads them next sees the change."""
@@ -104,6 +108,12 @@ class Backend:
     def matches(self) -> list[schemas.Matches]:
         newest = [query.latest for query in self.queries() if query.state == "running" and query.latest]
         return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
+
+    def _work_out(self, begin: Callable[[Base, int], Unfinished]) -> schemas.Explanation:
+        """Begun on the base's loop, and finished here. One at a time, to leave the loop its share."""
+        with self._planning:
+            finish = self.host.call(begin)
+            return schemas.Explanation.of(finish())
 
     def _read_queries(self) -> list[schemas.Query]:
         records = self.archive.queries()

@@ -1,10 +1,10 @@
 """Submit, explain, pause, resume, replace and drop queries. A change is durable before it is confirmed."""
 
-from typing import Annotated, Any
+from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path
 
-from meshjoin.base import desk
+from meshjoin.base import explanation
 from meshjoin.query.statements import NAME, statement_name
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.schemas import Decision, Explanation, Query, Sql
@@ -39,9 +39,8 @@ def submit_query(backend: Served, body: Sql) -> Decision:
 
 @router.post("/preview", dependencies=[OPERATOR])
 def preview_query(backend: Served, body: Sql) -> Explanation:
-    """The plan, the cost and the decision that a query would get. It only takes the base's time."""
-    described: dict[str, Any] = backend.host.call(lambda base, now_ms: base.desk.preview(now_ms, body.sql))
-    return Explanation.of(described)
+    """The plan, the cost and the decision that a query would get. It changes nothing."""
+    return backend.preview(body.sql)
 
 
 @router.get("/queries/{name}", responses=UNKNOWN)
@@ -95,7 +94,7 @@ def _require(query: Query, *states: str) -> None:
         raise HTTPException(409, f"{query.name} was {query.state}")
 
 
-def _admitted(decision: desk.Decision) -> Decision:
+def _admitted(decision: explanation.Decision) -> Decision:
     if not decision.admitted:
         raise HTTPException(409, decision.reason)
     return Decision(**decision._asdict())
