@@ -126,19 +126,21 @@ class Check:
         self.counts["windows whose naming no outage of the base excuses"] += 0 not in away
 
     def _check_causes(self, question: Question, revisions: list[Event]) -> None:
-        """`unreachable` takes a failure since the window began. A `hole` that could hide a match stays."""
+        """`unreachable` takes a failure since the window began. A `hole` that could hide a match stays
+        named, unless every partner in such a match is named in its place."""
+        start_ms, holed = revisions[0]["window_start_ms"], set[int]()
         for report in revisions:
-            away = self._outages.cut_off(report["window_start_ms"], report["reported_at_ms"])
+            away, where = self._outages.cut_off(start_ms, report["reported_at_ms"]), _where(report)
             wronged = sorted(_named_as(report, "unreachable") - away)
-            self._demand(not wronged, Promise.CAUSES, f"{_where(report)}: calls {wronged} unreachable")
+            self._demand(not wronged, Promise.CAUSES, f"{where}: calls {wronged} unreachable")
+            for node in sorted(holed - _named(report)):
+                hidden = sorted(self._truth.could_have_matched(question, start_ms, node) - _named(report))
+                self._demand(
+                    not hidden, Promise.CAUSES, f"{where}: drops a hole in {node}, paired with {hidden}"
+                )
+                self.counts["holes that a revision dropped"] += 1
+            holed |= _named_as(report, "hole")
             self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
-        last = revisions[-1]
-        holed = {n for r in revisions for n in _named_as(r, "hole")} if last["status"] == "complete" else ()
-        start_ms = last["window_start_ms"]
-        hiding = next(
-            (n for n in sorted(holed) if self._truth.could_have_matched(question, start_ms, n)), None
-        )
-        self._demand(hiding is None, Promise.CAUSES, f"{_where(last)}: is complete after a hole in {hiding}")
 
     def _check_the_archive(self) -> None:
         """Against all that was seen of it along the way."""

@@ -83,11 +83,42 @@ def call_a_node_unreachable_that_never_failed(record):
     record.events["outage"].clear()
 
 
-def complete_the_windows_that_have_holes(record):
+def revise(record, report, missing):
+    status = "incomplete" if missing else "complete"
+    record.reports.append(report | {"revision": report["revision"] + 1, "status": status, "missing": missing})
+    return record.reports[-1]
+
+
+def some_windows_with_holes(record):
     lasts = {(r["query_id"], r["window_start_ms"]): r for r in record.reports}.values()
     holed = [last for last in lasts if any(missing["cause"] == "hole" for missing in last["missing"])]
-    for last in holed[:: len(holed) // 40 + 1]:
-        record.reports.append(last | {"revision": last["revision"] + 1, "status": "complete", "missing": []})
+    return holed[:: len(holed) // 40 + 1]
+
+
+def complete_the_windows_that_have_holes(record):
+    for last in some_windows_with_holes(record):
+        revise(record, last, [])
+
+
+def drop_holes_while_another_node_stays_named(record):
+    for last in some_windows_with_holes(record):
+        revise(record, last, [{"node": 0, "cause": "late"}])
+
+
+def drop_holes_whose_partners_were_down_too(record):
+    last = [report for report in record.reports if report["query"] == "flash_flood"]
+    last = max(last, key=lambda report: (report["window_end_ms"], report["revision"]))
+    nodes = [node["node"] for node in record.end["memory"]]
+    start_ms, end_ms = last["window_start_ms"] - 5_000, last["window_end_ms"] + 5_000
+    crash = {
+        "kind": "crash",
+        "by": "doctor",
+        "nodes": nodes,
+        "start_ms": [start_ms] * 2,
+        "end_ms": [end_ms] * 2,
+    }
+    record.events["outage"].append(crash)
+    revise(record, revise(record, last, [{"node": node, "cause": "hole"} for node in nodes]), [])
 
 
 def never_revise(record):
@@ -130,6 +161,8 @@ DOCTORS = {
     name_a_node_that_was_there: Promise.NAMES_FAIRLY,
     call_a_node_unreachable_that_never_failed: Promise.CAUSES,
     complete_the_windows_that_have_holes: Promise.CAUSES,
+    drop_holes_while_another_node_stays_named: Promise.CAUSES,
+    drop_holes_whose_partners_were_down_too: Promise.CAUSES,
     never_revise: Promise.NOT_LOST,
     forget_a_query: Promise.QUERIES_KEPT,
     alter_published_rows: Promise.REPORTS_KEPT,

@@ -86,20 +86,30 @@ class Truth:
             matches[start_ms].append(Match(tuple(row), left, right, fate))
         return matches
 
-    def could_have_matched(self, question: Question, start_ms: int, node: int) -> bool:
-        """Whether a reading that this node was down for, at some value of its table, matches a partner's."""
+    def could_have_matched(self, question: Question, start_ms: int, node: int) -> set[int]:
+        """The partners that a reading which this node was down for could match, at some value of its table.
+        A partner's readings are those that it saved, and any value at all for those that it was down for."""
         in_window = f"ts >= {start_ms} AND ts < {start_ms + question.size_ms}"
+        partners = set()
         for (own, alias), (other, other_alias) in (question.sides, question.sides[::-1]):
-            columns = ", ".join(self._columns[own])
             found = self._db.sql(
-                f"FROM (FROM (SELECT * EXCLUDE ({columns}) FROM {own} WHERE node = {node} AND fate = 0 "
-                f"AND {in_window} ORDER BY ts LIMIT 1), (SELECT DISTINCT {columns} FROM {own})) {alias}, "
-                f"(FROM {other} WHERE fate >= {Fate.SAVED:d} AND {in_window}) {other_alias} "
-                f"WHERE {_all_of(question.conditions)} LIMIT 1"
+                f"SELECT DISTINCT {other_alias}.node "
+                f"FROM ({self._untaken(own, f'node = {node} AND {in_window}')}) {alias}, "
+                f"(FROM {other} WHERE fate >= {Fate.SAVED:d} AND {in_window} "
+                f"UNION ALL BY NAME {self._untaken(other, in_window)}) {other_alias} "
+                f"WHERE {_all_of(question.conditions)}"
             )
-            if found.fetchall():
-                return True
-        return False
+            partners |= {partner for (partner,) in found.fetchall()}
+        return partners
+
+    def _untaken(self, table: str, where: str) -> str:
+        """As SQL: each node's first reading that was never taken, with every value that its table has."""
+        columns = ", ".join(self._columns[table])
+        return (
+            f"FROM (SELECT DISTINCT ON (node) * EXCLUDE ({columns}) FROM {table} "
+            f"WHERE fate = {Fate.NEVER_TAKEN:d} AND {where} ORDER BY ts), "
+            f"(SELECT DISTINCT {columns} FROM {table})"
+        )
 
     def sources(self, question: Question) -> set[int]:
         (_, a), (_, b) = question.sides
