@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from meshjoin.lab.draw import draw_trial
-from meshjoin.lab.swarm import on_local_cores, run_seed, swarm
+from meshjoin.lab.spread import on_local_cores
+from meshjoin.lab.swarm import run_seed, swarm
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 

@@ -2,13 +2,13 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, cast
+from typing import Annotated
 
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.remote import print_table
 from meshjoin.cli.run import Cluster
+from meshjoin.cli.text import print_table
 
 
 class SuiteName(StrEnum):
@@ -38,16 +38,15 @@ def bench(
     from rich.progress import track
 
     from meshjoin.lab.bench.exhibits import Table
-    from meshjoin.lab.bench.runner import REPORT_NAME, Bench, Mapper
+    from meshjoin.lab.bench.runner import REPORT_NAME, Bench
     from meshjoin.lab.bench.suite import Options
-    from meshjoin.lab.spread import on_cluster
-    from meshjoin.lab.swarm import on_local_cores
+    from meshjoin.lab.spread import on_cluster, on_local_cores
 
     if against and not (against / "src" / "meshjoin").is_dir():
         raise typer.BadParameter(f"{against} is not a checkout of meshjoin", param_hint="--against")
     out.mkdir(parents=True, exist_ok=True)
     runs = Bench(suites or list(SuiteName), Options(quick, against, seed))
-    ended = runs.run(on_cluster(cluster) if cluster else cast(Mapper, on_local_cores(workers)))
+    ended = runs.run(on_cluster(cluster) if cluster else on_local_cores(workers))
     for _ in track(ended, f"{len(runs.jobs)} runs", len(runs.jobs), console=Console(stderr=True)):
         pass
     for table in (exhibit for exhibit in runs.write(out) if isinstance(exhibit, Table)):

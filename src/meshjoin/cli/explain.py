@@ -11,7 +11,8 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.query import read_statements
-from meshjoin.cli.remote import Json, Run, connect, listed, print_json, print_table
+from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.text import listed, print_json, print_table
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.statements import NAME
 

@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.remote import Json, Run, clock, connect, listed, print_json
+from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.text import clock, listed, print_json
 from meshjoin.scenario.model import FAULT_KINDS
 
 HEAL = "heal"

@@ -5,12 +5,12 @@ Exit codes: 0 all is well, 1 a check failed or the base refused, 2 bad input, 3 
 130 interrupted.
 """
 
-import os
 import sys
 
 import typer
 
 from meshjoin.cli import bench, explain, fault, query, review, run, scenario, soak, status, swarm, verify
+from meshjoin.lab.spread import use_one_thread_for_arrays
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
@@ -44,9 +44,7 @@ def meshjoin() -> None:
 
 
 def main() -> None:
-    # The arrays here are small, and the parallelism is between processes: a thread for each core only spins.
-    for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
-        os.environ.setdefault(variable, "1")
+    use_one_thread_for_arrays()
     try:
         app()
     except tuple(EXIT_CODES) as error:

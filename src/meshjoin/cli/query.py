@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.remote import Json, Run, clock, connect, listed, print_json, print_table
+from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.text import clock, listed, print_json, print_table
 from meshjoin.query.statements import Statement, split_statements
 from meshjoin.serve.errors import Refused
 

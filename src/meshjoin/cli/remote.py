@@ -1,10 +1,8 @@
-"""What the commands that talk to a running mesh share: finding it, and printing its answers."""
+"""What the commands that talk to a running mesh share: their options, and finding it."""
 
 from __future__ import annotations
 
-import json
 import os
-from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,7 +13,6 @@ if TYPE_CHECKING:
     from meshjoin.serve.client import Client
 
 TOKEN_VARIABLE = "MESHJOIN_TOKEN"  # not an option, because any user can read a command line
-MOST_LISTED = 8
 
 Run = Annotated[
     str | None,
@@ -38,27 +35,3 @@ def connect(run: str | None) -> Client:
     if not (token := os.environ.get(TOKEN_VARIABLE)):
         raise typer.BadParameter(f"a URL needs a token in ${TOKEN_VARIABLE}", param_hint="--run")
     return Client(run, token)
-
-
-def print_json(answer: object) -> None:
-    from pydantic_core import to_jsonable_python
-
-    print(json.dumps(to_jsonable_python(answer)), flush=True)
-
-
-def print_table(header: Sequence[str], rows: Iterable[Sequence[object]], indent: str = "") -> None:
-    """Never wrapped or cut, so that it can be piped."""
-    lines = [list(header), *([str(cell) for cell in row] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    for line in lines:
-        print(indent + "  ".join(map(str.ljust, line, widths)).rstrip())
-
-
-def listed(names: Sequence[object], most: int = MOST_LISTED) -> str:
-    more = f" and {len(names) - most} more" if len(names) > most else ""
-    return ", ".join(map(str, names[:most])) + more
-
-
-def clock(time_ms: int) -> str:
-    minutes, seconds = divmod(time_ms // 1000, 60)
-    return f"{minutes // 60}:{minutes % 60:02}:{seconds:02}"

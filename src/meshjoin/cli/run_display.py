@@ -8,7 +8,8 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
 from meshjoin.base.archive import Archive
-from meshjoin.base.store import Report
+from meshjoin.base.store import QueryRecord, Report
+from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import Deployment
 from meshjoin.emulator.run_folder import STORE_NAME, Summary
 
@@ -39,7 +40,7 @@ class RunDisplay:
         settings = self._settings
         phase = "Running" if now_ms < settings.duration_ms else "Draining"
         phase = "Forming the mesh" if now_ms < settings.warmup_ms else phase
-        text = f"{phase} {_clock(now_ms)} of {_clock(settings.finish_ms)}"
+        text = f"{phase} {clock(now_ms)} of {clock(settings.finish_ms)}"
         self._progress.update(self._task, completed=now_ms, description=text)
 
     def show_time_and_results(self, now_ms: int) -> None:
@@ -60,7 +61,7 @@ class RunDisplay:
         settings = self._settings
         verb = "Ran" if summary.ended_ms >= settings.finish_ms else "Stopped after"
         lines = [
-            f"{verb} {_clock(summary.ended_ms)} of {settings.name} at {speed:.1f} times real time.",
+            f"{verb} {clock(summary.ended_ms)} of {settings.name} at {speed:.1f} times real time.",
             f"Windows  {self._tally()}",
             f"Radio    {summary.frames:,} frames, {summary.rejected_frames:,} rejected; "
             f"{summary.radio_j:,.1f} J after warm-up",
@@ -79,11 +80,9 @@ class RunDisplay:
             if not record.admitted:
                 self._say(f"Refused {record.name}: {record.reason}", "red")
         if admitted := [record for record in records if record.admitted]:
-            self._say(f"Admitted {_some([record.name for record in admitted])}")
+            self._say(f"Admitted {_names(admitted)}")
         if warned := [record for record in admitted if record.warning]:
-            self._say(
-                f"Warning for {_some([record.name for record in warned])}: {warned[-1].warning}", "yellow"
-            )
+            self._say(f"Warning for {_names(warned)}: {warned[-1].warning}", "yellow")
 
     def _tally(self) -> str:
         windows = at_once = in_the_end = rows = last = 0
@@ -105,17 +104,11 @@ def _describe(reports: list[Report]) -> str:
     for report in reports:
         rows[report.query] += report.rows
     missing = sorted({node for report in reports for node in report.missing})
-    status = f"incomplete, missing {_some(list(map(str, missing)))}" if missing else "complete"
-    matches = _some([f"{query} {count:,}" for query, count in (+rows).most_common()])
-    window = f"{'revised' if last.revision else 'window '} to {_clock(last.window_end)}"
-    return f"{_clock(last.reported_at)}  {window}  queries {len(rows):<3} {status}  rows: {matches or 'none'}"
+    status = f"incomplete, missing {listed(missing, MOST_NAMED)}" if missing else "complete"
+    matches = listed([f"{query} {count:,}" for query, count in (+rows).most_common()], MOST_NAMED)
+    window = f"{'revised' if last.revision else 'window '} to {clock(last.window_end)}"
+    return f"{clock(last.reported_at)}  {window}  queries {len(rows):<3} {status}  rows: {matches or 'none'}"
 
 
-def _some(names: list[str]) -> str:
-    more = len(names) - MOST_NAMED
-    return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")
-
-
-def _clock(time_ms: int) -> str:
-    minutes, seconds = divmod(time_ms // 1000, 60)
-    return f"{minutes // 60}:{minutes % 60:02}:{seconds:02}"
+def _names(records: list[QueryRecord]) -> str:
+    return listed([record.name for record in records], MOST_NAMED)

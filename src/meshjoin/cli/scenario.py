@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 from typer import Argument, Option
 
+from meshjoin.cli.text import listed
 from meshjoin.deployment import Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
 from meshjoin.scenario.model import Scenario
@@ -151,7 +152,6 @@ def _describe(scenario: Scenario) -> str:
 
 def _listed(scenario: Scenario, nodes: Sequence[int]) -> str:
     """An imported node is shown with the name that its owners know it by."""
-    stations = [scenario.deployment.stations[scenario.deployment.index_of[n]] for n in nodes[:MOST_LISTED]]
+    stations = [scenario.deployment.stations[scenario.deployment.index_of[n]] for n in nodes]
     names = [f"{s.node} ({s.static['station']})" if "station" in s.static else str(s.node) for s in stations]
-    more = f" and {len(nodes) - MOST_LISTED} more" if len(nodes) > MOST_LISTED else ""
-    return (", ".join(names) or "none") + more
+    return listed(names, MOST_LISTED) or "none"

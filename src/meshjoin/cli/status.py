@@ -4,7 +4,8 @@ from collections import Counter
 
 import typer
 
-from meshjoin.cli.remote import Json, Run, clock, connect, listed, print_json
+from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.text import clock, listed, print_json
 
 HOTTEST_SHOWN = 3
 

@@ -31,12 +31,12 @@ def swarm(
 ) -> None:
     """Draw a map, queries, weather and faults from each seed; simulate; verify. Exits 1 if any fails."""
     from meshjoin.lab import swarm as lab
-    from meshjoin.lab.spread import on_cluster
+    from meshjoin.lab.spread import on_cluster, on_local_cores
 
     if keep and (seed is None or keep.exists()):
         raise typer.BadParameter("needs --seed, and a folder that does not exist yet", param_hint="--keep")
     if seed is None:
-        mapper = on_cluster(cluster) if cluster else lab.on_local_cores(workers)
+        mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
         outcomes = lab.swarm(range(first, first + count), mapper, full_size)
     else:
         outcomes, count = (lab.run_seed(each, full_size, keep) for each in [seed]), 1

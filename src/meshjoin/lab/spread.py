@@ -1,19 +1,43 @@
-"""Spreads independent runs over a Ray cluster, one to a core.
+"""Spreads independent runs over this machine's cores or a Ray cluster's, one to a core.
 
 Only a function's name, its argument and its result travel, so a run must make its own scenario and
 must not count on files of the machine that asked. Runs are deterministic, so one whose machine is lost
 can simply be made again elsewhere.
 """
 
+import multiprocessing
+import os
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import Any
 
 from meshjoin.emulator.cluster.session import joined
 
+Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
+"""Applies a picklable function to every item, anywhere and in any order. The built-in `map` is one."""
 
-def on_cluster(address: str) -> Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]]:
-    """A mapper, like `on_local_cores`: results come in the order in which they are ready."""
 
+def use_one_thread_for_arrays() -> None:
+    """In this process, if numpy is not loaded yet, and in those that it starts. The arrays here are small,
+    and the parallelism is between processes: a thread for each core only spins."""
+    for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
+        os.environ.setdefault(variable, "1")
+
+
+def on_local_cores(workers: int | None = None) -> Mapper:
+    def mapper(function: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
+        use_one_thread_for_arrays()
+        pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
+        try:
+            for future in as_completed([pool.submit(function, item) for item in items]):
+                yield future.result()
+        finally:
+            pool.shutdown(cancel_futures=True)
+
+    return mapper
+
+
+def on_cluster(address: str) -> Mapper:
     def mapper(function: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
         with joined(address):
             import ray

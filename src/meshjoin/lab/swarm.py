@@ -3,13 +3,10 @@
 A seed decides everything about its trial, so a failure replays from that one number.
 """
 
-import multiprocessing
-import os
 import tempfile
 import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -18,6 +15,7 @@ from random import Random
 from meshjoin.emulator.virtual import Simulation, simulate
 from meshjoin.lab.aim import ROUND_MS, handovers, with_aimed_faults, with_fault_at_handover
 from meshjoin.lab.draw import Trial, draw_trial
+from meshjoin.lab.spread import Mapper
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.model import Scenario
 from meshjoin.scenario.read import read_scenario
@@ -49,25 +47,6 @@ class Outcome:
         return (
             f"meshjoin swarm --seed {self.seed}{' --full-size' * self.full_size} --keep runs/seed-{self.seed}"
         )
-
-
-Mapper = Callable[[Callable[[int], Outcome], Iterable[int]], Iterable[Outcome]]
-"""Applies a picklable function to every seed, anywhere and in any order. The built-in `map` is one."""
-
-
-def on_local_cores(workers: int | None = None) -> Mapper:
-    def mapper(function: Callable[[int], Outcome], seeds: Iterable[int]) -> Iterator[Outcome]:
-        # Each worker is one core's worth: the numerical libraries must not start a thread for every core.
-        for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
-            os.environ.setdefault(variable, "1")
-        pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
-        try:
-            for future in as_completed([pool.submit(function, seed) for seed in seeds]):
-                yield future.result()
-        finally:
-            pool.shutdown(cancel_futures=True)
-
-    return mapper
 
 
 def swarm(seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False) -> Iterable[Outcome]:

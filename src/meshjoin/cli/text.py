@@ -1,0 +1,30 @@
+"""How every command writes JSON, tables, lists and times."""
+
+import json
+from collections.abc import Iterable, Sequence
+
+MOST_LISTED = 8
+
+
+def print_json(answer: object) -> None:
+    from pydantic_core import to_jsonable_python
+
+    print(json.dumps(to_jsonable_python(answer)), flush=True)
+
+
+def print_table(header: Sequence[str], rows: Iterable[Sequence[object]], indent: str = "") -> None:
+    """Never wrapped or cut, so that it can be piped."""
+    lines = [list(header), *([str(cell) for cell in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
+        print(indent + "  ".join(map(str.ljust, line, widths)).rstrip())
+
+
+def listed(names: Sequence[object], most: int = MOST_LISTED) -> str:
+    more = f" and {len(names) - most} more" if len(names) > most else ""
+    return ", ".join(map(str, names[:most])) + more
+
+
+def clock(time_ms: int) -> str:
+    minutes, seconds = divmod(time_ms // 1000, 60)
+    return f"{minutes // 60}:{minutes % 60:02}:{seconds:02}"
