@@ -20,6 +20,8 @@ def test_counters_agree_with_the_reports_even_after_a_restart(revised, flooded, 
     )
     assert figures["window_end_seconds", "flood"] == max(report.window_end_ms for report in reports) / 1000
     assert 0 < figures["report_delay_seconds", "1"] <= 60
+    assert figures[("store_bytes",)] >= flooded.store_path.stat().st_size
+    assert figures[("disk_free_bytes",)] > 0
 
 
 def test_a_lost_gauge_can_be_alerted_on(flooded, client):

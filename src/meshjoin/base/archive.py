@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from meshjoin.base.store import QueryRecord, Report, query_records, unpack_readings
+from meshjoin.base.store import QueryRecord, Report, Total, query_records, unpack_readings
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
@@ -67,6 +67,19 @@ class Archive:
 
     def report(self, number: int) -> Report | None:
         return next(iter(self._reports("report = ?", [number])), None)
+
+    def newest(self, query_id: int) -> Report | None:
+        """The last word on the query's newest window."""
+        found = self._reports("query_id = ? ORDER BY window_start DESC, revision DESC LIMIT 1", [query_id])
+        return next(iter(found), None)
+
+    def totals(self) -> list[Total]:
+        totals = map(Total._make, self._select("SELECT * FROM totals", []))
+        return [total._replace(revised=bool(total.revised)) for total in totals]
+
+    def size_bytes(self) -> int:
+        sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+        return sum(size_bytes for (size_bytes,) in self._select(sql, []))
 
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window."""

@@ -3,10 +3,13 @@
 Nothing is confirmed to an operator, published or sent to the mesh before it is committed here, so
 the base may be killed at any moment. Rows are not stored: readings are, in numbered chunks, and a
 report names the chunks that it was made from. `archive` writes the rows out on demand.
+
+Reports and readings are kept for good, so nothing that a restart does may read them all.
 """
 
 import json
 import sqlite3
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -23,12 +26,15 @@ CREATE TABLE IF NOT EXISTS reports (
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, UNIQUE (query_id, window_start, revision));
 CREATE INDEX IF NOT EXISTS reports_by_query ON reports (query, report);
+CREATE TABLE IF NOT EXISTS totals (
+    query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
 CREATE TABLE IF NOT EXISTS readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX IF NOT EXISTS readings_by_time ON readings (last_ms, first_ms);
 CREATE TABLE IF NOT EXISTS evidence (last_ms INT, data TEXT);
 CREATE INDEX IF NOT EXISTS evidence_by_time ON evidence (last_ms);
 CREATE TABLE IF NOT EXISTS state (key TEXT PRIMARY KEY, data TEXT);
 """
+ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 
 
 class QueryRecord(NamedTuple):
@@ -70,6 +76,16 @@ class Report(NamedTuple):
         return cls._make([*row[:7], json.loads(row[7]), json.loads(row[8]), *row[9:-1], bool(row[-1])])
 
 
+class Total(NamedTuple):
+    """Of all the reports of one kind."""
+
+    query: str
+    status: str
+    revised: bool
+    reports: int
+    rows: int
+
+
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
     return [record._replace(admitted=bool(record.admitted), paused=bool(record.paused)) for record in records]
@@ -77,7 +93,7 @@ def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
 
 def unpack_readings(data: bytes, width: int) -> np.ndarray:
     """A row for each reading: station index, ts, values."""
-    return np.frombuffer(data, np.int64).reshape(-1, 2 + width)
+    return np.frombuffer(zlib.decompress(data), np.int64).reshape(-1, 2 + width)
 
 
 class Store:
@@ -107,6 +123,11 @@ class Store:
     def add_report(self, report: Report) -> None:
         row = (*report[:7], json.dumps(report.missing), json.dumps(report.causes), *report[9:])
         self._db.execute(f"INSERT INTO reports VALUES ({', '.join('?' * len(row))})", row)
+        self._db.execute(
+            "INSERT INTO totals VALUES (?, ?, ?, 1, ?) ON CONFLICT (query, status, revised) "
+            "DO UPDATE SET reports = reports + 1, rows = rows + excluded.rows",
+            [report.query, report.status, report.revision > 0, report.rows],
+        )
         self.last_report = report.report
 
     def last_window_start(self, query_id: int) -> int | None:
@@ -116,13 +137,19 @@ class Store:
 
     def open_reports(self, since_ms: int) -> list[Report]:
         """The latest revision of each recent window, where more may follow."""
-        latest = "SELECT max(report) FROM reports WHERE window_end >= ? GROUP BY query_id, window_start"
+        # No window is reported before it ends, so the search can start from the last report before that.
+        older = "SELECT report FROM reports WHERE reported_at < ?1 ORDER BY report DESC LIMIT 1"
+        latest = (
+            f"SELECT max(report) FROM reports NOT INDEXED WHERE report > coalesce(({older}), 0) "
+            "AND window_end >= ?1 GROUP BY query_id, window_start"
+        )
         sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
         return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
 
     def add_readings(self, rows: np.ndarray) -> None:
         self.last_chunk += 1
-        chunk = (self.last_chunk, int(rows[:, 1].min()), int(rows[:, 1].max()), rows.tobytes())
+        data = zlib.compress(rows.tobytes(), ZLIB_LEVEL)
+        chunk = (self.last_chunk, int(rows[:, 1].min()), int(rows[:, 1].max()), data)
         self._db.execute("INSERT INTO readings VALUES (?, ?, ?, ?)", chunk)
 
     def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]:

@@ -85,13 +85,11 @@ class RunDisplay:
             self._say(f"Warning for {_names(warned)}: {warned[-1].warning}", "yellow")
 
     def _tally(self) -> str:
-        windows = at_once = in_the_end = rows = last = 0
-        while page := self._archive.reports(after=last):
-            last = page[-1].report
-            windows += sum(report.revision == 0 for report in page)
-            at_once += sum(report.revision == 0 and not report.missing for report in page)
-            in_the_end += sum(not report.missing for report in page)
-            rows += sum(report.rows for report in page)
+        totals = self._archive.totals()
+        windows = sum(t.reports for t in totals if not t.revised)
+        at_once = sum(t.reports for t in totals if not t.revised and t.status == "complete")
+        in_the_end = sum(t.reports for t in totals if t.status == "complete")
+        rows = sum(t.rows for t in totals)
         return f"{windows:,} reported, {at_once:,} complete at once, {in_the_end:,} in the end; {rows:,} rows"
 
     def _say(self, line: str, style: str | None = None) -> None:

@@ -4,6 +4,7 @@ Counters come from the store, so they do not fall back to zero when the base res
 label for a node: a thousand series for each figure would be of no use to an alert.
 """
 
+import shutil
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -30,6 +31,9 @@ class Metrics(Collector):
     def collect(self) -> Iterator[Metric]:
         yield from self._of_mesh()
         yield from self._of_results()
+        free_bytes = shutil.disk_usage(self._backend.host.store_path).free
+        yield _gauge("store_bytes", "The base's store, which only grows.", self._backend.archive.size_bytes())
+        yield _gauge("disk_free_bytes", "What is left on the store's disk.", free_bytes)
         if publisher := self._publisher:
             backlog = max(0, self._backend.tally.last_report - publisher.acknowledged)
             yield _gauge("mqtt_connected", "Whether the broker is connected.", publisher.connected)

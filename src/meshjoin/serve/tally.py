@@ -1,6 +1,7 @@
-"""Running totals over everything that the base has published, and the last few reports.
+"""The last few reports, and totals over everything that the base has published.
 
-They are counted from the store, so a restart of the base loses none: it only counts them again.
+All of it comes from the store, so a restart of the base loses none. The store keeps the totals itself, so
+a restart takes no longer at the end of a season than at its start.
 """
 
 import threading
@@ -17,20 +18,22 @@ RECENT_WINDOWS = 2_000  # for the delay: under half an hour of 40 queries
 
 class Tally:
     def __init__(self, archive: Archive) -> None:
-        self.last_report = 0
         self._archive = archive
         self._lock = threading.Lock()
-        self._reports = Counter[tuple[str, str, bool]]()
-        self._rows = Counter[str]()
         self._newest: dict[str, Report] = {}
         self._recent: dict[int, Report] = {}
         self._delays_ms = deque[int](maxlen=RECENT_WINDOWS)
+        published = max((report.report for report in archive.latest_reports(limit=1)), default=0)
+        self.last_report = max(0, published - RECENT_WINDOWS)
+        for record in archive.queries():
+            if report := archive.newest(record.id):
+                self._note_newest(report)
 
     def catch_up(self) -> None:
         with self._lock:
             while page := self._archive.reports(after=self.last_report):
                 for report in page:
-                    self._count(report)
+                    self._note(report)
 
     def following(self, after: int, most: int) -> list[Report]:
         """The reports that come next, as far as they are still held. It never waits."""
@@ -41,20 +44,21 @@ class Tally:
         """The last word on the query's newest window."""
         return self._newest.get(query)
 
-    def reports(self) -> Counter[tuple[str, str, bool]]:
+    def reports(self) -> dict[tuple[str, str, bool], int]:
         """By query, status and whether the report was a revision."""
-        with self._lock:
-            return self._reports.copy()
+        return {(t.query, t.status, t.revised): t.reports for t in self._archive.totals()}
 
     def rows(self) -> Counter[str]:
-        with self._lock:
-            return self._rows.copy()
+        rows = Counter[str]()
+        for total in self._archive.totals():
+            rows[total.query] += total.rows
+        return rows
 
     def windows(self) -> Counter[str]:
         """By the status of their first report."""
         windows = Counter[str]()
-        for (_, status, revised), count in self.reports().items():
-            windows[status] += 0 if revised else count
+        for total in self._archive.totals():
+            windows[total.status] += 0 if total.revised else total.reports
         return windows
 
     def delay(self) -> Delay | None:
@@ -65,13 +69,15 @@ class Tally:
         p50_ms, p99_ms = (delays_ms[len(delays_ms) * percent // 100] for percent in (50, 99))
         return Delay(p50_ms=p50_ms, p99_ms=p99_ms, max_ms=delays_ms[-1])
 
-    def _count(self, report: Report) -> None:
-        self._reports[report.query, report.status, report.revision > 0] += 1
-        self._rows[report.query] += report.rows
+    def _note(self, report: Report) -> None:
         if report.revision == 0:
             self._delays_ms.append(report.reported_at - report.window_end)
-        if report.window_start >= self._newest.get(report.query, report).window_start:
-            self._newest[report.query] = report
+        self._note_newest(report)
         self._recent[report.report] = report
         self._recent.pop(report.report - RECENT_REPORTS, None)
         self.last_report = report.report
+
+    def _note_newest(self, report: Report) -> None:
+        known = self._newest.get(report.query, report)
+        if (report.window_start, report.report) >= (known.window_start, known.report):
+            self._newest[report.query] = report
