@@ -12,7 +12,7 @@ from pathlib import Path
 from random import Random
 from unittest.mock import patch
 
-from meshjoin.base import desk
+from meshjoin.base import explanation
 from meshjoin.base.program import Base
 from meshjoin.deployment import Hardware, Radio, Settings
 from meshjoin.lab.bench.case import Case, Figures
@@ -108,7 +108,7 @@ class NearLimit:
 
 def unhindered(case: Case) -> Figures:
     """The engine has no switch that turns admission off, and should have none."""
-    with patch.object(desk, "objections", return_value=[]):
+    with patch.object(explanation, "objections", return_value=[]):
         return case.run()
 
 
