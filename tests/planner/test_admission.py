@@ -109,6 +109,12 @@ def test_rounds_are_short_even_in_dry_weather_if_a_storm_could_not_be_fetched_af
     assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
 
 
+@pytest.mark.parametrize(("period_ms", "round_ms"), [(500, 60_000), (400, 30_000)])
+def test_so_are_they_if_one_source_would_have_to_send_a_long_round_in_pieces(period_ms, round_ms):
+    mesh = mesh_with(DRY_SEASON, "rain soil", period_ms=period_ms, hardware=Hardware(battery_j=1e7))
+    assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
+
+
 @pytest.mark.parametrize(
     ("burst", "ram_bytes", "round_ms"), [(40, 32_768, 60_000), (40, 1_280, 30_000), (200, 32_768, 30_000)]
 )

@@ -14,7 +14,7 @@ import numpy as np
 from meshjoin.deployment import BASE, Table
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.pools import Budget
-from meshjoin.node.source import ANSWER_BYTES
+from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner.bounds import sources_of
 from meshjoin.planner.demand import Demand, expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, days_left, full_bits, spread_mj, tree_mj
@@ -31,7 +31,6 @@ WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
 STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
 COLLECTING_SHARE = 0.7  # of a tick. Beyond it, rounds began to miss their deadlines
 ONSET_SHARE = 0.6  # of the time to the deadline: when weather sets in, its first round has to be asked for
-NOISE_MARGIN = 2  # on the size of one source's series
 BURST_VALUE_BITS = 5
 QUEUE_REFILLS = 11  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
@@ -77,17 +76,16 @@ def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
     tick_ms, round_ms = Cadence.of(settings).tick_ms, longest_round_ms(settings, queries)
     parent, room_bytes = mesh.tree(BASE, mesh.tries)[1], Budget.of(settings.hardware.ram_bytes).relay_bytes
     clusters = list(_worst_clusters(mesh, _senders(profiles), parent)) if profiles else []
+    tables = [settings.tables[name] for query in queries for name in query.tables]
     while profiles and round_ms > tick_ms:
         loads = [_worst_weather_bits(mesh, profiles, round_ms)]
         loads += [cluster.bits(mesh, round_ms) for cluster in clusters]
         needed_ms = max(wave_ms(mesh, parent, bits) for bits in loads)
         has_room = all(cluster.queue_bytes(round_ms) <= room_bytes for cluster in clusters)
-        is_one_answer = NOISE_MARGIN * loads[0].max() <= 8 * ANSWER_BYTES  # or each piece takes another ask
-        if (
-            has_room
-            and is_one_answer
-            and needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms)
-        ):
+        is_quick = needed_ms <= ONSET_SHARE * time_left_ms(settings, queries, round_ms)
+        # A round in several pieces loses its anchor, and a late piece has the whole round asked for again.
+        is_one_piece = all(len(t.columns) * round_ms / t.period_ms <= PIECE_VALUES for t in tables)
+        if has_room and is_quick and is_one_piece:
             break
         round_ms -= tick_ms
     return round_ms
