@@ -7,7 +7,10 @@ import pytest
 
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.bench.edits import NOISE_VALUES
+from meshjoin.lab.bench.family import Point, case_at
 from meshjoin.planner import placement
+from meshjoin.planner.energy import score
+from meshjoin.planner.operands import round_mj
 from meshjoin.planner.placement import Situation, place
 from meshjoin.planner.strategy import Shape
 from meshjoin.scenario.model import Trace
@@ -44,6 +47,18 @@ def test_a_site_halves_the_round_only_where_it_saves_more_than_that_costs_or_is_
         placed(replace(hurried, forced=Shape.PATH), **slight),
     ):
         assert {cell.timing.round_ms for cell in cells} == {ROUND_MS // 2}
+
+
+def test_a_poor_layout_that_is_in_time_does_not_hide_a_better_one_in_a_shorter_round():
+    mesh, demand = measured(twins("200 m", gauges=32, probes=96))
+
+    def objective(long_round_ms):
+        situation = Situation(ROUND_MS, lambda round_ms, _: long_round_ms if round_ms == ROUND_MS else 18_000)
+        cells = place(mesh, [demand], situation)
+        return score(round_mj(mesh, cells)) / cells[0].timing.round_ms if cells else np.inf
+
+    one_cell_ms = 8_800  # finer cuts need more
+    assert objective(one_cell_ms) <= objective(0)
 
 
 def test_sites_leave_time_to_fetch_all_their_sources():
@@ -138,6 +153,13 @@ def test_auto_moves_to_a_site_rotates_it_as_it_wears_and_returns_when_everything
     assert first and sited_s < 900
     assert 1 <= len(rotations) <= 2 and all(layout and layout != first for _, layout in rotations)
     assert last == [] and turn_s < returned_s < turn_s + 900
+
+
+def test_the_matches_of_unequal_cells_are_shared_evenly_between_the_two_lanes_of_a_road():
+    case = replace(case_at(Point(selectivity=0.01), "200 m", "auto", seed=2), forecasts=False)
+    figures = case.run()
+    road_mw = figures.radio_mw[:10]
+    assert figures.inside.always_sited and road_mw.max() < 1.25 * road_mw.min()
 
 
 def test_a_path_lengthens_under_a_burst_and_shrinks_after_it(tmp_path):

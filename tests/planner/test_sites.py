@@ -83,6 +83,20 @@ def test_routes_that_are_planned_with_care_spare_the_hottest_node():
     assert best < 0.8 * score(round_mj(mesh, planner.sketch(Shape.CENTROID)))
 
 
+def test_cells_are_cut_to_hear_alike_however_their_partners_lie():
+    cells = siter("200 m", gauges=24, probes=72)[2].layouts(Shape.CENTROID)[-1]
+    heard = [len(cell.sources[0]) + len(cell.sources[1]) for cell in cells]
+    assert len(heard) == 4 and max(heard) <= 1.1 * np.mean(heard)
+
+
+def test_hurried_routes_take_less_time_to_the_same_sites():
+    mesh, demand, planner = siter("200 m", gauges=8, probes=24)
+    operands, cells = Operands(mesh, [demand], ROUND_MS), planner.layouts(Shape.CENTROID)[-1]
+    hurried = planner.hurried(cells)
+    slow_ms, quick_ms = (max(sum(operands.needed_ms(c, among)) for c in among) for among in (cells, hurried))
+    assert quick_ms < slow_ms and [c.holders for c in hurried] == [c.holders for c in cells]
+
+
 def test_a_shunned_node_neither_holds_nor_relays():
     [cell] = siter()[2].sketch(Shape.PATH)
     down = {*cell.holders, max(cell.toward_site.values())}

@@ -9,7 +9,9 @@ a source bursts, the base takes a *look*: for a few rounds the query is behind b
 measured. The sites go on working meanwhile, so a look that changes nothing costs no duties.
 """
 
+from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
@@ -20,7 +22,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.node.ports import NEVER
 from meshjoin.planner.bounds import sources_of
 from meshjoin.planner.duties import duties_of
-from meshjoin.planner.operands import Cell, traffic_of
+from meshjoin.planner.operands import SIFTED_CLAIM_BITS, Cell, traffic_of
 from meshjoin.query.join import Join
 from meshjoin.wire.duty import encode_duty
 from meshjoin.wire.messages import Claim
@@ -44,6 +46,7 @@ class Siting:
     def __init__(self, deployment: Deployment, rollout: Rollout) -> None:
         self.cells: dict[int, Cell] = {}
         self.inside_mj, self.sifted = traffic_of([], len(deployment.stations))  # expected of each round
+        self._end_ms = 0  # of the latest round
         self._serving: set[Join] = set()
         self._rounds_unseen = self._look_rounds_left = 0
         self._rounds_unplaced, self._search_gap, self._placed_for_bits = 0, REPLACE_ROUNDS, 0.0
@@ -55,6 +58,7 @@ class Siting:
         self._took_ms: dict[int, int] = {}  # by round of the present cells: until its last claim came
         # By cell and round: which sources have been sifted, as [side, station].
         self._sifted: dict[tuple[int, int], tuple[Cell, np.ndarray]] = {}
+        self._sent_bits = Counter[tuple[int, int]]()  # by cell and round, as they came to the base
 
     @property
     def sited(self) -> set[Join]:
@@ -119,7 +123,7 @@ class Siting:
             or self._rollout.next_serial(): cell
             for cell in cells
         }
-        self.inside_mj, self.sifted = traffic_of(cells, len(self._deployment.stations))
+        self._expect(self._rollout.round_ms)
         # Duties of version 0 are left from before the base restarted, and have to be replaced.
         if self.cells == old and all(version for version, _ in self._rollout.duties.values()):
             return
@@ -132,11 +136,29 @@ class Siting:
 
     def begin_round(self, end_ms: int, doubted: np.ndarray) -> None:
         self._sifted = {key: value for key, value in self._sifted.items() if key[1] > end_ms - KEPT_MS}
+        self._sent_bits = Counter({key: bits for key, bits in self._sent_bits.items() if key in self._sifted})
+        round_ms, self._end_ms = end_ms - self._end_ms, end_ms
+        self._expect(round_ms)
         self._took_ms = {
             round_ms: self._took_ms[round_ms] for round_ms in sorted(self._took_ms)[-TIMED_ROUNDS:]
         }
         if all(doubted[station] for station in self._rollout.uninstalled):
             self._serving = {join for cell in self.cells.values() for join in cell.joins}
+
+    def _expect(self, round_ms: int) -> None:
+        """No battery news comes with a site's claims, so the tree is only as well balanced as this is right.
+        The rest of the mesh may have shorter rounds than the sites."""
+        cells = []
+        for number, cell in self.cells.items():
+            sent = [
+                bits
+                for (of, end_ms), bits in self._sent_bits.items()
+                if of == number and end_ms < self._end_ms
+            ]
+            share = min(1, round_ms / cell.timing.round_ms)
+            bits = np.mean(sent) * cell.firings if sent else cell.outbound_bits
+            cells.append(replace(cell, inside_mj=share * cell.inside_mj, outbound_bits=share * float(bits)))
+        self.inside_mj, self.sifted = traffic_of(cells, len(self._deployment.stations))
 
     def depends_on(self, stations: list[int]) -> bool:
         """Whether a site, or a route to one, runs through any of these stations."""
@@ -151,6 +173,8 @@ class Siting:
         span = cell.timing.span(topic.end_ms) if cell else None
         if cell and span:
             self._took_ms[topic.end_ms] = now_ms - topic.end_ms
+            series_bits = claim.series.length if claim.series else 0
+            self._sent_bits[topic.cell, topic.end_ms] += SIFTED_CLAIM_BITS + series_bits
             nobody = np.zeros((2, len(self._deployment.stations)), bool)
             self._sifted.setdefault((topic.cell, topic.end_ms), (cell, nobody))[1][topic.side, station] = True
         return span

@@ -15,7 +15,6 @@ from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 
 PASSES = 3
 STEEPNESS = 4
-MOST_HOPS_ADDED = 2  # every hop delays the site
 
 Loads = tuple[int, int]  # bits of the stored and the routed operand, which travel at different times
 
@@ -35,9 +34,11 @@ class Gathering:
         self._carried: dict[int, Loads] = {}
         for source, loads in own.items():
             self._carry(source, loads)
-        self._deepest = max(len(route(parent, source)) for source in own) + MOST_HOPS_ADDED
+        self._deepest = max(len(route(parent, source)) for source in own)
 
-    def improved(self, usable: np.ndarray) -> list[int]:
+    def improved(self, usable: np.ndarray, spare_hops: int) -> list[int]:
+        """No route gets more than `spare_hops` longer than the longest was at the start."""
+        self._deepest += spare_hops
         for _ in range(PASSES):
             hottest_mj = max(self._price[node] * self._energy[node] for node in self._carried)
             senders = [n for n, loads in self._carried.items() if any(loads) and self._parent[n] != NO_PARENT]

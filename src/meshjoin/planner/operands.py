@@ -52,6 +52,11 @@ class Cell:
     outbound_bits: float = field(compare=False, default=0)  # from its last holder to the base
     overflows: bool = field(compare=False, default=False)
 
+    @property
+    def firings(self) -> float:
+        """The share of its rounds that end a window."""
+        return min(1.0, self.timing.round_ms / self.timing.advance_ms)
+
     def serves(self, join: Join) -> bool:
         """Whether it has any pair of this query. A cell is cut for a whole group, so it may have none."""
         if join not in self.joins:
@@ -210,13 +215,12 @@ class Operands:
         bits += SIFTED_CLAIM_BITS * len(stored + routed) + PACKET_IN_BITS * (
             min(needed, len(cell.holders)) - 1
         )
-        firings = min(1.0, self.round_ms / self.advance_ms)
         busy_ms = np.array([air_ms(mesh, parent, whole) for whole in self._whole_bits(cell)])
         return replace(
             cell,
-            inside_mj=firings * inside_mj,
+            inside_mj=cell.firings * inside_mj,
             air_ms=busy_ms,
-            outbound_bits=firings * bits,
+            outbound_bits=cell.firings * bits,
             overflows=overflows,
         )
 

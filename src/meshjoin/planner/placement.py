@@ -50,13 +50,16 @@ class Situation:
 def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[Cell]:
     """The cells to run. A query that is in none is joined at the base."""
     tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
-    if situation.forced and any(cell.timing.round_ms == tick_ms for cell in situation.running):
+    runs_short = any(cell.timing.round_ms == tick_ms for cell in situation.running)
+    if situation.forced and runs_short:
         return _Plan(mesh, demands, situation, tick_ms).cells  # they have been short of time before
     plan = _Plan(mesh, demands, situation, situation.longest_round_ms)
-    if not plan.tries_shorter or situation.longest_round_ms == tick_ms:
+    if not (plan.tries_shorter or runs_short) or situation.longest_round_ms == tick_ms:
         return plan.cells
     shorter = _Plan(mesh, demands, situation, tick_ms)
-    return shorter.cells if situation.forced or shorter.cost() < plan.cost() else plan.cells
+    if situation.forced and shorter.sited != plan.sited:
+        return max(shorter, plan, key=lambda option: len(option.sited)).cells
+    return min(plan, shorter, key=_Plan.cost).cells
 
 
 def _worth_moving(present: Sequence[Cell], best: Sequence[Cell]) -> float:
@@ -80,6 +83,10 @@ class _Plan:
         for group in grouped(demands, round_ms):
             if situation.forced or (self._is_wasteful(group) and has_air_for_a_failed_site(mesh, group)):
                 self._consider(group)
+
+    @property
+    def sited(self) -> set[Join]:
+        return {join for cell in self.cells for join in cell.joins}
 
     def cost(self, more: Sequence[Cell] = ()) -> float:
         """The objective for each millisecond, marked up for every move between the base and a site."""
@@ -114,18 +121,18 @@ class _Plan:
         matched = np.maximum.reduce([demand.matches for demand in group]) @ bits
         return bool(sent > WASTE_WORTH_A_LOOK * matched + bits.max())
 
-    def _consider(self, group: Sequence[Demand]) -> None:
-        def worn_score(cells: list[Cell]) -> float:
-            return score(self._price * self._round_mj([*self.cells, *cells]))
+    def _worn_score(self, cells: list[Cell]) -> float:
+        return score(self._price * self._round_mj([*self.cells, *cells]))
 
+    def _consider(self, group: Sequence[Demand]) -> None:
         joins = tuple(demand.join for demand in group)
         running = [cell for cell in self._situation.running if cell.joins == joins]
         kept = Operands(self._mesh, group, self._round_ms, running[0].stored_sides if running else None)
         best = present = self._present_layout(kept, running)
         if not present or any(self._has_cause_to_move(kept, cell) for cell in present):
             operands = Operands(self._mesh, group, self._round_ms) if running else kept
-            best = min(self._new_layouts(operands), key=worn_score, default=present)
-            if present and worn_score(best) > _worth_moving(present, best) * worn_score(present):
+            best = self._new_layout(operands) or present
+            if present and self._worn_score(best) > _worth_moving(present, best) * self._worn_score(present):
                 best = present
         if best and (self._situation.forced or self.cost(best) < self.cost()):
             self.cells += best
@@ -157,8 +164,9 @@ class _Plan:
         )
         return cells if can_go_on else []
 
-    def _new_layouts(self, operands: Operands) -> list[list[Cell]]:
-        """A single node is the cheapest site for as long as the stored operand fits it."""
+    def _new_layout(self, operands: Operands) -> list[Cell]:
+        """The cheapest that has the time and the memory it needs, if any has. A single node is the cheapest
+        site for as long as the stored operand fits it."""
         forced, siter = self._situation.forced, Siter(operands, self._price, self._situation.shunned)
         if not forced and not self._spares_the_base(operands):
             return []
@@ -170,9 +178,16 @@ class _Plan:
         shapes = list(Shape) if is_cramped else [forced or Shape.CENTROID]
         layouts = [cells for shape in shapes for cells in siter.layouts(shape, self.cells)]
         layouts = [cells for cells in layouts if not any(map(operands.hoards, cells))]
-        in_time = [self._timed(operands, cells) for cells in layouts if not any(map(operands.swamps, cells))]
-        self.tries_shorter |= bool(layouts) and not any(in_time)
-        return [cells for cells in in_time if cells and fits(self._mesh.deployment, [*self.cells, *cells])]
+        options = []
+        for cells in sorted(layouts, key=self._worn_score):
+            in_time = self._timed(operands, cells)
+            self.tries_shorter |= not in_time
+            option = in_time or self._timed(operands, siter.hurried(cells, self.cells))
+            if option and fits(self._mesh.deployment, [*self.cells, *option]):
+                options.append(option)
+                if in_time:
+                    break  # the rest cost more
+        return min(options, key=self._worn_score, default=[])
 
     def _spares_the_base(self, operands: Operands) -> bool:
         """It does not, if other queries want the same readings."""
@@ -190,7 +205,9 @@ class _Plan:
         return score(np.minimum(spent_mj, max(POLISHED_SHARE * spent_mj.max(), without_mj.max()))) < now_score
 
     def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
-        """Empty if they need more time than there is."""
+        """Empty if they need more time than there is, or if an operand would come too fast for its head."""
+        if any(map(operands.swamps, cells)):
+            return []
         latest_ms, makes_do = self._time_for(operands)
         among = [*self.cells, *cells]
         needs_ms = [operands.needed_ms(cell, among) for cell in cells]

@@ -32,9 +32,13 @@ FEWEST_HOLDERS, MOST_HOLDERS = 2, 12  # on a path or in a region
 SMALLEST_CUT = 4  # routed sources
 MANY_SOURCES = 120  # routed ones. With more, only the most promising cut is planned with care
 CUTS_TRIED = 3
+CUT_DIRECTIONS = ((1, 0), (0, 1), (1, 1), (1, -1))
+CUT_SHARES = (0.7, 0.8, 0.9, 1, 1.1, 1.2, 1.3)  # of half the routed sources, on one side of a cut
+EVEN_IF_SMALLER = 0.97  # or the cut across the longer side is kept, which leaves the shortest routes
 HEADS_TRIED = 10  # for one cell
 COOLING_TRIES = 40  # for all the cells of a layout
-WORTH_COOLING = 1.4  # times the best cut's objective: other heads seldom gain more
+WORTH_COOLING = 1.7  # times a finer cut's objective: so coarse a cut is only a last resort
+SPARE_HOPS = 2  # for routes that spare the hottest node: every hop delays the site
 MODEL_ERROR = 0.08  # of a busy node's energy
 SPREAD_SHARE = 0.5  # of a shortest route's load, that stays on it once routes are rotated
 SILENT_RELAY_PRICE = 2.0  # a node that has nothing of its own to send pays a whole frame to relay
@@ -66,6 +70,10 @@ def _likely_score(spent_mj: np.ndarray) -> float:
     return float(spent_mj.sum() + HOTTEST_WORTH * np.linalg.norm(spent_mj, 1 / MODEL_ERROR))
 
 
+def _taken(cells: Sequence[Cell]) -> set[int]:
+    return {holder for cell in cells for holder in cell.holders}
+
+
 class Siter:
     """Plans sites for one group of queries. `price` is what a joule is worth at each station."""
 
@@ -89,16 +97,26 @@ class Siter:
         priced and not yet timed, and keep off the nodes that those `beside` them strain."""
         cuts = [self._parts(shape)]
         while len(cuts) < CUTS_TRIED and (most := max(map(len, cuts[-1]))) >= SMALLEST_CUT:
-            cuts.append([half for p in cuts[-1] for half in (self._halves(p) if 2 * len(p) > most else [p])])
+            cuts.append(
+                [half for p in cuts[-1] for half in (self._even_halves(p) if 2 * len(p) > most else [p])]
+            )
         if is_large := sum(map(len, cuts[0])) > MANY_SOURCES:
             sketches = [[*beside, *self._lay_out(shape, cut, beside, polish=False)] for cut in cuts]
             cuts = [cuts[int(np.argmin([score(round_mj(self._mesh, cells)) for cells in sketches]))]]
         layouts = [self._lay_out(shape, cut, beside, polish=True) for cut in cuts]
         scores = [_likely_score(self._own_mj([*beside, *cells])) for cells in layouts]
         return [
-            cells if is_large or own > WORTH_COOLING * min(scores) else self._cooled(cells, beside)
-            for cells, own in zip(layouts, scores, strict=True)
+            cells if is_large or scores[i] > WORTH_COOLING * min(scores[i:]) else self._cooled(cells, beside)
+            for i, cells in enumerate(layouts)
         ]
+
+    def hurried(self, cells: list[Cell], beside: Sequence[Cell] = ()) -> list[Cell]:
+        """The same sites, with no spare hops on their routes. Mostly that is quicker, and dearer."""
+        cells = list(cells)
+        for index, cell in enumerate(cells):
+            others = [*beside, *cells[:index], *cells[index + 1 :]]
+            cells[index] = self._cell(cell.shape, cell.holders[0], np.array(cell.sources[1], int), others, 0)
+        return cells
 
     def _parts(self, shape: Shape) -> list[np.ndarray]:
         return self._cut(shape, np.unique(self._operands.routed))[1]
@@ -107,13 +125,10 @@ class Siter:
         self, shape: Shape, parts: list[np.ndarray], beside: Sequence[Cell], polish: bool
     ) -> list[Cell]:
         cells: list[Cell] = []
-        load_mj = sum((cell.inside_mj for cell in beside), np.zeros(self._mesh.size))
-        taken = {holder for cell in beside for holder in cell.holders}
         for routed in parts:
-            for head in self._heads(shape, routed, taken)[:1]:
-                cells.append(self._cell(shape, head, routed, taken, load_mj, polish))
-                taken.update(cells[-1].holders)
-                load_mj = load_mj + cells[-1].inside_mj
+            others = [*beside, *cells]
+            for head in self._heads(shape, routed, others)[:1]:
+                cells.append(self._cell(shape, head, routed, others, SPARE_HOPS if polish else None))
         return cells
 
     def _cooled(self, cells: list[Cell], beside: Sequence[Cell]) -> list[Cell]:
@@ -126,13 +141,9 @@ class Siter:
                 range(len(cells)), key=lambda i: (tried[i] < HEADS_TRIED, cells[i].inside_mj[hottest])
             )
             cell, others = cells[index], [*beside, *cells[:index], *cells[index + 1 :]]
-            taken, routed = (
-                {holder for other in others for holder in other.holders},
-                np.array(cell.sources[1], int),
-            )
-            load_mj = traffic_of(others, self._mesh.size)[0]
-            for head in self._heads(cell.shape, routed, taken)[tried[index] :][:1]:
-                option = self._cell(cell.shape, head, routed, taken, load_mj, polish=True)
+            routed = np.array(cell.sources[1], int)
+            for head in self._heads(cell.shape, routed, others)[tried[index] :][:1]:
+                option = self._cell(cell.shape, head, routed, others, SPARE_HOPS)
                 does_as_much = option.sources == cell.sources and option.overflows <= cell.overflows
                 if does_as_much and _likely_score(self._own_mj([*others, option])) < _likely_score(spent_mj):
                     cells[index] = option
@@ -161,6 +172,25 @@ class Siter:
         order = routed[np.argsort(places[:, np.ptp(places, axis=0).argmax()], kind="stable")]
         return [np.sort(half) for half in np.array_split(order, 2)]
 
+    def _even_halves(self, routed: np.ndarray) -> list[np.ndarray]:
+        """The straight cut whose larger cell hears fewest bits. Partners near it are heard on both sides."""
+        operands, middle = self._operands, len(routed) / 2
+
+        def larger_bits(halves: list[np.ndarray]) -> float:
+            stored_bits, routed_bits = (bits + SIFTED_CLAIM_BITS for bits in operands.bits)
+            return max(
+                stored_bits[operands.partners(half)].sum() + routed_bits[half].sum() for half in halves
+            )
+
+        plain = self._halves(routed)
+        cuts = [
+            [np.sort(half) for half in np.split(routed[np.argsort(self._places[routed] @ across)], [count])]
+            for across in CUT_DIRECTIONS
+            for count in sorted({round(middle * share) for share in CUT_SHARES})
+        ]
+        evenest = min(cuts, key=larger_bits)
+        return evenest if larger_bits(evenest) < EVEN_IF_SMALLER * larger_bits(plain) else plain
+
     def _cut(self, shape: Shape, routed: np.ndarray) -> tuple[float, list[np.ndarray]]:
         operands, stored = self._operands, self._operands.partners(routed)
         whole = float(self._pull(routed).min())
@@ -175,9 +205,9 @@ class Siter:
             return one + other, parts + more_parts
         return whole, [routed]
 
-    def _heads(self, shape: Shape, routed: np.ndarray, taken: set[int]) -> list[int]:
+    def _heads(self, shape: Shape, routed: np.ndarray, beside: Sequence[Cell]) -> list[int]:
         pull = self._pull(routed) * self._price
-        pull[list(taken)] *= TAKEN_PRICE
+        pull[list(_taken(beside))] *= TAKEN_PRICE
         if shape == Shape.REGION:
             mesh, needed = self._mesh, self._operands.holders_needed(shape, self._operands.partners(routed))
             members = np.bincount(mesh.src[self._usable[mesh.dst]], minlength=mesh.size)
@@ -185,9 +215,10 @@ class Siter:
         return [head for head in np.argsort(pull, kind="stable")[:HEADS_TRIED].tolist() if self._usable[head]]
 
     def _cell(
-        self, shape: Shape, head: int, part: np.ndarray, taken: set[int], load_mj: np.ndarray, polish: bool
+        self, shape: Shape, head: int, part: np.ndarray, beside: Sequence[Cell], spare_hops: int | None
     ) -> Cell:
-        """Sources that have no route to the head are left out, and go the slow way."""
+        """With no `spare_hops` given, routes are simply the shortest. Sources that have no route to the head
+        are left out, and go the slow way."""
         operands, mesh, sources = self._operands, self._mesh, (self._operands.partners(part), part)
         loads = np.zeros((mesh.size, 2), int)
         for side, members in enumerate(sources):
@@ -196,10 +227,14 @@ class Siter:
         distance, shortest = mesh.tree(head, np.where(self._usable[mesh.src], cost, np.inf))
         stored, routed = (tuple(members[np.isfinite(distance[members])].tolist()) for members in sources)
         parent = shortest.tolist()
-        if polish and (own := {source: tuple(loads[source].tolist()) for source in stored + routed}):
-            parent = Gathering(mesh, parent, own, self._price, load_mj).improved(self._usable)
+        if spare_hops is not None and stored + routed:
+            own = {source: tuple(loads[source].tolist()) for source in stored + routed}
+            gathering = Gathering(mesh, parent, own, self._price, traffic_of(beside, mesh.size)[0])
+            parent = gathering.improved(self._usable, spare_hops)
         toward_site = {hop: parent[hop] for source in stored + routed for hop in route(parent, source)[:-1]}
-        holders = self._holders(shape, head, operands.holders_needed(shape, stored), taken, toward_site)
+        holders = self._holders(
+            shape, head, operands.holders_needed(shape, stored), _taken(beside), toward_site
+        )
         timing = Timing(operands.round_ms, operands.size_ms, operands.advance_ms, 0, 0)
         return operands.priced(
             Cell(shape, operands.joins, operands.sides, timing, (stored, routed), holders, toward_site)
