@@ -55,6 +55,14 @@ def test_traffic_moves_off_a_relay_that_has_worked_hard():
     assert sources_by_relay(tree.parent)[tired] < before
 
 
+def test_and_off_one_that_is_busy_as_a_site_before_it_has_spent_anything():
+    mesh, tree = grown()
+    (site, before), *_ = sources_by_relay(tree.parent).most_common()
+    tree = Tree(mesh, tree.parent, BITS, np.zeros(SIZE), (), busy_mj=30.0 * (np.arange(SIZE) == site))
+    tree.adjust(())
+    assert sources_by_relay(tree.parent)[site] < before
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_whatever_the_traffic_and_whoever_is_down_it_stays_a_tree_over_real_links(seed):
     (mesh, tree), random, rng = grown(), Random(seed), np.random.default_rng(seed)

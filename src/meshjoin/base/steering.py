@@ -210,4 +210,5 @@ class Steering:
     def _mended_tree(self, now_ms: int) -> Tree:
         self._shunned = self.reach.away
         shunned = np.flatnonzero(self._shunned).tolist()
-        return Tree(self.mesh, self.rollout.parent, self._bits, self.batteries.spent_mj(now_ms), shunned)
+        spent_mj, busy_mj = self.batteries.spent_mj(now_ms), self.siting.inside_mj
+        return Tree(self.mesh, self.rollout.parent, self._bits, spent_mj, shunned, busy_mj)

@@ -19,6 +19,7 @@ from meshjoin.query.join import Join
 NEWEST_WEIGHT = 0.25
 NEWEST_SIZE_WEIGHT = 0.5
 UNBANDED_ROUNDS = 3  # at first every source sends everything, whatever bands would have done
+HISTORY_ROUNDS = 0.2  # that history counts as: it cannot show noise, and so not what bands will keep at home
 SUDDEN_RISE = 1.5
 FEW_UNHEARD = 0.05
 BURST_PACE = 2.5  # a short window can hold twice the usual number of readings by chance
@@ -62,7 +63,7 @@ class Usage:
         self.load_bits = load_bits
 
     def _note_senders(self, before: Muster, sited: Collection[Join]) -> None:
-        weight = max(NEWEST_WEIGHT, 1 / (1 + self._rounds - UNBANDED_ROUNDS))  # history counts as one round
+        weight = max(NEWEST_WEIGHT, 1 / (HISTORY_ROUNDS + self._rounds - UNBANDED_ROUNDS))
         sent = (before.bits > QUIET_BITS) | before.answered
         for join, demand in self.measured.items():
             if join not in sited and join not in self._was_sited:

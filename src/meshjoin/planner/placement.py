@@ -17,12 +17,12 @@ from meshjoin.planner.duties import fits
 from meshjoin.planner.energy import full_bits, score
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
-from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, timed
+from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, likely_score, timed
 from meshjoin.planner.strategy import Shape
 from meshjoin.query.join import Join
 from meshjoin.wire.cadence import Cadence
 
-SITE_IF_CHEAPER = 0.98
+SITE_IF_CHEAPER = 0.95  # a move costs about three rounds, and should repay that within an hour
 LEAVE_IF_CHEAPER = 0.88
 UNEVEN_SPREAD = 1.2  # routes to the base are never rotated as finely as the model has it, and rounds run late
 RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
@@ -122,7 +122,7 @@ class _Plan:
         return bool(sent > WASTE_WORTH_A_LOOK * matched + bits.max())
 
     def _worn_score(self, cells: list[Cell]) -> float:
-        return score(self._price * self._round_mj([*self.cells, *cells]))
+        return likely_score(self._price * self._round_mj([*self.cells, *cells]))
 
     def _consider(self, group: Sequence[Demand]) -> None:
         joins = tuple(demand.join for demand in group)

@@ -39,8 +39,10 @@ class Tree:
         own_bits: np.ndarray,
         spent_mj: np.ndarray,
         shunned: Collection[int],
+        busy_mj: np.ndarray | float = 0.0,
     ) -> None:
-        """`spent_mj` is all that each node has used, idling included. `shunned` nodes relay nothing."""
+        """`spent_mj` is all that each node has used, idling included, and `busy_mj` what it spends on sites
+        in a round. `shunned` nodes relay nothing."""
         deployment = mesh.deployment
         self.parent = list(parent)
         self._mesh = mesh
@@ -53,7 +55,7 @@ class Tree:
         self._added_order_mj = ADDED_ORDER_WORTH_MJ
         self._links: dict[tuple[int, int], LinkCost] = {}
         self._carried = [0] * mesh.size
-        self._energy = [0.0] * mesh.size
+        self._energy = (np.zeros(mesh.size) + busy_mj).tolist()
         self._before: dict[int, float] = {}  # the energy of each node that the current trial has touched
         self._deepest = mesh.deepest + SPARE_HOPS
         self._mend()

@@ -65,7 +65,7 @@ def timed(cell: Cell, needed_ms: tuple[float, float], latest_ms: float) -> Cell:
     return replace(cell, timing=cell.timing._replace(probe_ms=probe_ms, close_ms=close_ms))
 
 
-def _likely_score(spent_mj: np.ndarray) -> float:
+def likely_score(spent_mj: np.ndarray) -> float:
     """The objective with a soft maximum: any node that is nearly the hottest may turn out to be so."""
     return float(spent_mj.sum() + HOTTEST_WORTH * np.linalg.norm(spent_mj, 1 / MODEL_ERROR))
 
@@ -104,7 +104,7 @@ class Siter:
             sketches = [[*beside, *self._lay_out(shape, cut, beside, polish=False)] for cut in cuts]
             cuts = [cuts[int(np.argmin([score(round_mj(self._mesh, cells)) for cells in sketches]))]]
         layouts = [self._lay_out(shape, cut, beside, polish=True) for cut in cuts]
-        scores = [_likely_score(self._own_mj([*beside, *cells])) for cells in layouts]
+        scores = [likely_score(self._own_mj([*beside, *cells])) for cells in layouts]
         return [
             cells if is_large or scores[i] > WORTH_COOLING * min(scores[i:]) else self._cooled(cells, beside)
             for i, cells in enumerate(layouts)
@@ -145,7 +145,7 @@ class Siter:
             for head in self._heads(cell.shape, routed, others)[tried[index] :][:1]:
                 option = self._cell(cell.shape, head, routed, others, SPARE_HOPS)
                 does_as_much = option.sources == cell.sources and option.overflows <= cell.overflows
-                if does_as_much and _likely_score(self._own_mj([*others, option])) < _likely_score(spent_mj):
+                if does_as_much and likely_score(self._own_mj([*others, option])) < likely_score(spent_mj):
                     cells[index] = option
             tried[index] += 1
         return cells
