@@ -25,6 +25,7 @@ class Coincidences:
     on: str
     selectivity: float  # of pairs of readings
     times_faster: int = 1
+    window_s: int = 30
 
     def __call__(self, scenario: Scenario) -> Scenario:
         scenario = Faster(self.times_faster)(scenario)
@@ -34,7 +35,8 @@ class Coincidences:
             for node, trace in scenario.readings.items()
         }
         tolerance = round((self.selectivity * NOISE_VALUES - 1) / 2) / 10
-        draft = Draft(self.on, f"abs(g.mm - p.saturation) <= {tolerance:g}")
+        where = f"abs(g.mm - p.saturation) <= {tolerance:g}"
+        draft = Draft(self.on, where, size_s=self.window_s, advance_s=self.window_s)
         queries = (ScheduledQuery("coincidence", draft.sql("coincidence")),)
         return with_own_history(replace(scenario, readings=readings, queries=queries))
 

@@ -31,14 +31,19 @@ class Point:
     times_faster: int = 1
     distance_m: int = 1800
     ram_bytes: int = Hardware.ram_bytes
+    window_s: int = 30
 
 
 BULKY = Point(gauges=20, probes=28, times_faster=2)
+CRAMPED = Point(gauges=8, probes=12, ram_bytes=4096, window_s=60)  # no shorter round can halve its operand
 AXES = {
     "selectivity of a pair": {f"{s:g}": Point(selectivity=s) for s in (1e-4, 1e-3, 1e-2, 1e-1)},
     "gauges + probes": {f"{n}+{3 * n}": Point(gauges=n, probes=3 * n) for n in (4, 8, 16, 32)},
     "metres to the base": {str(m): Point(distance_m=m) for m in (200, 800, 1800, 3000)},
     "RAM bytes, for a 1,280-byte operand": {str(b): replace(BULKY, ram_bytes=b) for b in (4608, 5120, 32768)},
+    "times as many readings, in a minute's window on 4 KB": {
+        str(times): replace(CRAMPED, times_faster=times) for times in (2, 4, 6)
+    },
     "weather": {"storm": Point(selectivity=None)},
 }
 MEASURES: dict[str, tuple[str, Callable[[Figures], float]]] = {
@@ -66,8 +71,10 @@ def case_at(point: Point, join: str, strategy: str, seed: int) -> Case:
         queries=1,
     )
     on = ANYWHERE if separation_m else NEAR
-    edit = None if point.selectivity is None else Coincidences(on, point.selectivity, point.times_faster)
-    return Case(recipe, strategy, edit, forecasts=strategy == Strategy.AUTO)
+    case = Case(recipe, strategy, forecasts=strategy == Strategy.AUTO)
+    if point.selectivity is None:
+        return case
+    return replace(case, edit=Coincidences(on, point.selectivity, point.times_faster, point.window_s))
 
 
 def jobs(options: Options) -> dict[Key, Case]:
