@@ -21,7 +21,7 @@ from meshjoin.node.porter import PACKET_FRAMES
 from meshjoin.planner.energy import Traffic, carried_by, frame_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route, sums_to_root
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
-from meshjoin.wire.cadence import frame_ms, link_ms
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import ISSUE_STEP_MS, Order
 
 STRAGGLER_MS = 1_500  # while answers keep coming, the rest are probably queued behind them...
@@ -61,7 +61,7 @@ class Courier:
         self._reach = steering.reach
         self.asks = Asks(steering, ledger)
         self._packer = Packer(deployment, steering.rollout)
-        self._frame_ms = (frame_ms(settings.radio) + link_ms(settings.radio)) // 2  # up and down
+        self._frame_ms = Cadence.of(settings).frame_ms
         self._bits_per_ms = air_bits_per_s(settings.radio) / 1000
         self._frame_bits = frame_bits(settings.radio)
         budget = Budget.of(settings.hardware.ram_bytes)

@@ -15,7 +15,6 @@ HEADER_BYTES = 1
 MAX_FRAMES = 32
 LAST = 0x80
 GAP_LIST = 0x40  # in place of a number: the packet's name follows, then a bit for each frame that is lacking
-KNOCK = 0x20  # in place of a number: nothing follows
 NAME_BYTES = 3  # of its counter. Two would repeat every 1,024 ms, while the sender still keeps the packet
 
 STALE_MS = 15_000  # a packet that has been held back this long is dropped: its times could be misread

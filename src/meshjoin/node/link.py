@@ -5,8 +5,8 @@ goes as a *train*: only its last frame is acknowledged, and repeated until it is
 lacks some of the others it sends a *gap list*, and those go again as a train. A repeat is the very
 same sealed frame, so the replay filter also drops the copies that lost acknowledgements cause.
 
-In bursty air a bad spell would take a whole train. So unless the link is *open*, with a fresh acknowledgement
-to show for it, the first frame goes ahead until it is acknowledged. A *knock* is an empty frame that only asks.
+In bursty air a bad spell would take a whole train, so its first frame goes ahead until it is acknowledged.
+The rest then follow while the link is known to be good.
 """
 
 from collections import deque
@@ -14,19 +14,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from meshjoin.deployment import Radio
-from meshjoin.node.assembly import (
-    GAP_LIST,
-    HEADER_BYTES,
-    KNOCK,
-    LAST,
-    MAX_FRAMES,
-    Assembly,
-    name_of,
-    read_gap_list,
-)
+from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, LAST, MAX_FRAMES, Assembly, name_of, read_gap_list
 from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
-from meshjoin.wire.cadence import PACKET_LIFE_MS, link_ms, retry_pause_ms
+from meshjoin.wire.cadence import PACKET_LIFE_MS, frame_ms, retry_pause_ms
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import Seal
 
@@ -39,9 +30,6 @@ FEWEST_TRIES = 10
 LONGEST_SPELLS = 7  # times the mean length of a bad one
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 10_000  # if there is room, a train is kept so long in case part of it is asked for
-OPEN_MS = 100
-OPEN_LINKS = 4  # that are remembered
-KNOCKED = b""  # stands for a knock, among the packets that are given up
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 _FLOW_BYTES = 16  # kept with each flow, besides the frame in flight
 
@@ -53,7 +41,6 @@ class _Packet:
     expires_ms: int
     is_gap_list: bool = False
     wants_ack: bool = True
-    has_one_try: bool = False
     on_trust: bool = False  # kept, in case the receiver asks for it
     is_overtaken: bool = False
     is_opening: bool = False  # only its first frame is out
@@ -90,14 +77,13 @@ class Link:
         self.rejected_frames = 0
         self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
-        self._assembly = Assembly(memory.reassembly, REPAIR_FRAMES * link_ms(radio))
+        self._assembly = Assembly(memory.reassembly, REPAIR_FRAMES * frame_ms(radio))
         self._pool, memory.shed = memory.queue, self._shed
         self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
         self._pause_ms = retry_pause_ms(radio)
         self._longest_spell_ms = LONGEST_SPELLS * radio.loss_burst_ms
         self._flows: dict[int, _Flow] = {}
         self._kept: deque[tuple[int, _Packet]] = deque()  # trains that have been sent, and until when
-        self._acked: deque[tuple[int, int]] = deque(maxlen=OPEN_LINKS)  # by whom and when, in bursty air
 
     def send(self, now_ms: int, dst: int, data: bytes, once: bool = False, on_trust: bool = False) -> bool:
         """False if there is no room for it. Sent `once` or `on_trust`, it asks for no acknowledgement."""
@@ -123,19 +109,6 @@ class Link:
             self._queue(now_ms, again, first=False)
         return bool(trusted)
 
-    def knock(self, now_ms: int, dst: int, once: bool) -> None:
-        """Unless something else is on its way there, which will find out the same."""
-        if dst not in self._flows:
-            self._queue(now_ms, _Packet(dst, KNOCKED, now_ms + PACKET_LIFE_MS, has_one_try=once), first=False)
-
-    def is_open(self, now_ms: int, dst: int) -> bool:
-        return dst not in self._flows and self._has_just_acked(now_ms, dst)
-
-    def stalled_ms(self, now_ms: int, dst: int) -> int:
-        """For how long a frame has gone unacknowledged, if it has failed at all."""
-        flow = self._flows.get(dst)
-        return now_ms - flow.first_try_ms if flow and flow.tries > 1 else 0
-
     def is_receiving_from(self, now_ms: int, src: int) -> bool:
         """Whether a packet of its has ended with gaps that are still being filled."""
         return self._assembly.is_repairing(now_ms, src)
@@ -152,11 +125,9 @@ class Link:
         if flow.with_radio:
             return []
         given_up = []
-        if acked and self._pause_ms:
-            self._acked.append((dst, now_ms))
         if acked and flow.packets[0].is_opening:
             flow.packets[0].is_opening, flow.packets[0].numbers = False, flow.packets[0].numbers[1:]
-        elif acked or dst == BROADCAST or not flow.packets[0].wants_ack or flow.packets[0].has_one_try:
+        elif acked or dst == BROADCAST or not flow.packets[0].wants_ack:
             self._finish(now_ms, flow.packets.popleft())
         elif self._is_worth_a_try(now_ms, flow):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
@@ -175,8 +146,6 @@ class Link:
         if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
             self.rejected_frames += not (opened and opened.is_retry)
             return []
-        if opened.payload[0] == KNOCK:
-            return []
         if opened.payload[0] == GAP_LIST:
             self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
             return []
@@ -191,9 +160,6 @@ class Link:
         self.wake_at_ms = NEVER
         for flow in list(self._flows.values()):
             self._retry(now_ms, flow)
-
-    def _has_just_acked(self, now_ms: int, dst: int) -> bool:
-        return any(node == dst and now_ms - acked_ms <= OPEN_MS for node, acked_ms in self._acked)
 
     def _is_worth_a_try(self, now_ms: int, flow: _Flow) -> bool:
         """Tries at a dead neighbour take air from the living. In bursty air, what counts is their time."""
@@ -268,11 +234,10 @@ class Link:
             return
         packet = flow.packets[0]
         if packet.counter is None:
-            packet.numbers = list(range(-(-len(packet.data) // self.room_bytes) or 1))
+            packet.numbers = list(range(-(-len(packet.data) // self.room_bytes)))
             for _, earlier in self._kept:
                 earlier.is_overtaken |= earlier.dst == dst
             packet.is_opening = len(packet.numbers) > 2 and self._pause_ms > 0 and dst != BROADCAST
-            packet.is_opening &= not self._has_just_acked(now_ms, dst)
             packet.counter = self._seal.reserve(now_ms, len(packet.numbers))
         numbers = packet.numbers[:1] if packet.is_opening else packet.numbers
         self.outbox += [
@@ -285,5 +250,5 @@ class Link:
         assert packet.counter is not None
         part = packet.data[number * self.room_bytes : (number + 1) * self.room_bytes]
         is_last = (number + 1) * self.room_bytes >= len(packet.data)
-        header = GAP_LIST if packet.is_gap_list else number + LAST * is_last if part else KNOCK
+        header = GAP_LIST if packet.is_gap_list else number + LAST * is_last
         return self._seal.close(packet.dst, packet.counter + number, bytes([header]) + part, wants_ack)

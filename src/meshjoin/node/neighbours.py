@@ -168,14 +168,14 @@ class Neighbours:
     def is_nearer(self, node: int) -> bool:
         return node in self._table and self._table[node].cost < self.cost
 
-    def ways_to_base(self, now_ms: int, may_climb: bool) -> list[int]:
-        """The neighbours that have not just failed, best first: those nearer the base, then those that were
-        so before a rally whose beacons may only have been lost, then any that have a route."""
+    def toward_base(self, now_ms: int, may_climb: bool) -> int | None:
+        """The best neighbour that has not just failed: one that is nearer the base, or else was so before a
+        rally whose beacons may only have been lost, or else any that has a route."""
         failed_ms = [
             n.blocked_until_ms - BLOCK_MS for n in self._table.values() if n.blocked_until_ms > now_ms
         ]
         if len(failed_ms) >= MANY_FAILED and now_ms < max(failed_ms) + GROPING_GAP_MS:
-            return []
+            return None
         choices = [
             (0, neighbour.cost_through, node) if neighbour.cost < self.cost
             else (1, -neighbour.heard, node) if neighbour.cost == NO_ROUTE
@@ -184,7 +184,7 @@ class Neighbours:
             if neighbour.blocked_until_ms <= now_ms and (may_climb or neighbour.cost < self.cost)
             if neighbour.cost != NO_ROUTE or (neighbour.was_nearer and self._cadence.is_bursty)
         ]  # fmt: skip
-        return [node for _, _, node in sorted(choices)]
+        return min(choices)[2] if choices else None
 
     def second_chance(self, now_ms: int) -> int | None:
         """The best nearer neighbour that failed a while ago, over a link that may well fail by chance."""

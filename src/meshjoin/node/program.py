@@ -6,9 +6,9 @@ place, the hellos that ask for one, its enrolment with a parent, and news of its
 
 from random import Random
 
-from meshjoin.deployment import BASE, Settings, Station, Values
+from meshjoin.deployment import Settings, Station, Values
 from meshjoin.node.cells import Cells
-from meshjoin.node.link import KNOCKED, Link
+from meshjoin.node.link import Link
 from meshjoin.node.log import Log
 from meshjoin.node.neighbours import CALL_LIFE_MS, Neighbours
 from meshjoin.node.pools import Budget, Memory
@@ -108,17 +108,13 @@ class Node:
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         given_up = self._link.on_sent(now_ms, dst, acked)
-        if acked and self._cadence.has_long_spells:
-            self._relay.on_acknowledged(now_ms)
-        self.wake_at_ms = min(self.wake_at_ms, self._link.wake_at_ms, self._relay.wake_at_ms)
+        self.wake_at_ms = min(self.wake_at_ms, self._link.wake_at_ms)
         if not given_up:
             return
         self._neighbours.block(now_ms, dst)
         messages = self._porter.given_up(now_ms, dst, given_up)
         if any(isinstance(message, Dispatch) for message in messages):
             self._relay.add_reply(now_ms, dst, [Broken(self._node, dst, downward=True)], 0, last=True)
-        if KNOCKED in given_up and dst == self._relay.parent != BASE:
-            self._relay.post(now_ms, Lane.DETOUR, [Broken(self._node, dst, downward=False)])
         if any(isinstance(message, Prod) for message in messages):
             self._relay.post(now_ms, Lane.TREE, [Broken(self._node, dst, downward=False)])
             self._relay.enrol(now_ms, dst, None)
@@ -167,9 +163,7 @@ class Node:
             return
         self._hello_at_ms = NEVER
         if self._neighbours.cost != NO_ROUTE and self._slot is None:
-            is_first = self._hello_retry_ms == FIRST_HELLO_RETRY_MS
-            hello = self._neighbours.hello(placed=False) if is_first else self._brief_hello()
-            self._relay.post(now_ms, Lane.DETOUR, [hello])
+            self._relay.post(now_ms, Lane.DETOUR, [self._neighbours.hello(placed=False)])
         if self._neighbours.cost == NO_ROUTE or self._slot is None:
             places_due_ms = self._cadence.hellos_until_ms + self._cadence.hello_ms
             self._hello_at_ms = max(now_ms, places_due_ms) + self._hello_retry_ms

@@ -14,7 +14,6 @@ from meshjoin.node.pools import Memory
 from meshjoin.node.porter import Porter
 from meshjoin.node.ports import NEVER
 from meshjoin.node.roll import Roll
-from meshjoin.node.sidestep import Sidestep
 from meshjoin.node.trust import Trust
 from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
 from meshjoin.wire.messages import Broken, Bundle, Fact, Lane, Topic
@@ -23,15 +22,12 @@ from meshjoin.wire.upward import fact_bits
 HOLD_MS = 150  # for company, when nobody in particular is expected
 HELLO_HOLD_MS = 1_000
 NO_ROUTE_HOLD_MS = 25_000  # facts with nowhere to go wait for a rally, or for a failed neighbour to recover
-PLANNED_WAIT_MS = 250  # in a bad spell, before facts leave their planned route
-KNOCK_GAP_MS = 120
 MAX_HEIGHT = 100  # ends a loop
 MAX_CLIMBS = 3
 ROLL_CHILDREN = 16
 _WAITING_BYTES = 16
 
 Key = tuple[Lane, Topic | None]
-_DETOUR: Key = (Lane.DETOUR, None)
 
 
 @dataclass(slots=True)
@@ -43,7 +39,6 @@ class _Waiting:
     height: int = 0
     climbs: int = 0
     has_insisted: bool = False
-    is_knocking: bool = False
 
 
 class Relay:
@@ -62,7 +57,6 @@ class Relay:
         self._waiting: dict[Key, _Waiting] = {}
         self.roll = Roll(memory.neighbours, cadence)
         self.trust = Trust(link, porter, neighbours, cadence, memory.neighbours)
-        self._sidestep = Sidestep(link, neighbours)
         self._rolls = {(0, 0): self.roll}  # by cell and side
         self._toward_site: dict[int, int] = {}
         self._repliers: set[int] = set()
@@ -161,11 +155,6 @@ class Relay:
             waiting.climbs, waiting.height, waiting.due_ms = 0, 0, min(waiting.due_ms, now_ms + HOLD_MS)
             self._rearm()
 
-    def on_acknowledged(self, now_ms: int) -> None:
-        for waiting in self._waiting.values():
-            if waiting.is_knocking:
-                waiting.due_ms = self.wake_at_ms = now_ms
-
     def on_timer(self, now_ms: int) -> None:
         if self.trust.wake_at_ms <= now_ms:
             self.trust.on_timer(now_ms)
@@ -210,23 +199,21 @@ class Relay:
         dst = self._next_hop(now_ms, key, waiting)
         if dst is None or now_ms - waiting.since_ms > PACKET_LIFE_MS:
             return
-        while waiting.facts and (hop := self._answering(now_ms, key[0], waiting, dst)) is not None:
-            bundle = self._bundle(key if hop == dst else _DETOUR, waiting, hop)
-            part, rest = self._porter.cut(now_ms, hop, bundle._replace(last=False))
+        self._memory.queue.give_back(waiting.size_bytes)
+        while waiting.facts:
+            bundle = Bundle(key[0], waiting.facts, key[1], False, waiting.height, waiting.climbs)
+            part, rest = self._porter.cut(now_ms, dst, bundle)
             if not rest and not all_of_it:
                 break
-            self._porter.send(now_ms, hop, part)
-            self._keep(waiting, rest)
-
-    def _keep(self, waiting: _Waiting, facts: list[Fact]) -> None:
-        self._memory.queue.give_back(waiting.size_bytes)
-        waiting.facts = facts
+            self._porter.send(now_ms, dst, part)
+            waiting.facts = rest
         waiting.size_bytes = _size_bytes(waiting.facts)
         if not self._memory.queue.take(waiting.size_bytes):
             waiting.facts, waiting.size_bytes = [], 0
 
     def _flush(self, now_ms: int, key: Key) -> None:
-        lane, waiting = key[0], self._waiting[key]
+        lane, topic = key
+        waiting = self._waiting[key]
         if lane == Lane.ROUND and self.roll.awaited and not (waiting.has_insisted or self._cadence.is_bursty):
             # Stragglers cost a packet of their own at every hop, so a child that is alive gets more time.
             self.trust.insist(now_ms, self.roll.awaited)
@@ -238,43 +225,9 @@ class Relay:
             waiting.facts = [fact for fact in waiting.facts if not isinstance(fact, Broken)]
             waiting.due_ms = now_ms + HELLO_HOLD_MS
             return
-        if dst is not None and self._knocks(lane) and now_ms - waiting.since_ms <= PACKET_LIFE_MS:
-            self._flush_by_knocking(now_ms, key, dst)
-        elif dst is not None and self._link.is_sending_to(dst) and not self._knocks(lane):
+        if dst is not None and self._link.is_sending_to(dst):
             waiting.due_ms = now_ms + HOLD_MS // 3  # it could only queue, so it may as well gather more
-        else:
-            self._let_go(now_ms, key, key, dst)
-
-    def _flush_by_knocking(self, now_ms: int, key: Key, dst: int) -> None:
-        """A packet at a time, so that a bad spell holds up no more than that."""
-        waiting = self._waiting[key]
-        waiting.is_knocking, waiting.due_ms = True, now_ms + KNOCK_GAP_MS
-        hop = self._answering(now_ms, key[0], waiting, dst)
-        if hop is None:
             return
-        way = key if hop == dst else _DETOUR
-        part, rest = self._porter.cut(now_ms, hop, self._bundle(way, waiting, hop))
-        if rest:
-            self._porter.send(now_ms, hop, part)
-            self._keep(waiting, rest)
-        else:
-            self._let_go(now_ms, key, way, hop)
-
-    def _knocks(self, lane: Lane) -> bool:
-        return self._cadence.has_long_spells and lane != Lane.SITE
-
-    def _answering(self, now_ms: int, lane: Lane, waiting: _Waiting, dst: int) -> int | None:
-        if not self._knocks(lane):
-            return dst
-        wait_ms = 0 if lane == Lane.DETOUR else PLANNED_WAIT_MS
-        return self._sidestep.answering(now_ms, dst, wait_ms)
-
-    def _bundle(self, way: Key, waiting: _Waiting, dst: int) -> Bundle:
-        climbs = waiting.climbs + (way == _DETOUR and not self._neighbours.is_nearer(dst))
-        return Bundle(way[0], waiting.facts, way[1], True, waiting.height, climbs)
-
-    def _let_go(self, now_ms: int, key: Key, way: Key, dst: int | None) -> None:
-        lane, waiting = key[0], self._waiting[key]
         del self._waiting[key]
         self._memory.queue.give_back(waiting.size_bytes + _WAITING_BYTES)
         if lane == Lane.REPLY:
@@ -282,19 +235,19 @@ class Relay:
         if now_ms - waiting.since_ms > PACKET_LIFE_MS:
             return
         if dst is not None:
-            self.send(now_ms, dst, self._bundle(way, waiting, dst))
+            climbs = waiting.climbs + (lane == Lane.DETOUR and not self._neighbours.is_nearer(dst))
+            self.send(now_ms, dst, Bundle(lane, waiting.facts, topic, True, waiting.height, climbs))
         elif lane not in (Lane.DETOUR, Lane.SITE) and waiting.facts:
             self.post(now_ms, Lane.DETOUR, waiting.facts, waiting.height)
 
     def _next_hop(self, now_ms: int, key: Key, waiting: _Waiting) -> int | None:
         lane, topic = key
         if lane == Lane.DETOUR:
-            ways = self._neighbours.ways_to_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
-            return ways[0] if ways else self._neighbours.second_chance(now_ms)
-        if lane == Lane.REPLY and not self._knocks(lane):
+            dst = self._neighbours.toward_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
+            return self._neighbours.second_chance(now_ms) if dst is None else dst
+        if lane == Lane.REPLY:
             return self.way_back
         dst = self._toward_site.get(topic.cell) if topic and topic.cell else self.parent
-        dst = self.way_back if lane == Lane.REPLY else dst
         return None if dst is None or self._neighbours.is_blocked(now_ms, dst) else dst
 
     def _rearm(self) -> None:

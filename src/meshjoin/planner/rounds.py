@@ -10,7 +10,7 @@ from meshjoin.node.porter import PACKET_FRAMES
 from meshjoin.planner.energy import carried_by, frame_bits, full_bits
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.query.model import Query
-from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms, link_ms
+from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms
 
 COLLECT_AND_REPAIR_MS = 30_000
 WITH_SPARE = 1.5  # times what a round and its repair are expected to take
@@ -50,7 +50,7 @@ def collect_ms(mesh: Mesh, parent: np.ndarray, bits: np.ndarray) -> int:
 
 def is_harsh(radio: Radio) -> bool:
     """Whether links fail for so long at a time that no join site could keep to its timetable."""
-    return radio.loss_burst_ms > 0 and link_ms(radio) > HARSH_FRAME_MS
+    return radio.loss_burst_ms > 0 and frame_ms(radio) > HARSH_FRAME_MS
 
 
 def better_not_ask(mesh: Mesh, parent: np.ndarray) -> bool:

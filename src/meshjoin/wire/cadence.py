@@ -4,7 +4,7 @@ Time is cut into ticks. A round is one to four ticks long and ends at a multiple
 At the end of each round, sources speak.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from meshjoin.deployment import Radio, Settings
 
@@ -21,8 +21,6 @@ SLOT_FRAMES = 3.2  # for a hop of a round that is sent on trust, and a prod or t
 LATEST_DUE_SHARE = 0.3  # of a tick
 LONGEST_WAIT_MS = 14_000
 LONGEST_RETRY_PAUSE_MS = 300
-LONG_SPELL_MS = 250
-SIDESTEP_MS = 200  # that a bad spell costs a frame which can go round it
 
 GRADIENT_MS = 12_000
 """Time for routes to spread from the base to the edge, after the survey of links."""
@@ -37,7 +35,6 @@ class Cadence:
     hello_ms: int  # then, over this long, each tells the base whom it heard
     frame_ms: int
     is_bursty: bool  # links fail for a spell at a time
-    has_long_spells: bool  # so long that it is quicker to go round than to wait
 
     @classmethod
     def of(cls, settings: Settings) -> "Cadence":
@@ -51,7 +48,6 @@ class Cadence:
             hello_ms=_clamp(settings.warmup_ms // 5, 15_000, 240_000),
             frame_ms=frame_ms(settings.radio),
             is_bursty=settings.radio.loss_burst_ms > 0,
-            has_long_spells=settings.radio.loss_burst_ms >= LONG_SPELL_MS,
         )
 
     def patience_ms(self, height: int) -> int:
@@ -76,14 +72,7 @@ class Cadence:
 
 
 def frame_ms(radio: Radio) -> int:
-    """How long one acknowledged frame takes to get a hop nearer the base, on average."""
-    if radio.loss_burst_ms < LONG_SPELL_MS:
-        return link_ms(radio)
-    return min(link_ms(radio), link_ms(replace(radio, loss_burst_ms=0)) + SIDESTEP_MS)
-
-
-def link_ms(radio: Radio) -> int:
-    """How long one takes to cross a given link."""
+    """How long one acknowledged frame takes to cross a link, on average."""
     success = max(1 - radio.loss, 0.5) ** 2
     try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) / 1000
     return round(try_ms / success + 1.5 * radio.loss_burst_ms * (1 - success))
