@@ -70,24 +70,31 @@ def test_a_lost_acknowledgement_leaves_the_sender_believing_that_it_failed():
 
 def test_a_broadcast_costs_only_the_radios_that_are_on():
     air = Air()
-    air.radios[2].switch(False)
+    air.radios[2].switch(False, 0)
     air.hand_over(1, BROADCAST).run()
     assert air.log == [(0, 50_000, 1, BROADCAST, FULL, False, [0], 0, b"")]
     assert air.spent_mj == [0.025 * 24, 0.025 * 67, 0]
 
 
+def test_a_radio_that_comes_on_in_the_middle_of_a_frame_does_not_hear_it():
+    air = Air().hand_over(1, 0)
+    air.radios[0].switch(False, 0)
+    air.agenda.at(60_000, air.radios[0].switch, True, 60_000)
+    assert air.run().told == [(82, 1, "sent", False)]
+
+
 def test_a_radio_that_is_off_sends_nothing_and_says_so_after_the_hop_latency():
     air = Air()
-    air.radios[1].switch(False)
+    air.radios[1].switch(False, 0)
     assert air.hand_over(1, 0).run().told == [(50, 1, "sent", False)]
     assert air.log == []
 
 
 def test_the_next_life_hears_nothing_of_a_frame_from_before_the_power_cut():
     air = Air().hand_over(1, 0)
-    air.radios[1].switch(False)
+    air.radios[1].switch(False, 0)
     air.radios[1].reset()
-    air.radios[1].switch(True)
+    air.radios[1].switch(True, 0)
     assert air.run().told == air.log == []
 
 

@@ -37,6 +37,7 @@ class Transceiver:
         "listener",
         "node",
         "on",
+        "on_since_us",
         "partitions",
         "resets",
         "spent_mj",
@@ -48,15 +49,16 @@ class Transceiver:
         self.node = node
         self.links = links
         self.on = True
+        self.on_since_us = 0
         self.partitions = 0  # a bit for each partition that lists this node
         self.spent_mj = 0.0
         self.interruptions = 0
         self.resets = 0
         self.train: tuple[int, int] | None = None  # whom its latest frame is for, and when that ends
 
-    def switch(self, on: bool) -> None:
-        self.interruptions += self.on != on
-        self.on = on
+    def switch(self, on: bool, now_us: int) -> None:
+        if on != self.on:
+            self.on, self.on_since_us, self.interruptions = on, now_us, self.interruptions + 1
 
     def reset(self) -> None:
         """Power was cut: whoever boots next is told nothing about the frames handed over so far."""
@@ -129,7 +131,7 @@ class Medium:
         heard = []
         for node in links if dst == BROADCAST else (dst,) if dst in links else ():
             receiver = self.transceivers[node]
-            if receiver.on:
+            if receiver.on and receiver.on_since_us <= start_us:
                 receiver.spent_mj += rx_mj
                 if receiver.partitions == sender.partitions and self._delivers(
                     src, node, links[node], start_us

@@ -116,7 +116,7 @@ class Mote:
         was_running = self.running
         has_power = not any(self._faults[kind] for kind in POWER_CUTS)
         self.running = has_power and not self._faults["pause"]
-        self._radio.switch(self.running and not self._faults["sleep"])
+        self._radio.switch(self.running and not self._faults["sleep"], self._agenda.now_us)
         if self.powered and not has_power:
             self._cut_power(self._reading_at_risk(until_ms) if was_running else None)
         elif self.running and not self.powered:
