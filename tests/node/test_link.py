@@ -12,6 +12,7 @@ from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.seal import COUNTS_PER_MS
 
 KEY, RADIO, FRAME_MS = bytes(16), Radio(), 30
+BURSTY = Radio(loss_burst_ms=1_000)
 SENDER, RECEIVER = 1, 2
 TRAIN = bytes(range(4 * (RADIO.payload_bytes - 1)))
 MINUTE_MS = 60_000
@@ -20,7 +21,10 @@ MINUTE_MS = 60_000
 class Pair:
     """`lose` and `lose_ack` are asked about each frame, by its place in the order of transmission."""
 
-    def __init__(self, lose=lambda number: False, lose_ack=lambda number: False, ram_bytes=32_768):
+    def __init__(
+        self, lose=lambda number: False, lose_ack=lambda number: False, ram_bytes=32_768, radio=RADIO
+    ):
+        self.radio = radio
         self.now_ms, self.lose, self.lose_ack, self.ram_bytes = 1_000, lose, lose_ack, ram_bytes
         self.links, self.memories, self.sent, self.given_up = {}, {}, [], []
         self.delivered = {SENDER: [], RECEIVER: []}
@@ -30,7 +34,7 @@ class Pair:
     def boot(self, node):
         self.now_ms += 10
         self.memories[node] = Memory(self.ram_bytes)
-        self.links[node] = Link(node, KEY, RADIO, self.memories[node], self.now_ms)
+        self.links[node] = Link(node, KEY, self.radio, self.memories[node], self.now_ms)
 
     def send(self, data, src=SENDER):
         return self.links[src].send(self.now_ms, SENDER + RECEIVER - src, data)
@@ -85,10 +89,15 @@ def test_a_train_in_clear_air_is_acknowledged_once():
     assert [frame.wants_ack for frame in pair.sent] == [False, False, False, True]
 
 
+@pytest.mark.parametrize("radio", [RADIO, BURSTY])
 @pytest.mark.parametrize("acks_lost", [0, 3])
-def test_a_train_arrives_once_whichever_of_the_first_frames_are_lost(acks_lost):
+def test_a_train_arrives_once_whichever_of_the_first_frames_are_lost(acks_lost, radio):
     for pattern in range(1 << 8):
-        pair = Pair(lambda number, lost=pattern: lost >> number & 1, lambda number: number < 4 + acks_lost)
+        pair = Pair(
+            lambda number, lost=pattern: lost >> number & 1,
+            lambda number: number < 4 + acks_lost,
+            radio=radio,
+        )
         pair.send(TRAIN)
         assert pair.settle() == [TRAIN], f"{pattern:08b}"
         assert pair.held_bytes_after_a_rest() == 0
@@ -100,6 +109,21 @@ def test_only_the_lost_frame_is_repeated_and_later_packets_wait_for_it():
     pair.send(b"after")
     assert pair.settle() == [TRAIN, b"after"]
     assert len([frame for frame in pair.sent if frame.src == SENDER]) == 4 + 1 + 1
+
+
+def test_in_bursty_air_a_long_packet_arrives_while_nothing_at_all_gets_back():
+    pair = Pair(lose=lambda number: number in (1, 2), lose_ack=lambda number: True, radio=BURSTY)
+    pair.send(2 * TRAIN)
+    assert pair.settle() == [2 * TRAIN]
+    assert {frame.src for frame in pair.sent} == {SENDER}
+    assert pair.links[RECEIVER].rejected_frames == 0
+
+
+def test_in_bursty_air_a_neighbour_is_not_given_up_for_a_spell_six_times_the_usual():
+    pair = Pair(radio=BURSTY)
+    pair.lose = lambda number: pair.now_ms < 7_000
+    pair.send(TRAIN)
+    assert pair.settle() == [TRAIN] and pair.given_up == []
 
 
 def test_packets_for_a_dead_neighbour_are_handed_back_within_seconds():
@@ -140,11 +164,14 @@ def test_a_gap_list_is_never_sealed_again_as_data():
     assert pair.nonces_reused() == []
 
 
+@pytest.mark.parametrize("radio", [RADIO, BURSTY])
 @pytest.mark.parametrize("seed", range(30))
-def test_no_air_and_no_reboot_can_corrupt_or_repeat_a_packet(seed):
+def test_no_air_and_no_reboot_can_corrupt_or_repeat_a_packet(seed, radio):
     random = Random(seed)
     loss = random.choice([0.05, 0.15, 0.4, 0.7])
-    pair = Pair(*[lambda number: random.random() < loss] * 2, ram_bytes=random.choice([2_048, 32_768]))
+    pair = Pair(
+        *[lambda number: random.random() < loss] * 2, ram_bytes=random.choice([2_048, 32_768]), radio=radio
+    )
     sent = {SENDER: [], RECEIVER: []}
     for _ in range(1_500):
         node, chance = random.choice([SENDER, RECEIVER]), random.random()

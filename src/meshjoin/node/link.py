@@ -5,8 +5,9 @@ goes as a *train*: only its last frame is acknowledged, and repeated until it is
 lacks some of the others it sends a *gap list*, and those go again as a train. A repeat is the very
 same sealed frame, so the replay filter also drops the copies that lost acknowledgements cause.
 
-In bursty air a bad spell would take a whole train, so its first frame goes ahead until it is acknowledged.
-The rest then follow while the link is known to be good.
+In bursty air a gap list would have to wait for the way back, which has bad spells of its own. So there every
+frame is acknowledged, a few go at a time, and in a bad spell those in doubt are tried in turn. The receiver
+then has the packet as soon as the way there is good.
 """
 
 from collections import deque
@@ -25,8 +26,9 @@ TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
 is found in under a second."""
 
-MORE_TRIES = 24  # in bursty air, on a poor link, and for a gap list, whose loss nobody would learn of
-FEWEST_TRIES = 10
+MORE_TRIES = 24  # on a poor link, and for a gap list, whose loss nobody would learn of
+FEWEST_TRIES = 12
+BURST_FRAMES = 4  # at a time in bursty air, as a bad spell takes them all
 LONGEST_SPELLS = 7  # times the mean length of a bad one
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 10_000  # if there is room, a train is kept so long in case part of it is asked for
@@ -43,7 +45,6 @@ class _Packet:
     wants_ack: bool = True
     on_trust: bool = False  # kept, in case the receiver asks for it
     is_overtaken: bool = False
-    is_opening: bool = False  # only its first frame is out
     counter: int | None = None  # of its first frame, once it has been sealed
     numbers: list[int] = field(default_factory=list)  # of the frames to send
 
@@ -53,9 +54,11 @@ class _Flow:
     """What is on its way to one neighbour."""
 
     packets: deque[_Packet]
-    frame: Frame | None = None  # the one that must be acknowledged
-    with_radio: int = 0
-    tries: int = 0
+    in_doubt: list[int] = field(
+        default_factory=list
+    )  # frames of the first packet that want an acknowledgement
+    with_radio: list[int] = field(default_factory=list)
+    tries: int = 0  # since the last acknowledgement
     first_try_ms: int = 0
     retry_ms: int = NEVER
 
@@ -77,7 +80,9 @@ class Link:
         self.rejected_frames = 0
         self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
-        self._assembly = Assembly(memory.reassembly, REPAIR_FRAMES * frame_ms(radio))
+        self._assembly = Assembly(
+            memory.reassembly, REPAIR_FRAMES * frame_ms(radio) * (not radio.loss_burst_ms)
+        )
         self._pool, memory.shed = memory.queue, self._shed
         self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
         self._pause_ms = retry_pause_ms(radio)
@@ -113,6 +118,10 @@ class Link:
         """Whether a packet of its has ended with gaps that are still being filled."""
         return self._assembly.is_repairing(now_ms, src)
 
+    def tries(self, dst: int) -> int:
+        """That the frame in flight has had. In bursty air they say more of the moment than of the link."""
+        return self._flows[dst].tries if dst in self._flows and not self._pause_ms else 1
+
     def is_sending_to(self, dst: int) -> bool:
         return dst in self._flows
 
@@ -121,14 +130,18 @@ class Link:
         flow = self._flows.get(dst)
         if flow is None or not flow.with_radio:
             return []
-        flow.with_radio -= 1
+        number = flow.with_radio.pop(0)
+        if acked and number in flow.in_doubt:
+            flow.in_doubt.remove(number)
+            flow.tries, flow.first_try_ms = 0, now_ms
         if flow.with_radio:
             return []
         given_up = []
-        if acked and flow.packets[0].is_opening:
-            flow.packets[0].is_opening, flow.packets[0].numbers = False, flow.packets[0].numbers[1:]
-        elif acked or dst == BROADCAST or not flow.packets[0].wants_ack:
+        if not flow.in_doubt:
             self._finish(now_ms, flow.packets.popleft())
+        elif acked:
+            self._transmit(flow, flow.in_doubt[:BURST_FRAMES])
+            return []
         elif self._is_worth_a_try(now_ms, flow):
             flow.retry_ms = now_ms + (self._pause_ms if flow.tries > 1 else 0)
             self._retry(now_ms, flow)
@@ -144,13 +157,13 @@ class Link:
         """Returns the packets from this sender that are now whole, in the order that they were sent."""
         opened = self._seal.open(now_ms, frame)
         if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
-            self.rejected_frames += not (opened and opened.is_retry)
+            self.rejected_frames += not (opened and opened.behind < (MAX_FRAMES if self._pause_ms else 1))
             return []
         if opened.payload[0] == GAP_LIST:
             self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
             return []
         packets, gap_list = self._assembly.add(now_ms, frame, opened)
-        if gap_list:
+        if gap_list and not self._pause_ms:
             self._queue(
                 now_ms, _Packet(frame.src, gap_list, now_ms + PACKET_LIFE_MS, is_gap_list=True), first=True
             )
@@ -164,27 +177,20 @@ class Link:
     def _is_worth_a_try(self, now_ms: int, flow: _Flow) -> bool:
         """Tries at a dead neighbour take air from the living. In bursty air, what counts is their time."""
         packet = flow.packets[0]
-        if (
-            self._pause_ms
-            and flow.tries >= FEWEST_TRIES
-            and now_ms - flow.first_try_ms > self._longest_spell_ms
-        ):
-            return False
-        return flow.tries < (
-            MORE_TRIES if self._pause_ms or packet.is_gap_list or self._is_poor(packet.dst) else TRIES
-        )
+        if self._pause_ms:
+            return flow.tries < FEWEST_TRIES or now_ms - flow.first_try_ms < self._longest_spell_ms
+        return flow.tries < (MORE_TRIES if packet.is_gap_list or self._is_poor(packet.dst) else TRIES)
 
     def _retry(self, now_ms: int, flow: _Flow) -> None:
         if flow.retry_ms > now_ms:
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return
-        assert flow.frame
         flow.retry_ms = NEVER
         if now_ms < flow.packets[0].expires_ms:
-            flow.tries, flow.with_radio = flow.tries + 1, 1
-            self.outbox.append(flow.frame)
+            flow.in_doubt.append(flow.in_doubt.pop(0))
+            self._transmit(flow, flow.in_doubt[-1:])
         else:
-            self._send_next(now_ms, flow.frame.dst, flow)
+            self._send_next(now_ms, flow.packets[0].dst, flow)
 
     def _queue(self, now_ms: int, packet: _Packet, first: bool) -> bool:
         flow = self._flows.get(packet.dst)
@@ -211,7 +217,8 @@ class Link:
                 return
 
     def _finish(self, now_ms: int, packet: _Packet) -> None:
-        if packet.on_trust or (len(packet.data) > self.room_bytes and packet.dst != BROADCAST):
+        may_have_gaps = len(packet.data) > self.room_bytes and packet.dst != BROADCAST and not self._pause_ms
+        if packet.on_trust or may_have_gaps:
             self._kept.append((now_ms + GAP_LIST_WAIT_MS, packet))
         else:
             self._release(packet)
@@ -237,14 +244,17 @@ class Link:
             packet.numbers = list(range(-(-len(packet.data) // self.room_bytes)))
             for _, earlier in self._kept:
                 earlier.is_overtaken |= earlier.dst == dst
-            packet.is_opening = len(packet.numbers) > 2 and self._pause_ms > 0 and dst != BROADCAST
             packet.counter = self._seal.reserve(now_ms, len(packet.numbers))
-        numbers = packet.numbers[:1] if packet.is_opening else packet.numbers
-        self.outbox += [
-            self._frame(packet, number, packet.wants_ack and number == numbers[-1]) for number in numbers
-        ]
-        flow.frame, flow.with_radio, flow.tries = self.outbox[-1], len(numbers), 1
-        flow.first_try_ms = now_ms
+        flow.tries, flow.first_try_ms, flow.in_doubt = 0, now_ms, []
+        if packet.wants_ack and dst != BROADCAST:
+            flow.in_doubt = packet.numbers[0 if self._pause_ms else -1 :]
+        self._transmit(
+            flow, flow.in_doubt[:BURST_FRAMES] if self._pause_ms and flow.in_doubt else packet.numbers
+        )
+
+    def _transmit(self, flow: _Flow, numbers: list[int]) -> None:
+        self.outbox += [self._frame(flow.packets[0], number, number in flow.in_doubt) for number in numbers]
+        flow.with_radio, flow.tries = list(numbers), flow.tries + 1
 
     def _frame(self, packet: _Packet, number: int, wants_ack: bool) -> Frame:
         assert packet.counter is not None

@@ -22,8 +22,11 @@ FRESH_MS = 20_000
 class Opened(NamedTuple):
     counter: int
     payload: bytes
-    is_new: bool  # later than anything heard from its sender
-    is_retry: bool  # the same as the last, which is what a lost acknowledgement causes
+    behind: int  # its sender's latest counter before this frame. A lost acknowledgement causes a 0
+
+    @property
+    def is_new(self) -> bool:
+        return self.behind < 0
 
 
 class Seal:
@@ -65,13 +68,12 @@ class Seal:
             return None
         sender = (frame.src, frame.dst == BROADCAST)
         latest = self._latest.get(sender, self._floor)
-        is_new = counter > latest
-        if is_new:
+        if counter > latest:
             self._latest.pop(sender, None)
             self._latest[sender] = counter
             if len(self._latest) > self._senders:
                 self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
-        return Opened(counter, payload, is_new, counter == latest)
+        return Opened(counter, payload, latest - counter)
 
 
 def _nonce(src: int, dst: int, counter: int) -> bytes:
