@@ -12,6 +12,7 @@ A node that hears few of its neighbours take them up may be the only way on, so 
 """
 
 from dataclasses import dataclass
+from enum import IntEnum
 from random import Random
 
 from meshjoin.deployment import BASE
@@ -27,9 +28,12 @@ ROUTE_BEACONS = 3
 RALLY_BEACONS = 2
 LIST_WAIT_MS = 500  # a node that has heard of a rally, but not whom it calls, waits for that
 ENOUGH_LISTS = 3  # of the slots called, heard over good links: the nodes around will have it too
+SHORT_LIST_BYTES = 8  # goes in every beacon
 SPARE_BEACONS = 3
-SPARE_GAP_MS = 800
-UNHEARD_SHARE = 0.3  # of a node's neighbours, that make it send its spare beacons
+SPARE_GAP_MS = 600
+CROWD = 6  # neighbours
+UNHEARD_SHARE = 0.4  # of a node's neighbours, that make it send its spare beacons
+FEW_NEIGHBOURS = 5  # with no more that have taken it up, any one that has not is enough
 BEACON_GAP_MS = 500
 WAIT_MS_PER_COST = 12  # a rally that came over a poor link is passed on late, so that good links outrun it
 LONGEST_LINK_WAIT_MS = 1_000
@@ -37,12 +41,26 @@ CALL_LIFE_MS = 20_000
 BLOCK_MS = 15_000  # a neighbour that failed is left alone for the rest of the round's traffic
 MANY_FAILED = 3  # then the damage is wide, and trying the rest one after another would only drown the rally
 GROPING_GAP_MS = 3_000
+LONGEST_GROPING = 4  # times that gap is doubled, while a node has no word from the base
+FAILURES_LAST_MS = 70_000
 SECOND_CHANCE_MS = 2_500  # unless it is the only way on
+TRIES_WEIGHT = 0.3
+TRIES_BY_CHANCE = 0.5
 POOR_LINK = QUALITY_STEPS * 11 // 16
 FEEBLE_LINK = QUALITY_STEPS * 9 // 16
 REPORTED_NEIGHBOURS = 28
 ALWAYS_REPORTED = 6
 WORTH_REPORTING = QUALITY_STEPS * 3 // 8
+
+
+class _Way(IntEnum):
+    """What a neighbour is worth as a way to the base, best first."""
+
+    NEARER = 1
+    WAS_NEARER = 2  # before a rally, whose beacons a bad spell may have taken
+    UNLUCKY = 3  # nearer, and has failed once in bursty air
+    FARTHER = 4
+    RETRIED = 5  # nearer, and failed a while ago over a link that may well fail by chance
 
 
 @dataclass(slots=True)
@@ -51,8 +69,10 @@ class _Neighbour:
     route_beacons: int = 0
     cost: int = NO_ROUTE
     blocked_until_ms: int = 0
+    tries: float = 1.0  # that frames to it have lately taken. Sixteen beacons one way may flatter a link
     was_nearer: bool = False  # when its cost was last known
     has_failed_twice: bool = False
+    is_dead_end: bool = False  # it is blocked although it answers
 
     @property
     def heard(self) -> int:
@@ -63,13 +83,10 @@ class _Neighbour:
 
     @property
     def cost_through(self) -> int:
-        return (
-            NO_ROUTE
-            if self.cost == NO_ROUTE
-            else min(
-                NO_ROUTE - 100, self.cost + PERFECT_LINK_COST * QUALITY_STEPS**2 // max(1, self.heard) ** 2
-            )
-        )
+        if self.cost == NO_ROUTE:
+            return NO_ROUTE
+        tries = max(QUALITY_STEPS**2 / max(1, self.heard) ** 2, self.tries - TRIES_BY_CHANCE)
+        return min(NO_ROUTE - 100, self.cost + int(PERFECT_LINK_COST * tries))
 
 
 class Neighbours:
@@ -84,10 +101,12 @@ class Neighbours:
         self._survey_beacons = QUALITY_STEPS if self._surveyed else 0
         self._route_beacons = ROUTE_BEACONS + 1 if node == BASE else 0
         self._spare_beacons = self._lists_heard = 0
+        self._failures = self._failed_ms = 0  # since the last word from the base, and the latest
+        self._has_passed_on = False
         self.cost = 0 if node == BASE else NO_ROUTE
         self.rally_s = 0
         self.call: Call | None = None
-        self.schedule = Schedule(cadence.tick_ms)
+        self.schedule = Schedule(cadence.short_round_ms)
         self.wake_at_ms = NEVER
         self._plan_beacon(now_ms)
 
@@ -97,15 +116,23 @@ class Neighbours:
             self._keep_call(None)
             self._spare_beacons = 0
         call = self.call
-        if call and self._lists_heard >= ENOUGH_LISTS and self._route_beacons:
+        if (
+            call
+            and self._lists_heard >= ENOUGH_LISTS
+            and self._route_beacons
+            and _slots_bytes(call) > SHORT_LIST_BYTES
+        ):
             call = call._replace(slots=None)
         self._lists_heard += (ENOUGH_LISTS - 1) * (self._node != BASE)
         beacon: Beacon | None = Beacon(False, self.cost, self.rally_s, call)
         if self._survey_beacons:
             self._survey_beacons -= 1
             beacon = Beacon(True, 0)
-        elif self._route_beacons:
+        elif self._route_beacons and not self._is_repeat_in_a_crowd():
             self._route_beacons -= 1
+            self._has_passed_on = True
+        elif self._route_beacons:
+            self._route_beacons, beacon = 0, None
         elif self._spare_beacons and self._misses_neighbours():
             self._spare_beacons -= 1
         else:
@@ -116,7 +143,7 @@ class Neighbours:
     def announce(self, now_ms: int) -> None:
         """Tells the neighbours this node's cost. Without one, that asks for theirs."""
         idle = not self._survey_beacons and not self._route_beacons
-        self._route_beacons = ROUTE_BEACONS
+        self._route_beacons, self._has_passed_on = ROUTE_BEACONS, False
         if idle:
             self._plan_beacon(now_ms)
 
@@ -151,10 +178,22 @@ class Neighbours:
             self.announce(now_ms)
         return True
 
-    def block(self, now_ms: int, node: int) -> None:
+    def block(self, now_ms: int, node: int, is_dead_end: bool = False) -> None:
         neighbour = self._table.get(node) or self._admit(node)
-        neighbour.has_failed_twice = now_ms < neighbour.blocked_until_ms
+        neighbour.has_failed_twice = now_ms < neighbour.blocked_until_ms or is_dead_end
+        neighbour.is_dead_end = is_dead_end
+        if not is_dead_end:
+            self._failures = 1 + self._failures * (now_ms < self._failed_ms + FAILURES_LAST_MS)
+            self._failed_ms = now_ms
         neighbour.blocked_until_ms, neighbour.was_nearer = now_ms + BLOCK_MS, False
+
+    def on_word_from_base(self) -> None:
+        self._failures = 0
+
+    def on_acknowledged(self, node: int, tries: int) -> None:
+        if neighbour := self._table.get(node):
+            neighbour.tries += TRIES_WEIGHT * (tries - neighbour.tries)
+            neighbour.blocked_until_ms *= neighbour.is_dead_end
 
     def is_blocked(self, now_ms: int, node: int) -> bool:
         return node in self._table and now_ms < self._table[node].blocked_until_ms
@@ -169,33 +208,21 @@ class Neighbours:
         return node in self._table and self._table[node].cost < self.cost
 
     def toward_base(self, now_ms: int, may_climb: bool) -> int | None:
-        """The best neighbour that has not just failed: one that is nearer the base, or else was so before a
-        rally whose beacons may only have been lost, or else any that has a route."""
-        failed_ms = [
-            n.blocked_until_ms - BLOCK_MS for n in self._table.values() if n.blocked_until_ms > now_ms
-        ]
-        if len(failed_ms) >= MANY_FAILED and now_ms < max(failed_ms) + GROPING_GAP_MS:
-            return None
+        """The best neighbour to try. None while there is no use in trying any."""
+        gap_ms = (
+            GROPING_GAP_MS << min(self._failures - MANY_FAILED, LONGEST_GROPING)
+            if self._failures >= MANY_FAILED
+            else 0
+        )
+        is_groping = now_ms < self._failed_ms + gap_ms
         choices = [
-            (0, neighbour.cost_through, node) if neighbour.cost < self.cost
-            else (1, -neighbour.heard, node) if neighbour.cost == NO_ROUTE
-            else (2, neighbour.cost_through, node)
+            (way, -neighbour.heard if neighbour.cost == NO_ROUTE else neighbour.cost_through, node)
             for node, neighbour in self._table.items()
-            if neighbour.blocked_until_ms <= now_ms and (may_climb or neighbour.cost < self.cost)
-            if neighbour.cost != NO_ROUTE or (neighbour.was_nearer and self._cadence.is_bursty)
-        ]  # fmt: skip
+            if (way := self._way(now_ms, neighbour))
+            if (may_climb or neighbour.cost < self.cost)
+            and (not is_groping or (way == _Way.RETRIED and self._failures <= MANY_FAILED))
+        ]
         return min(choices)[2] if choices else None
-
-    def second_chance(self, now_ms: int) -> int | None:
-        """The best nearer neighbour that failed a while ago, over a link that may well fail by chance."""
-        choices = [
-            (neighbour.cost_through, node)
-            for node, neighbour in self._table.items()
-            if neighbour.cost < self.cost
-            and neighbour.blocked_until_ms - BLOCK_MS + SECOND_CHANCE_MS <= now_ms
-            if not neighbour.has_failed_twice and (self._cadence.is_bursty or self.is_poor(node))
-        ]
-        return min(choices)[1] if choices else None
 
     def node_at(self, address: Address) -> int | None:
         """None if it rests on a hello from before this node rebooted."""
@@ -217,9 +244,23 @@ class Neighbours:
         self._listed = tuple(sorted(listed)) if surveyed else ()
         return Hello(self._node, placed, surveyed, listed)
 
+    def _way(self, now_ms: int, neighbour: _Neighbour) -> _Way | None:
+        is_bursty, is_nearer = self._cadence.is_bursty, neighbour.cost < self.cost
+        if now_ms < neighbour.blocked_until_ms:
+            if not is_nearer or neighbour.has_failed_twice:
+                return None
+            if is_bursty:
+                return _Way.UNLUCKY
+            has_rested = neighbour.blocked_until_ms - BLOCK_MS + SECOND_CHANCE_MS <= now_ms
+            return _Way.RETRIED if has_rested and neighbour.heard <= POOR_LINK else None
+        if neighbour.cost == NO_ROUTE:
+            return _Way.WAS_NEARER if neighbour.was_nearer and is_bursty else None
+        return _Way.NEARER if is_nearer else _Way.FARTHER
+
     def _join_rally(self, rally_s: int, call: Call | None) -> None:
         self.rally_s, self._spare_beacons, self._lists_heard = rally_s, SPARE_BEACONS, 0
         self._keep_call(call)
+        self.on_word_from_base()
         self.wake_at_ms = self.wake_at_ms if self._survey_beacons or self._node == BASE else NEVER
         self.schedule.note_rally(rally_s)
         for known in self._table.values():
@@ -234,7 +275,7 @@ class Neighbours:
         self.call = call
 
     def _pass_rally_on(self, now_ms: int, through: _Neighbour, beacons: int) -> None:
-        self._route_beacons = max(self._route_beacons, beacons)
+        self._route_beacons, self._has_passed_on = max(self._route_beacons, beacons), False
         if not self._survey_beacons:
             link_cost = through.cost_through - through.cost - PERFECT_LINK_COST
             wait_ms = min(WAIT_MS_PER_COST * link_cost, LONGEST_LINK_WAIT_MS)
@@ -243,9 +284,22 @@ class Neighbours:
                 self.wake_at_ms, now_ms + wait_ms + self._random.randrange(BEACON_GAP_MS // 2)
             )
 
+    def _is_repeat_in_a_crowd(self) -> bool:
+        """Where so many pass a rally on, one beacon each is enough."""
+        heard = sum(known.heard for known in self._table.values() if known.cost != NO_ROUTE)
+        return (
+            self._has_passed_on
+            and self.call is not None
+            and self._node != BASE
+            and heard > CROWD * QUALITY_STEPS
+        )
+
     def _misses_neighbours(self) -> bool:
-        unheard = sum(known.heard for known in self._table.values() if known.cost == NO_ROUTE)
-        return unheard >= UNHEARD_SHARE * sum(known.heard for known in self._table.values())
+        unheard = [known.heard for known in self._table.values() if known.cost == NO_ROUTE]
+        heard = [known.heard for known in self._table.values() if known.cost != NO_ROUTE]
+        if sum(heard) <= FEW_NEIGHBOURS * QUALITY_STEPS and max(unheard, default=0) >= WORTH_REPORTING:
+            return True
+        return sum(unheard) >= UNHEARD_SHARE * (sum(unheard) + sum(heard))
 
     def _admit(self, node: int) -> _Neighbour:
         if len(self._table) >= self._memory.neighbours:

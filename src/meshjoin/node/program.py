@@ -107,6 +107,8 @@ class Node:
             self._on_packet(now_ms, frame.src, data)
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
+        if acked:
+            self._neighbours.on_acknowledged(dst, self._link.tries(dst))
         given_up = self._link.on_sent(now_ms, dst, acked)
         self.wake_at_ms = min(self.wake_at_ms, self._link.wake_at_ms)
         if not given_up:
@@ -163,7 +165,9 @@ class Node:
             return
         self._hello_at_ms = NEVER
         if self._neighbours.cost != NO_ROUTE and self._slot is None:
-            self._relay.post(now_ms, Lane.DETOUR, [self._neighbours.hello(placed=False)])
+            is_first = self._hello_retry_ms == FIRST_HELLO_RETRY_MS
+            hello = self._neighbours.hello(placed=False) if is_first else self._brief_hello()
+            self._relay.post(now_ms, Lane.DETOUR, [hello])
         if self._neighbours.cost == NO_ROUTE or self._slot is None:
             places_due_ms = self._cadence.hellos_until_ms + self._cadence.hello_ms
             self._hello_at_ms = max(now_ms, places_due_ms) + self._hello_retry_ms
@@ -252,9 +256,13 @@ class Node:
             self._cells.on_bundle(now_ms, src, bundle)
         elif bundle.lane == Lane.REPLY:
             self._relay.add_reply(now_ms, src, bundle.facts, bundle.height + 1, bundle.last)
+        elif (
+            bundle.lane != Lane.DETOUR and src == self._relay.parent
+        ):  # one of the two has missed a new place
+            self._relay.post(now_ms, Lane.DETOUR, bundle.facts)
         elif bundle.lane != Lane.ROUND:
             if bundle.climbs and self._neighbours.is_nearer(src):
-                self._neighbours.block(now_ms, src)  # it has turned back, so it is a dead end
+                self._neighbours.block(now_ms, src, is_dead_end=True)  # it has turned back
             facts = bundle.facts + (self._sign_of_life(now_ms) if bundle.lane == Lane.DETOUR else [])
             self._relay.post(now_ms, bundle.lane, facts, bundle.height + 1, bundle.climbs)
         elif bundle.topic and not bundle.topic.cell:
@@ -267,6 +275,7 @@ class Node:
         if now_ms - issued_ms > PACKET_LIFE_MS:
             return
         self._relay.way_back = src
+        self._neighbours.on_word_from_base()
         onward = {self._neighbours.node_at(address): further for address, further in branch.onward.items()}
         facts = self._obey(now_ms, issued_ms, branch.order) if branch.order else []
         if None in onward:  # the base has not heard of this node's reboot, and must try again

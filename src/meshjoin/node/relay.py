@@ -142,11 +142,11 @@ class Relay:
             news = []
 
     def enrol(self, now_ms: int, child: int, height: int | None) -> None:
-        """With no height, the child has nothing to say, or is gone."""
+        was_awaited = child in self.roll.awaited
         self.roll.enrol(child, height)
         if height is None:
             self.trust.release(now_ms, child, for_good=True)
-            if self.roll.awaited.pop(child, 0) and not self.roll.awaited and (wave := self._round()):
+            if was_awaited and not self.roll.awaited and (wave := self._round()):
                 self._waiting[wave].due_ms = now_ms
         self._rearm()
 
@@ -243,8 +243,7 @@ class Relay:
     def _next_hop(self, now_ms: int, key: Key, waiting: _Waiting) -> int | None:
         lane, topic = key
         if lane == Lane.DETOUR:
-            dst = self._neighbours.toward_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
-            return self._neighbours.second_chance(now_ms) if dst is None else dst
+            return self._neighbours.toward_base(now_ms, may_climb=waiting.climbs < MAX_CLIMBS)
         if lane == Lane.REPLY:
             return self.way_back
         dst = self._toward_site.get(topic.cell) if topic and topic.cell else self.parent

@@ -11,6 +11,7 @@ from meshjoin.wire.cadence import Cadence
 SLOWER = 1.3  # than the last wave, that this one may be
 FRAMES_PER_HOP = 1.5  # at least, for a branch that has just grown
 BURSTY_FRAMES = 3
+BURSTY_FRAMES_PER_HOP = 1
 
 
 class Roll:
@@ -34,12 +35,9 @@ class Roll:
     def patience_ms(self, on_trust: bool) -> int:
         """From the start of the wave. Where frames go `on_trust`, a loss is not noticed until it is due."""
         cadence, height = self._cadence, self.height
-        if (
-            cadence.is_bursty
-        ):  # any child may be seconds late, and those that have spoken should not wait for it
-            return int(
-                (BURSTY_FRAMES + FRAMES_PER_HOP * max(self.awaited.values(), default=0)) * cadence.frame_ms
-            )
+        if cadence.is_bursty:  # any child may be seconds late, and the others should not wait for it
+            hops = max(self.awaited.values(), default=0)
+            return int((BURSTY_FRAMES + BURSTY_FRAMES_PER_HOP * hops) * cadence.frame_ms)
         if self._usual_ms is None:
             return cadence.patience_ms(height)
         due_ms = on_trust * min(cadence.due_ms(height - 1), cadence.latest_due_ms)
@@ -52,8 +50,10 @@ class Roll:
         return self._cadence.patience_ms(self.height // 2)
 
     def enrol(self, child: int, height: int | None) -> None:
+        """With no height, the child has nothing to say, or is gone."""
         if height is None:
             self._spoke.pop(child, None)
+            self.awaited.pop(child, None)
         elif child in self._spoke or len(self._spoke) < self._capacity:
             self._spoke[child] = max(height + 1, self._spoke.get(child, 0))
 

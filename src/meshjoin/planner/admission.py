@@ -73,11 +73,11 @@ def objections(mesh: Mesh, profiles: Sequence[Profile]) -> list[Objection]:
 def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
     """The longest round in which the worst weather or a burst could set in, and be reported on time."""
     settings, queries = mesh.deployment.settings, [profile.join.query for profile in profiles]
-    tick_ms, round_ms = Cadence.of(settings).tick_ms, longest_round_ms(settings, queries)
+    short_ms, round_ms = Cadence.of(settings).short_round_ms, longest_round_ms(settings, queries)
     parent, room_bytes = mesh.tree(BASE, mesh.tries)[1], Budget.of(settings.hardware.ram_bytes).relay_bytes
     clusters = list(_worst_clusters(mesh, _senders(profiles), parent)) if profiles else []
     tables = [settings.tables[name] for query in queries for name in query.tables]
-    while profiles and round_ms > tick_ms:
+    while profiles and round_ms > short_ms:
         loads = [_worst_weather_bits(mesh, profiles, round_ms)]
         loads += [cluster.bits(mesh, round_ms) for cluster in clusters]
         needed_ms = max(wave_ms(mesh, parent, bits) for bits in loads)
@@ -87,16 +87,16 @@ def safe_round_ms(mesh: Mesh, profiles: Sequence[Profile]) -> int:
         is_one_piece = all(len(t.columns) * round_ms / t.period_ms <= PIECE_VALUES for t in tables)
         if has_room and is_quick and is_one_piece:
             break
-        round_ms -= tick_ms
+        round_ms -= short_ms
     return round_ms
 
 
 def has_air_for_a_failed_site(mesh: Mesh, group: Sequence[Demand]) -> bool:
     """A burst defeats a site's timetable, and then crosses the air twice: to the site, and when asked for."""
-    parent, tick_ms = mesh.tree(BASE, mesh.tries)[1], Cadence.of(mesh.deployment.settings).tick_ms
+    parent, short_ms = mesh.tree(BASE, mesh.tries)[1], Cadence.of(mesh.deployment.settings).short_round_ms
     sources, noise = sources_of([demand.join for demand in group], mesh.size), group[0].sizes.noise
     return all(
-        2 * air_ms(mesh, parent, noise * cluster.bits(mesh, tick_ms)).max() <= COLLECTING_SHARE * tick_ms
+        2 * air_ms(mesh, parent, noise * cluster.bits(mesh, short_ms)).max() <= COLLECTING_SHARE * short_ms
         for cluster in _worst_clusters(mesh, sources, parent)
     )
 
@@ -159,7 +159,10 @@ def _ram(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objecti
         profiles[-1].join.query.tables,
     )
     for cluster in _worst_clusters(mesh, _senders(profiles), parent):
-        (table, hops, members), needed_bytes = cluster, cluster.queue_bytes(Cadence.of(settings).tick_ms)
+        (table, hops, members), needed_bytes = (
+            cluster,
+            cluster.queue_bytes(Cadence.of(settings).short_round_ms),
+        )
         if table.name in kinds and needed_bytes > available_bytes:
             return Objection(
                 "memory",
@@ -199,9 +202,9 @@ def _energy(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Obje
 
 
 def _air(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objection | None:
-    tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
-    bits = _worst_weather_bits(mesh, profiles, tick_ms)
-    needed_ms, available_ms = wave_ms(mesh, parent, bits), COLLECTING_SHARE * tick_ms
+    short_ms = Cadence.of(mesh.deployment.settings).short_round_ms
+    bits = _worst_weather_bits(mesh, profiles, short_ms)
+    needed_ms, available_ms = wave_ms(mesh, parent, bits), COLLECTING_SHARE * short_ms
     if needed_ms <= available_ms:
         return None
     change = "Sources nearer the base"
@@ -212,7 +215,7 @@ def _air(mesh: Mesh, profiles: Sequence[Profile], parent: np.ndarray) -> Objecti
     return Objection(
         "air time",
         f"air time: the routes through node {busiest.node} would need {needed_ms / 1000:.1f} s in every "
-        f"{tick_ms // 1000} to carry the season's worst weather, and have {available_ms / 1000:.1f} s. "
+        f"{short_ms // 1000} to carry the season's worst weather, and have {available_ms / 1000:.1f} s. "
         f"{change} would fit",
     )
 

@@ -6,6 +6,7 @@ reported, the map stands in: such a link is a last resort, and trying it shows w
 """
 
 from collections.abc import Mapping
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -13,12 +14,15 @@ from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import dijkstra
 
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.wire.cadence import frame_ms
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 DOUBTFUL = 0.25  # the quality given to a link that only one end, or only the map, speaks for
 CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 NO_PARENT = -1
+TRIP_FRAMES = 10
+TRIP_FRAMES_PER_HOP = 3
 
 
 class Mesh:
@@ -74,6 +78,20 @@ class Mesh:
     def deepest(self) -> int:
         """The most hops on any station's best route to the base."""
         return int(depths(self.tree(BASE, self.tries)[1]).max())
+
+    @cached_property
+    def hop_ms(self) -> int:
+        """How long a frame takes for a hop of the slowest of those routes. The settings may flatter it."""
+        radio, parent = self.deployment.settings.radio, self.tree(BASE, self.tries)[1]
+        children, link_ms = np.flatnonzero(parent != NO_PARENT), np.zeros(self.size)
+        there, back = self.quality[children, parent[children]], self.quality[parent[children], children]
+        link_ms[children] = [frame_ms(replace(radio, loss=1 - share)) for share in np.sqrt(there * back)]
+        return max(frame_ms(radio), int(sums_to_root(parent, link_ms).max() / max(self.deepest, 1)))
+
+    @cached_property
+    def trip_ms(self) -> int:
+        """For a short question to the farthest station, and its answer."""
+        return (TRIP_FRAMES + TRIP_FRAMES_PER_HOP * self.deepest) * self.hop_ms
 
     @cached_property
     def distances(self) -> np.ndarray:

@@ -49,14 +49,14 @@ class Situation:
 
 def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[Cell]:
     """The cells to run. A query that is in none is joined at the base."""
-    tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
-    runs_short = any(cell.timing.round_ms == tick_ms for cell in situation.running)
+    short_ms = Cadence.of(mesh.deployment.settings).short_round_ms
+    runs_short = any(cell.timing.round_ms == short_ms for cell in situation.running)
     if situation.forced and runs_short:
-        return _Plan(mesh, demands, situation, tick_ms).cells  # they have been short of time before
+        return _Plan(mesh, demands, situation, short_ms).cells  # they have been short of time before
     plan = _Plan(mesh, demands, situation, situation.longest_round_ms)
-    if not (plan.tries_shorter or runs_short) or situation.longest_round_ms == tick_ms:
+    if not (plan.tries_shorter or runs_short) or situation.longest_round_ms == short_ms:
         return plan.cells
-    shorter = _Plan(mesh, demands, situation, tick_ms)
+    shorter = _Plan(mesh, demands, situation, short_ms)
     if situation.forced and shorter.sited != plan.sited:
         return max(shorter, plan, key=lambda option: len(option.sited)).cells
     return min(plan, shorter, key=_Plan.cost).cells
@@ -77,7 +77,7 @@ class _Plan:
         self.cells: list[Cell] = []
         self.tries_shorter = False  # a shorter round has smaller operands, and more time after it
         self._mesh, self._demands, self._situation, self._round_ms = mesh, demands, situation, round_ms
-        self._tick_ms = Cadence.of(mesh.deployment.settings).tick_ms
+        self._short_ms = Cadence.of(mesh.deployment.settings).short_round_ms
         self._bits = full_bits(mesh.deployment, round_ms)
         self._price = self._wear_price()
         for group in grouped(demands, round_ms):
@@ -219,7 +219,7 @@ class _Plan:
     def _time_for(self, operands: Operands) -> tuple[float, bool]:
         """When sites must close, and whether they make do with that even if they need more. A forced shape
         does at the shortest round, unless the deadline is so near that a failed site would miss it."""
-        situation, longest_ms = self._situation, LONGEST_SITE_SHARE * self._tick_ms
+        situation, longest_ms = self._situation, LONGEST_SITE_SHARE * self._short_ms
         allowed_ms = situation.time_for_sites_ms(self._round_ms, operands.fetch_ms())
-        makes_do = bool(situation.forced) and self._round_ms == self._tick_ms and allowed_ms >= longest_ms
+        makes_do = bool(situation.forced) and self._round_ms == self._short_ms and allowed_ms >= longest_ms
         return min(longest_ms, allowed_ms), makes_do

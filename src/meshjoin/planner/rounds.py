@@ -15,7 +15,8 @@ from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms
 COLLECT_AND_REPAIR_MS = 30_000
 WITH_SPARE = 1.5  # times what a round and its repair are expected to take
 TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each further frame of a train
-HARSH_FRAME_MS = 300
+LEFT_IN_BURSTS = 0.75  # of the deadline
+HARSH_FRAME_MS = 240
 HOPS_SHARING_AIR = 2.2  # near the base, a frame takes the same air on its last hops
 
 
@@ -58,7 +59,9 @@ def better_not_ask(mesh: Mesh, parent: np.ndarray) -> bool:
     settings = mesh.deployment.settings
     if not is_harsh(settings.radio):
         return False
-    busiest_bits = carried_by(parent, full_bits(mesh.deployment, Cadence.of(settings).tick_ms))[1:].max()
+    busiest_bits = carried_by(parent, full_bits(mesh.deployment, Cadence.of(settings).short_round_ms))[
+        1:
+    ].max()
     return busiest_bits <= PACKET_FRAMES * frame_bits(settings.radio)
 
 
@@ -66,9 +69,11 @@ def longest_round_ms(
     settings: Settings, queries: list[Query], busy_share: float = 0, busy_ms: float = 0
 ) -> int:
     """A round and its repair take `busy_ms` plus `busy_share` of its length. Half as much is kept spare."""
-    tick_ms = Cadence.of(settings).tick_ms
-    if settings.radio.loss_burst_ms:
-        return tick_ms  # delays then have too long a tail to spend half the deadline on batching
+    cadence = Cadence.of(settings)
+    tick_ms = cadence.tick_ms
+    if cadence.is_bursty:  # delays have too long a tail to spend much of the deadline on batching
+        left_ms = time_left_ms(settings, queries, cadence.short_round_ms)
+        return cadence.short_round_ms if left_ms >= LEFT_IN_BURSTS * settings.deadline_ms else tick_ms
     for round_ms in range(MAX_ROUND_TICKS * tick_ms, tick_ms, -tick_ms):
         needed_ms = max(min(COLLECT_AND_REPAIR_MS, tick_ms), WITH_SPARE * (busy_ms + busy_share * round_ms))
         if time_left_ms(settings, queries, round_ms) >= needed_ms:

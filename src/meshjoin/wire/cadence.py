@@ -21,6 +21,7 @@ SLOT_FRAMES = 3.2  # for a hop of a round that is sent on trust, and a prod or t
 LATEST_DUE_SHARE = 0.3  # of a tick
 LONGEST_WAIT_MS = 14_000
 LONGEST_RETRY_PAUSE_MS = 300
+LONG_SPELL_MS = 250
 
 GRADIENT_MS = 12_000
 """Time for routes to spread from the base to the edge, after the survey of links."""
@@ -29,6 +30,7 @@ GRADIENT_MS = 12_000
 @dataclass(frozen=True)
 class Cadence:
     tick_ms: int
+    short_round_ms: int  # half the deadline. Only where bad spells are long is a tick any shorter
     period_ms: int  # of the first table: series of its shape have the shortest code
     columns: int
     survey_ms: int  # from time 0, every node counts its neighbours' beacons
@@ -39,9 +41,13 @@ class Cadence:
     @classmethod
     def of(cls, settings: Settings) -> "Cadence":
         table = next(iter(settings.tables.values()))
-        half_deadline_ms = settings.deadline_ms // 2000 * 1000
+        short_round_ms = _clamp(settings.deadline_ms // 2000 * 1000, SHORTEST_TICK_MS, LONGEST_TICK_MS)
+        has_half_ticks = (
+            settings.radio.loss_burst_ms >= LONG_SPELL_MS and short_round_ms >= 2 * SHORTEST_TICK_MS
+        )
         return cls(
-            tick_ms=_clamp(half_deadline_ms, SHORTEST_TICK_MS, LONGEST_TICK_MS),
+            tick_ms=short_round_ms // 2 if has_half_ticks else short_round_ms,
+            short_round_ms=short_round_ms,
             period_ms=table.period_ms,
             columns=len(table.columns),
             survey_ms=_clamp(settings.warmup_ms // 15, 10_000, 40_000),
@@ -75,7 +81,7 @@ def frame_ms(radio: Radio) -> int:
     """How long one acknowledged frame takes to cross a link, on average."""
     success = max(1 - radio.loss, 0.5) ** 2
     try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) / 1000
-    return round(try_ms / success + 1.5 * radio.loss_burst_ms * (1 - success))
+    return round(try_ms / success + 1.5 * radio.loss_burst_ms * min(radio.loss, 0.5))
 
 
 def retry_pause_ms(radio: Radio) -> int:
