@@ -18,21 +18,27 @@ from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.node.pools import Budget
 from meshjoin.node.porter import PACKET_FRAMES
+from meshjoin.node.ports import NEVER
 from meshjoin.planner.energy import Traffic, carried_by, frame_bits, tree_mj
 from meshjoin.planner.mesh import NO_PARENT, route, sums_to_root
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
-from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import ISSUE_STEP_MS, Order
+from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
 STRAGGLER_MS = 1_500  # while answers keep coming, the rest are probably queued behind them...
 LONGEST_EXTRA_WAIT_MS = 5_000  # ...but not for longer than this
 LONGEST_WAIT_MS = 18_000  # for any answer, however slow the air is thought to be
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
+RUSH_TRIPS = 4  # nor with time for only so many trips
+RUSH_AIR_SHARE = 0.2  # of the time that is left
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
 BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
 BUSY_BATCH_GAP_MS = 2_500
 FEW_SOURCES = 30
+PROBING_MS = 8_000  # of the base's air, for tries at nodes that have not been answering...
+PROBING_IN_A_CROWD_MS = 2_000  # ...or this, while live windows wait for nodes that have
+FAILED_TRIES_MS = 250
+WITHIN_EARSHOT_HOPS = 3
 HURRIED_FRAMES = 2
 ORDER_BITS = 35  # with its share of the route
 DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
@@ -61,7 +67,6 @@ class Courier:
         self._reach = steering.reach
         self.asks = Asks(steering, ledger)
         self._packer = Packer(deployment, steering.rollout)
-        self._frame_ms = Cadence.of(settings).frame_ms
         self._bits_per_ms = air_bits_per_s(settings.radio) / 1000
         self._frame_bits = frame_bits(settings.radio)
         budget = Budget.of(settings.hardware.ram_bytes)
@@ -69,6 +74,7 @@ class Courier:
         self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
+        self._probed_ms = np.zeros(steering.mesh.size, int)
         self._issued_ms = 0
         self._air_free_ms = 0
 
@@ -117,7 +123,10 @@ class Courier:
         lately_lost = list(urgent.keys() - self._reach.written_off)
         trouble = (muster.silent | muster.asked | self._reach.away)[lately_lost].any()
         hurry = bool(lately_lost) and (muster.collecting or bool(trouble))
-        if issued_ms <= self._issued_ms or not (wishes := self._wishes(now_ms, urgent, spare, hurry, muster)):
+        if issued_ms <= self._issued_ms:
+            return []
+        asks = self._asks(now_ms, urgent, spare, deadline_ms, muster)
+        if not (wishes := self._wishes(now_ms, asks, bool(urgent), hurry, muster)):
             return []
         bits_back = sum(self.asks.answer_bits(station, wish.ask) for station, wish in wishes.items())
         is_heavy, is_light = ORDER_BITS * len(wishes) + bits_back > HEAVY_BITS, self.has_air_to_spare
@@ -147,28 +156,49 @@ class Courier:
                 order, routes[station], bits[station], issued_ms, expires_ms, station in urgent
             )
             muster.asked[station] |= bool(order.ask)
+            self._probed_ms[station] = now_ms
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits, hurry)
 
+    def _asks(
+        self, now_ms: int, urgent: Needs, spare: Needs, deadline_ms: int | None, muster: Muster
+    ) -> dict[int, Ask]:
+        """Bounds are short, but may only lead to another ask. In a rush, and if the air will carry them in
+        time, readings are asked for straight away."""
+        reach, left_ms = self._reach, (deadline_ms or NEVER) - now_ms
+        asked = {
+            station
+            for station, sent in self._awaited().items()
+            if sent.order.ask and (sent.is_urgent or station not in urgent)
+        }
+        left_alone = asked.union(np.flatnonzero(reach.left_alone).tolist())
+        needs = {s: spans for s, spans in (spare | urgent).items() if spans and s not in left_alone}
+        in_a_rush = (
+            now_ms - muster.end_ms > SECOND_TRY_MS or left_ms < RUSH_TRIPS * self._steering.mesh.trip_ms
+        )
+        if in_a_rush:
+            rushed = (s for s, spans in urgent.items() if spans and not reach.absent[s])
+            bits = sum(
+                self.asks.answer_bits(s, self.asks.word(s, urgent[s], True, True, muster)) for s in rushed
+            )
+            in_a_rush = bits <= self._bits_per_ms * min(
+                max(left_ms * RUSH_AIR_SHARE, 1_000), BACKGROUND_AIR_MS
+            )
+        return {s: self.asks.word(s, spans, s in urgent, in_a_rush, muster) for s, spans in needs.items()}
+
     def _wishes(
-        self, now_ms: int, urgent: Needs, spare: Needs, hurry: bool, muster: Muster
+        self, now_ms: int, asks: dict[int, Ask], is_urgent: bool, hurry: bool, muster: Muster
     ) -> dict[int, Order]:
         """Whom to send to. The parts of the plan that each is owed are added once it has a route."""
         reach, awaited = self._reach, self._awaited()
-        asked = {s for s, sent in awaited.items() if sent.order.ask and (sent.is_urgent or s not in urgent)}
-        in_a_rush = len(urgent) <= FEW_SOURCES and now_ms - muster.end_ms > SECOND_TRY_MS
-        asks = {
-            station: Order(ask=self.asks.word(station, spans, station in urgent, in_a_rush, muster))
-            for station, spans in (spare | urgent).items()
-            if spans and station not in asked and not reach.called[station]
-        }
         is_settled = not (muster.collecting or reach.called.any())
         pings = reach.worth_a_ping(now_ms) - awaited.keys() if is_settled else set()
         owed = set[int]()
         round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
-        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not urgent))):
+        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not is_urgent))):
             owed = self._rollout.owed - awaited.keys() - reach.in_the_way()
-        return dict.fromkeys(owed, Order()) | dict.fromkeys(pings, Order(ping=True)) | asks
+        wishes = dict.fromkeys(owed, Order()) | dict.fromkeys(pings, Order(ping=True))
+        return wishes | {station: Order(ask=ask) for station, ask in asks.items()}
 
     def _round_trip_ms(
         self, orders: dict[int, Order], routes: dict[int, list[int]], bits: np.ndarray, packet_bits: int
@@ -178,7 +208,7 @@ class Courier:
         hops = max(len(routes[station]) for station in orders)
         busiest_bits = np.bincount([routes[station][0] for station in orders], bits[list(orders)]).max()
         train_frames = (hops * min(packet_bits, busiest_bits) + busiest_bits) / self._frame_bits
-        return int((10 + 2 * hops + TRAIN_FRAME_SHARE * train_frames) * self._frame_ms)
+        return int((10 + 2 * hops + TRAIN_FRAME_SHARE * train_frames) * self._steering.mesh.hop_ms)
 
     def _awaited(self) -> dict[int, _Sent]:
         return {station: sent for station, sent in self._sent.items() if sent.order.wants_reply}
@@ -191,12 +221,22 @@ class Courier:
         bits, load = np.zeros(self._steering.mesh.size), Counter[int]()  # load is by first hop
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
-        with_duty = not urgent  # duties are bulky
+        with_duty, away = not urgent, self._reach.away  # duties are bulky
+        has_better_use = any(spans and not away[station] for station, spans in urgent.items())
+        probing_ms: float = PROBING_IN_A_CROWD_MS if has_better_use else PROBING_MS
+        probing_ms -= sum(_probe_ms(sent.route) for station, sent in self._awaited().items() if away[station])
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits
         for station in sorted(
-            wishes, key=lambda s: (s not in urgent, not wishes[s].ping, not wishes[s].ask, routes[s])
+            wishes,
+            key=lambda s: (
+                s not in urgent,
+                not wishes[s].ping,
+                not wishes[s].ask,
+                away[s] and self._probed_ms[s],
+                routes[s],
+            ),
         ):
             wish, first_hop = wishes[station], routes[station][0]
             air_ms = LIVE_AIR_MS if station in urgent or (wish.ping and urgent) else BACKGROUND_AIR_MS
@@ -204,8 +244,10 @@ class Courier:
                 load.total() > air_ms * self._bits_per_ms
                 or load[first_hop] > self._relay_bits
                 or first_hop in draining
+                or (away[station] and probing_ms <= 0)
             ):
                 continue
+            probing_ms -= away[station] * _probe_ms(routes[station])
             owed = self._rollout.take_order(now_ms, station, with_duty)
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
@@ -258,3 +300,8 @@ class Courier:
         self._steering.batteries.charge(
             now_ms, down_mj + tree_mj(mesh, parent, Traffic(0 * bits, replies), is_round=False)
         )
+
+
+def _probe_ms(route: list[int]) -> float:
+    """What a try that fails takes of the base's air."""
+    return FAILED_TRIES_MS * min(1, WITHIN_EARSHOT_HOPS / len(route)) ** 3

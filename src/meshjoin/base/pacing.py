@@ -67,4 +67,4 @@ def time_for_sites_ms(mesh: Mesh, queries: list[Query], round_ms: int, fetch_ms:
 
 
 def _repair_ms(mesh: Mesh) -> int:
-    return REPAIR_FRAMES_PER_HOP * Cadence.of(mesh.deployment.settings).frame_ms * mesh.deepest
+    return REPAIR_FRAMES_PER_HOP * mesh.hop_ms * mesh.deepest

@@ -12,6 +12,7 @@ from random import Random
 import numpy as np
 
 from meshjoin.base.catalogue import Catalogue
+from meshjoin.base.collection import Collection
 from meshjoin.base.courier import Courier
 from meshjoin.base.desk import Decision, Desk, NoSuchQuery
 from meshjoin.base.intake import Intake
@@ -26,7 +27,6 @@ from meshjoin.node.link import Link
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
 from meshjoin.node.porter import Porter
-from meshjoin.node.roll import Roll
 from meshjoin.node.trust import Trust
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
@@ -39,7 +39,6 @@ RAM_BYTES = 1 << 26
 BUSY_STEP_MS = 200
 IDLE_STEP_MS = 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
-TRAIN_MS = 1_000  # for a long packet to arrive
 SURVEY_QUIET_MS = 6_000
 
 
@@ -60,7 +59,6 @@ class Base:
         self._neighbours = Neighbours(BASE, memory, cadence, Random(f"{seed}/{now_ms}"), now_ms)
         self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
-        self._roll = Roll(memory.neighbours, cadence)
         self._porter = Porter(self._link, memory, cadence, now_ms)
         self._trust = Trust(self._link, self._porter, self._neighbours, cadence, memory.neighbours)
         self._store = store = Store(store_path, durable)
@@ -70,10 +68,9 @@ class Base:
         self.reporter = Reporter(deployment, store, self._catalogue, steering, now_ms)
         courier = Courier(steering, self.reporter.ledger)
         self._intake = Intake(deployment, self.reporter.ledger, steering, courier)
-        self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool), cadence, 0, 0)
-        self._last_frame_ms = self._unasked_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = (
-            now_ms
-        )
+        self._collection = Collection(steering, self._trust, cadence, memory.neighbours)
+        self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool))
+        self._collection.last_frame_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = now_ms
         self._due = self._muster.due
         self._schedule = self._neighbours.schedule
         self._rallies = Rallies(self._neighbours, steering, store)
@@ -116,7 +113,7 @@ class Base:
         packets = self._link.on_frame(now_ms, frame)
         if self._link.rejected_frames != rejected or frame.src not in self._deployment.index_of:
             return
-        self._last_frame_ms = now_ms
+        self._collection.last_frame_ms = now_ms
         self.steering.reach.heard(now_ms, self._deployment.index_of[frame.src])
         for data in packets:
             try:
@@ -127,7 +124,7 @@ class Base:
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         if self._link.on_sent(now_ms, dst, acked):
-            self._enrol(now_ms, dst, None)
+            self._collection.enrol(now_ms, dst, None)
             self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], True, self._muster)
             self._repair.note_news()
         self._rearm()
@@ -141,26 +138,16 @@ class Base:
         if isinstance(message, Beacon):
             self._neighbours.on_beacon(now_ms, src, message)
         elif isinstance(message, Enrol):
-            self._enrol(now_ms, src, message.height)
+            self._collection.enrol(now_ms, src, message.height)
         elif isinstance(message, Bundle):
             self._on_bundle(now_ms, src, message)
 
-    def _enrol(self, now_ms: int, child: int, height: int | None) -> None:
-        self._roll.enrol(child, height)
-        if height is None:
-            self._trust.release(now_ms, child, for_good=True)
-            self._roll.awaited.pop(child, 0)
-
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
-        if bundle.lane == Lane.ROUND and bundle.topic and bundle.topic.end_ms == self._roll.end_ms:
-            self._trust.heard(now_ms, src, bundle)
-            self._roll.heard(src, bundle.height, bundle.last, now_ms - bundle.topic.end_ms)
-        if bundle.lane != Lane.REPLY:
-            self._unasked_ms = now_ms
-        if bundle.lane == Lane.DETOUR:
-            self._rallies.note_answer(now_ms)
+        self._collection.on_bundle(now_ms, src, bundle)
         for fact in bundle.facts:
             self._intake.take(now_ms, fact, self._muster, bundle.lane)
+        if bundle.lane == Lane.DETOUR:
+            self._rallies.note_answer(now_ms, bundle)
         self._repair.note_news()
 
     def _step(self, now_ms: int) -> bool:
@@ -181,7 +168,7 @@ class Base:
             self._collect(now_ms)
             if muster.collecting and not reporter.waiting:
                 return True
-        dispatches = self._repair.step(now_ms, muster, self._last_frame_ms)
+        dispatches = self._repair.step(now_ms, muster, self._collection.last_frame_ms)
         if dispatches:
             steering.rollout.save()
         for node, dispatch in dispatches:
@@ -189,22 +176,10 @@ class Base:
         return muster.collecting or self._repair.is_busy(now_ms)
 
     def _collect(self, now_ms: int) -> None:
-        steering, muster, reach = self.steering, self._muster, self.steering.reach
-        sites_ms = steering.siting.awaited_ms(muster.end_ms, reach.doubted)
-        overdue_ms = steering.siting.overdue_ms(muster.end_ms)
-        roll, patience_ms = self._roll, self._roll.patience_ms(self._trust.is_in_use(now_ms))
-        if now_ms >= muster.end_ms + patience_ms and not muster.has_insisted:
-            self._trust.insist(now_ms, roll.awaited)
-            muster.has_insisted = True
-        roll_ms = (patience_ms + roll.grace_ms) * bool(roll.awaited)
-        # Answers to asks keep the air busy too, but are no sign that the round is still coming in.
-        heard_ms = (
-            min(self._last_frame_ms, self._unasked_ms + TRAIN_MS)
-            if self.reporter.waiting
-            else self._last_frame_ms
-        )
-        has_failures = self._rallies.newly_failed > 0
-        if not muster.is_over(now_ms, roll_ms, heard_ms, reach.away, sites_ms, overdue_ms, has_failures):
+        steering, muster = self.steering, self._muster
+        if not self._collection.is_over(
+            now_ms, muster, self.reporter.waiting, self._rallies.newly_failed > 0
+        ):
             return
         muster.collecting = False
         self._rallies.after_collecting(now_ms, muster)
@@ -213,7 +188,7 @@ class Base:
 
     def _survey_is_over(self, now_ms: int) -> bool:
         everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1
-        quiet = now_ms > max(self._cadence.hellos_until_ms, self._last_frame_ms) + SURVEY_QUIET_MS
+        quiet = now_ms > max(self._cadence.hellos_until_ms, self._collection.last_frame_ms) + SURVEY_QUIET_MS
         needed = any(now_ms >= entry.next_start_ms for entry in self._catalogue.owing)
         return everyone or quiet or needed
 
@@ -229,9 +204,9 @@ class Base:
         left_ms = min(
             3 * round_ms // 2, *(time_left_ms(self._deployment.settings, queries, ms) for ms in rounds_ms)
         )
-        self._muster = Muster(end_ms, round_ms, due & listening, self._cadence, steering.collect_ms, left_ms)
+        self._muster = Muster(end_ms, round_ms, due & listening)
         self._muster.collecting = listening
-        self._roll.begin(end_ms)
+        self._collection.begin(end_ms, left_ms)
         self._rallies.begin_round()
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)

@@ -19,18 +19,19 @@ from meshjoin.deployment import BASE
 from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.ports import NEVER
 from meshjoin.planner.energy import frame_bits
-from meshjoin.planner.mesh import sums_to_root
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import Ask, Call
+from meshjoin.wire.messages import Alive, Ask, Bundle, Call
 from meshjoin.wire.slots import covering
 
 NEWLY_SILENT_SOURCES = 8
 NEWLY_DOUBTED_NODES = 6
 MANY_ABSENT = 24  # with fewer, it is cheaper to try each
 FEW_CALLED = 30  # so few may as well send all their readings, and spare a second ask
+MANY_ANSWERS = 100  # while so many are on their way, asking along routes too would only hold them up
 BEACON_BITS = 72  # besides the slots that it calls
 FIRST_ANSWER_MS = 1_500
 WAITS_PER_HOP_MS = 200  # for a rally to go out and its answers to come back, besides a frame each way
+FLOOD_HOP_MS = 150  # at most: a flood waits for no one link
 QUIET_MS = 1_500  # with no answer for this long, all have come
 LONGEST_SHARE = 3  # of the shortest time that a rally takes, for one that has to go a long way round
 GAP_SHARE = 2  # of that time, between rallies: one that is called into a busy mesh only makes it busier
@@ -48,7 +49,7 @@ class Rallies:
         self._cadence = Cadence.of(steering.mesh.deployment.settings)
         from_ms, until_ms = store.state("caution") or (0, 0)
         neighbours.schedule.caution_ms = from_ms, until_ms
-        self._called_ms = self._answered_ms = -NEVER
+        self._called_ms = self._answered_ms = self._late_ms = -NEVER
         self._takes_ms = 0
         self._listed = np.zeros(
             steering.mesh.size, bool
@@ -62,8 +63,12 @@ class Rallies:
         self._away, self._absent = self._reach.away, self._reach.absent.copy()
         self._newly_silent = np.zeros(len(self._away), bool)
 
-    def note_answer(self, now_ms: int) -> None:
+    def note_answer(self, now_ms: int, bundle: Bundle) -> None:
+        """Signs of life that come after the count mean that the air is slow, not that an area has opened."""
         self._answered_ms = now_ms
+        if not self.is_under_way and any(isinstance(fact, Alive) for fact in bundle.facts):
+            self._late_ms = now_ms
+            self._absent &= self._reach.absent
 
     def after_outage(self, now_ms: int, muster: Muster, unheard: Collection[int]) -> None:
         """The base has missed a round, and whatever happened to the mesh meanwhile."""
@@ -75,10 +80,8 @@ class Rallies:
 
     def while_collecting(self, now_ms: int, muster: Muster) -> None:
         """Most claims that have yet to come are only on their way. Those behind a failure are lost."""
-        reach = self._reach
         if not self._is_busy(now_ms) and self.newly_failed >= NEWLY_DOUBTED_NODES:
-            behind = sums_to_root(np.array(self._steering.rollout.parent), reach.doubted.astype(int)) > 0
-            lost = np.flatnonzero(muster.due & ~muster.spoke & behind)
+            lost = np.flatnonzero(muster.due & ~muster.spoke & self._steering.behind_failures)
             self._call(now_ms, _latest_round(muster), lost.tolist(), census=True)
 
     def while_repairing(self, now_ms: int, muster: Muster, needs: Needs, deadline_ms: int | None) -> None:
@@ -102,6 +105,7 @@ class Rallies:
             failing = [station for station in wanted if is_failing[station]]
             if failing:
                 self._last_chance_ms = deadline_ms
+                failing = wanted if len(wanted) <= FEW_CALLED else failing
                 self._call(now_ms, self._ask(needs, failing, muster), failing, census=False)
 
     @property
@@ -118,10 +122,11 @@ class Rallies:
         """Ends the rally that is under way, once its answers have stopped coming."""
         longest_ms = self._called_ms + LONGEST_SHARE * self._takes_ms
         if self.is_under_way and now_ms >= self._called_ms + self._takes_ms:
-            is_quiet = now_ms >= self._answered_ms + QUIET_MS + 4 * self._cadence.frame_ms
+            is_quiet = now_ms >= self._answered_ms + QUIET_MS + 4 * self._steering.mesh.hop_ms
             if is_quiet or now_ms >= longest_ms:
                 self._count(longest_ms if is_quiet else None)
-        return self.is_under_way or now_ms < self._called_ms + GAP_SHARE * self._takes_ms
+        free_ms = max(self._called_ms + GAP_SHARE * self._takes_ms, self._late_ms + 2 * QUIET_MS)
+        return self.is_under_way or now_ms < free_ms
 
     def _count(self, certain_ms: int | None) -> None:
         """An absent node that was not called by name answers only if it missed the rally before. It may
@@ -134,7 +139,10 @@ class Rallies:
         self._absent |= was_absent & is_opening
 
     def _shortest_ms(self) -> int:
-        return FIRST_ANSWER_MS + self._steering.mesh.deepest * (WAITS_PER_HOP_MS + 2 * self._cadence.frame_ms)
+        hop_ms = self._steering.mesh.hop_ms
+        return FIRST_ANSWER_MS + self._reach.deepest() * (
+            WAITS_PER_HOP_MS + min(hop_ms, FLOOD_HOP_MS) + hop_ms
+        )
 
     def _ask(self, needs: Needs, stations: list[int], muster: Muster) -> Ask:
         """One span for all: the shortest that leaves most of them with nothing more to say."""
@@ -156,6 +164,7 @@ class Rallies:
         self._listed = np.isin(np.arange(len(reach.absent)), list(stations)) | census
         reach.called = reach.absent | self._listed
         reach.called[BASE] = False
+        reach.is_hushed = (self._listed & ~reach.absent).sum() > MANY_ANSWERS
         self._called_ms, self._takes_ms, self.is_under_way = now_ms, self._shortest_ms(), True
 
 

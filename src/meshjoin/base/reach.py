@@ -21,7 +21,7 @@ from meshjoin.base.muster import Muster
 from meshjoin.deployment import BASE
 from meshjoin.node.link import TRIES
 from meshjoin.planner.energy import carried_by
-from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, sums_to_root
+from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths, sums_to_root
 
 # Evidence is in powers of ten: 5 means that a living node fails so once in 100,000 times.
 PROOF = 5.0
@@ -36,6 +36,7 @@ OVERLAP_MS = 2_000  # for news of a failure to arrive
 FEW_AWAY = 2  # within two hops
 OPENED_BY_NODES = 2
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it
+LATELY_MS = 90_000
 BURST_BAN_MS = 3_000
 FIRST_RECHECK_MS = 240_000  # a node that is down and that nothing waits for is tried ever more rarely
 SILENT_HOPS = 2.5  # what it costs a route to pass through a node that has missed its round
@@ -44,6 +45,7 @@ BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that hav
 UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
 SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
 DOUBTED_HOPS = 60.0  # or through one that has failed someone, times the square of how often
+LIKELY_DOWN_HOPS = 2_000.0  # or that has failed a good link: more than any other way costs
 
 
 class Reach:
@@ -54,14 +56,18 @@ class Reach:
         self.cut_off_ms = np.full(size, -1)  # the end of the latest round that proved it so
         self.doubted = np.zeros(size, bool)  # it has failed someone, and has not been heard since
         self.called = np.zeros(size, bool)  # the rally that is under way awaits its answer
+        self.is_hushed = False  # it has so many answers coming that those who owe one are left alone
         self.absent = np.zeros(size, bool)  # it has not answered a rally, nor been heard since
+        self.absent_ms = np.full(size, -1)  # of the latest rally that it missed
         self.certain_ms = 0  # before this, those that have missed a rally may yet answer it
+        self.returned_ms = -1  # when a node beside others that are written off was last heard again
         self.poor_links: set[tuple[int, int]] = set()  # that keep failing between living nodes
         self._mesh = mesh
         self._bursty = mesh.deployment.settings.radio.loss_burst_ms > 0
         self._round_end_ms = 0
         self._evidence = np.zeros(size)
         self._down_since_ms: dict[int, int] = {}
+        self._is_suspect = np.zeros(size, bool)  # it has failed a good link since it was last heard
         self._strikes = np.zeros(size)  # failures since it was last heard
         self._cut_off_before_ms = self.cut_off_ms.copy()  # the latest rally was counted
         self._tried_ms = np.zeros(size, int)
@@ -83,6 +89,11 @@ class Reach:
         return self.doubted | self.absent
 
     @property
+    def left_alone(self) -> np.ndarray:
+        """Nothing is sent to these, or through them, until they answer the rally or it is over."""
+        return self.called & (self.absent | self.is_hushed)
+
+    @property
     def written_off(self) -> set[int]:
         """Those that have been found out of reach, and have not been heard since."""
         return set(np.flatnonzero((self.cut_off_ms > self.heard_ms) & self.away).tolist())
@@ -93,18 +104,32 @@ class Reach:
         was_down = np.isin(np.arange(len(self._evidence)), self.down)
         return self._evidence > np.where(was_down, 0, PROOF_WHEN_DOWN_BEFORE)
 
+    def deepest(self) -> int:
+        """The most hops to a node that has lately been heard, going round those that are away."""
+        mesh = self._mesh
+        if not self.doubted.any():
+            return mesh.deepest
+        hops = depths(mesh.tree(BASE, np.where(self.away[mesh.dst], np.inf, mesh.tries))[1])
+        return int(hops[self.heard_ms > self._round_end_ms - LATELY_MS].max(initial=mesh.deepest))
+
     def begin_round(self, end_ms: int) -> None:
         self._round_end_ms, self._out_of_reach = end_ms, None
         self._evidence[:], self._missed_rally[:] = 0, False
         self._failed_ms.clear()
 
     def heard(self, now_ms: int, station: int) -> None:
+        if (
+            self.cut_off_ms[station] > self.heard_ms[station]
+            and self.absent[self._mesh.neighbours[station]].any()
+        ):
+            self.returned_ms = now_ms
         self.heard_ms[station] = now_ms
         self.called[station] = False
         if now_ms < self.certain_ms:  # it may only have been slow to answer the rally
             self.cut_off_ms[station] = self._cut_off_before_ms[station]
         if self.doubted[station] or self.absent[station]:
             self.doubted[station] = self.absent[station] = self._missed_rally[station] = False
+            self._is_suspect[station] = False
             self._evidence[station], self._strikes[station], self._out_of_reach = 0, 0, None
             if self._down_since_ms.pop(station, None) is None:
                 self._blame_links(station)
@@ -129,6 +154,7 @@ class Reach:
             self._reopen_around(now_ms, station, is_sure=min(most, evidence) >= PROOF_WHEN_DOWN_BEFORE)
         self.doubted[station] = True
         self._strikes[station] += 1
+        self._is_suspect[station] |= evidence >= MERELY_A_POOR_LINK and not self._bursty
         if is_evidence:
             self._evidence[station] += min(most, evidence)
             self._tried_ms[station] = now_ms
@@ -139,6 +165,7 @@ class Reach:
         called, self.called = self.called, np.zeros_like(self.called)
         missed = called & must_answer
         self.absent |= called & bool(certain_ms)
+        self.absent_ms[missed & self.absent] = called_ms
         if certain_ms and called_ms >= self._round_end_ms and missed.any():
             self._missed_rally |= missed
             self._cut_off_before_ms = self.cut_off_ms.copy()
@@ -206,8 +233,8 @@ class Reach:
         ) * ~alive
         risk += SWALLOWED_HOPS * muster.swallowed
         cost = cost + risk[mesh.src] * mesh.tries
-        cost += DOUBTED_HOPS * self._strikes[mesh.src] ** 2
-        closed = self._no_transit()[mesh.src] | (self._proved_down() | self.called)[mesh.dst]
+        cost += DOUBTED_HOPS * self._strikes[mesh.src] ** 2 + LIKELY_DOWN_HOPS * self._is_suspect[mesh.src]
+        closed = self._no_transit()[mesh.src] | (self._proved_down() | self.left_alone)[mesh.dst]
         cost[closed | self._failed(now_ms)] = np.inf
         return mesh.tree(BASE, cost)[1]
 

@@ -18,7 +18,8 @@ LONGEST_GATHER_MS = 1_500
 STALE_MS = 1_000  # live windows are looked at so often even without news, as their deadlines near
 CATCH_UP_GAP_MS = 2_000  # between looks at the older windows, while live ones are waiting
 STARVED_MS = 30_000  # older windows wait for the air to be free, but no longer than this
-PUT_OFF_SHARE = 0.9  # of a tick
+PUT_OFF_SHARE = 0.9  # of a short round must be left after the next round...
+PUT_OFF_TRIPS = 3  # ...and time for so many asks
 MEND_BY_MS = 20_000  # before the next round, the tree is routed around whoever has failed in this one
 CLEAR_AIR_MS = 6_000  # before a round ends, nothing that can wait is sent
 
@@ -31,7 +32,7 @@ class Repair:
         self._steering = steering
         self._courier = courier
         self._rallies = rallies
-        self._tick_ms = Cadence.of(steering.mesh.deployment.settings).tick_ms
+        self._short_round_ms = Cadence.of(steering.mesh.deployment.settings).short_round_ms
         self._repaired_ms = self._caught_up_ms = now_ms
         self._live_news = self._old_news = True  # since those windows were last looked at
         self._urgent_needs: Needs = {}
@@ -79,7 +80,10 @@ class Repair:
         """The sources that were out of reach when last tried, if they can still be tried after the next
         round. One failure then answers for the windows of both."""
         left_ms = (deadline_ms or 0) - muster.next_end_ms
-        return self._steering.reach.written_off if left_ms >= PUT_OFF_SHARE * self._tick_ms else set()
+        reach, trip_ms = self._steering.reach, self._steering.mesh.trip_ms
+        needed_ms = max(PUT_OFF_SHARE * self._short_round_ms, PUT_OFF_TRIPS * trip_ms)
+        is_changing = reach.returned_ms >= muster.end_ms
+        return reach.written_off if left_ms >= needed_ms and not is_changing else set()
 
     def _spare_needs(self, now_ms: int) -> Needs:
         """The rest of the live windows' needs, and those of older ones."""

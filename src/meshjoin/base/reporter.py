@@ -21,7 +21,9 @@ HORIZON_MS = 24 * 3_600_000
 
 DEADLINE_MARGIN_MS = 1_500
 LAST_ASKS_SHARE = 0.4  # of the deadline: with less left than this, there may be time for only one more ask
-MOST_PARTNERS_WOKEN = 40
+DORMANT_TRIPS = 3.5  # or with time for only so many. Then partners that have said nothing are asked too
+LAST_TRIPS = 2.5  # and then those that have given only bounds
+MOST_PARTNERS_WOKEN = 60
 LONGEST_UNREVISED_MS = 150_000
 KEPT_MS = 600_000  # of the ledger, beyond what windows need: series are anchored on it
 CACHED_VIEWS = 64
@@ -49,6 +51,7 @@ class Reporter:
     ) -> None:
         self.back_ms = now_ms  # when the base last began to run: no deadline counts from before
         self._due = np.zeros(len(deployment.stations), bool)
+        self._steering = steering
         self._siting = steering.siting
         self._usage = steering.usage
         self._deployment = deployment
@@ -128,8 +131,7 @@ class Reporter:
                     ready.append(window)
                     continue
                 span, stations = (window.start_ms, window.end_ms), set(asks.tolist())
-                if left_ms < LAST_ASKS_SHARE * self._deployment.settings.deadline_ms:
-                    stations.update(self._partners_to_wake(window, asks))
+                stations.update(self._partners_to_wake(window, asks, left_ms))
                 needs.setdefault(span, set()).update(stations)
                 pressing.setdefault(span, set()).update(self._not_kept_back(window, stations))
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
@@ -178,13 +180,16 @@ class Reporter:
         unexcused = ~was_cut_off[gaps.left] & ~was_cut_off[gaps.right]
         return stations & {*gaps.left[unexcused].tolist(), *gaps.right[unexcused].tolist()}
 
-    def _partners_to_wake(self, window: Window, asks: np.ndarray) -> list[int]:
+    def _partners_to_wake(self, window: Window, asks: np.ndarray, left_ms: int) -> list[int]:
         """Those that may be needed once these answer, when there would be no time left to ask them."""
-        if window.gaps is None:
+        trip_ms, deadline_ms = self._steering.mesh.trip_ms, self._deployment.settings.deadline_ms
+        if window.gaps is None or left_ms >= max(LAST_ASKS_SHARE * deadline_ms, DORMANT_TRIPS * trip_ms):
             return []
         left, right, view = window.gaps.left, window.gaps.right, self._view(window)
         partners = np.union1d(left[np.isin(right, asks)], right[np.isin(left, asks)])
-        partners = partners[view.unheard[partners] & ~self._reach.away[partners]]
+        partners = np.setdiff1d(partners[view.askable[partners] & ~self._reach.away[partners]], asks)
+        if left_ms >= LAST_TRIPS * trip_ms or len(partners) > MOST_PARTNERS_WOKEN:
+            partners = partners[view.unheard[partners]]
         return partners.tolist() if len(partners) <= MOST_PARTNERS_WOKEN else []
 
     def _to_ask(self, now_ms: int, window: Window) -> np.ndarray:
@@ -254,7 +259,8 @@ class Reporter:
         else:
             never_spoke = wanted & self._due & (self._reach.heard_ms < window.end_ms)
             was_cut_off = self._reach.cut_off_ms >= self._excused_from_ms(window)
-            choices = [was_cut_off, never_spoke, troubled | self._reach.absent, wanted]
+            was_absent = self._reach.absent | (self._reach.absent_ms >= window.start_ms)
+            choices = [was_cut_off, never_spoke, troubled | was_absent, wanted]
         named = window.gaps.name([hopeless, *choices])
         if named is None:
             return None

@@ -27,7 +27,7 @@ class Rollout:
             station: Hello(node, placed, surveyed, tuple(map(tuple, heard)))
             for station, (node, placed, surveyed, heard) in store.state("hellos") or ()
         }
-        self.round_ms: int = saved.get("round_ms", Cadence.of(deployment.settings).tick_ms)
+        self.round_ms: int = saved.get("round_ms", Cadence.of(deployment.settings).short_round_ms)
         self.slots: list[int] = saved.get("slots", [])
         self.station_of = {slot: station for station, slot in enumerate(self.slots)}
         self.parent: list[int] = saved.get("parent", [NO_PARENT] * size)

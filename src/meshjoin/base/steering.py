@@ -24,7 +24,7 @@ from meshjoin.planner.admission import safe_round_ms
 from meshjoin.planner.bounds import ship_all
 from meshjoin.planner.demand import expected_demands, with_bounds
 from meshjoin.planner.energy import QUIET_BITS, Traffic, full_bits, tree_mj
-from meshjoin.planner.mesh import DOUBTFUL, Mesh, route
+from meshjoin.planner.mesh import DOUBTFUL, Mesh, route, sums_to_root
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import Situation, place
 from meshjoin.planner.rounds import collect_ms, is_harsh
@@ -33,6 +33,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.query.join import Join
 from meshjoin.query.model import Query
 from meshjoin.wire.band import NOTHING
+from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Hello
 
 MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the reason
@@ -67,6 +68,11 @@ class Steering:
     @property
     def collect_ms(self) -> int:
         return self._pacing.collect_ms
+
+    @property
+    def behind_failures(self) -> np.ndarray:
+        """By station: whether its planned route passes a node that has failed."""
+        return sums_to_root(np.array(self.rollout.parent), self.reach.doubted.astype(int)) > 0
 
     @property
     def _queries(self) -> list[Query]:
@@ -178,10 +184,15 @@ class Steering:
         return True
 
     def _place(self, now_ms: int) -> None:
-        if self.strategy.is_baseline or is_harsh(self._deployment.settings.radio):
+        settings, round_ms = self._deployment.settings, round_with_sites(self.mesh, self._queries, 0)
+        if (
+            self.strategy.is_baseline
+            or is_harsh(settings.radio)
+            or round_ms < Cadence.of(settings).short_round_ms
+        ):
             return
         situation = Situation(
-            round_with_sites(self.mesh, self._queries, 0),
+            round_ms,
             partial(time_for_sites_ms, self.mesh, self._queries),
             self.strategy.shape,
             list(self.siting.cells.values()),
