@@ -25,8 +25,9 @@ def windows(from_s, until_s, rows):
     return [(start_s, rows) for start_s in range(from_s, until_s, 30)]
 
 
-def test_submitting_a_running_query_again_changes_nothing(mesh):
-    assert mesh.base.desk.submit(305_000, FLASH_FLOOD).admitted
+@pytest.mark.parametrize("ending", ["", ";\n"])
+def test_submitting_a_running_query_again_changes_nothing(mesh, ending):
+    assert mesh.base.desk.submit(305_000, FLASH_FLOOD + ending).admitted
     assert len(mesh.archive.queries()) == 1
     assert rows_by_window(mesh) == windows(270, 840, rows=9)
 

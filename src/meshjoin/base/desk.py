@@ -3,6 +3,7 @@ and see the state of the mesh. Answers are plain data. A change is durable befor
 """
 
 from collections.abc import Callable
+from string import whitespace
 from typing import Any
 
 from meshjoin.base.catalogue import Catalogue, Entry
@@ -14,6 +15,8 @@ from meshjoin.deployment import Deployment
 from meshjoin.planner.rounds import longest_round_ms
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name
+
+AROUND_A_STATEMENT = whitespace + ";"
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -41,7 +44,7 @@ class Desk:
         record = self._record(sql, now_ms if submitted_ms is None else submitted_ms)
         known = catalogue.latest(record.name)
         running = known if known and known.admitted and known.dropped_ms is None else None
-        if running and running.sql.strip() == sql.strip():
+        if running and running.sql.strip(AROUND_A_STATEMENT) == sql.strip(AROUND_A_STATEMENT):
             return Decision(running.name, True, None, running.warning)
         if running and not replace:
             return Decision(

@@ -25,7 +25,7 @@ T = TypeVar("T")
 FOLLOW_EVERY_S = 0.1
 STATUS_KEPT_S = 1.0
 PLAN_KEPT_S = 10.0
-PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of the base's time
+PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of the interpreter
 STALLED_AFTER_S = 30.0  # the base's clock also stands still while it plans, but never this long
 
 
@@ -63,7 +63,7 @@ class Backend:
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
-        self._planning = threading.Lock()
+        self._previewing = threading.Lock()
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:
@@ -92,7 +92,9 @@ class Backend:
         )
 
     def preview(self, sql: str) -> schemas.Explanation:
-        return self._work_out(lambda base, now_ms: base.desk.begin_preview(now_ms, sql))
+        """One at a time, like explanations, to leave the loop its share of the interpreter."""
+        with self._previewing:
+            return self._work_out(lambda base, now_ms: base.desk.begin_preview(now_ms, sql))
 
     def change(self, function: Callable[[Base, int], T]) -> T:
         """Changes queries on the base's loop. Whoever reads them next sees the change."""
@@ -110,10 +112,9 @@ class Backend:
         return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
 
     def _work_out(self, begin: Callable[[Base, int], Unfinished]) -> schemas.Explanation:
-        """Begun on the base's loop, and finished here. One at a time, to leave the loop its share."""
-        with self._planning:
-            finish = self.host.call(begin)
-            return schemas.Explanation.of(finish())
+        """Begun on the base's loop, and finished here."""
+        finish = self.host.call(begin)
+        return schemas.Explanation.of(finish())
 
     def _read_queries(self) -> list[schemas.Query]:
         records = self.archive.queries()

@@ -5,6 +5,7 @@ base's loop empties each time the medium polls it, and waits for the result. Req
 ride on the answer to that poll.
 """
 
+import sys
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
@@ -20,6 +21,10 @@ from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment, Table
 from meshjoin.scenario.model import Fault
 
 T = TypeVar("T")
+
+# The base's loop lets go of the interpreter at every array and datagram. While a service computes, it then
+# waits this long to get it back: by default, 5 ms each time.
+THREAD_SWITCH_S = 0.0001
 
 Request = tuple[int, str, tuple[Any, ...]]
 """A ticket, what is asked of the emulator, and its arguments."""
@@ -125,6 +130,7 @@ class BaseHandle:
         return future.result()
 
     def start(self, service: Service) -> None:
+        sys.setswitchinterval(THREAD_SWITCH_S)
         threading.Thread(target=self._serve, args=[service], daemon=True).start()
 
     def run_calls(self, base: Any) -> None:
