@@ -3,6 +3,10 @@
 One entry for each key decision: the problem and how it showed, what was tried, what failed, and why one
 option was chosen. Figures belong to the commits that the entries name; docs/benchmarks.md has the present ones.
 
+Some figures are from scenarios that came with the Flood Authority's requirements, and are not in this repository.
+`tarrow` is the main one, much like the preset `storm`; `creek` and `valley` are small meshes. The *referee* is
+the checker that came with them, written apart from `meshjoin verify`.
+
 | the engine | |
 |---|---|
 | [first-end-to-end.md](first-end-to-end.md) | the version that later ones are measured against |
@@ -26,3 +30,4 @@ option was chosen. Figures belong to the commits that the entries name; docs/ben
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
+| [store.md](store.md) | a store that grows all season |

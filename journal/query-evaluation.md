@@ -28,4 +28,4 @@ cost at these sizes is the number of calls. Random queries are checked against D
 - DISTINCT over 934,150 rows of two columns took 0.83 s with `np.unique(axis=0)`, and 0.014 s with each row
   packed into one integer. Rows too wide to pack fall back to `lexsort`.
 - Pairs are found by testing all of them, in blocks. A spatial index was not tried: it would serve only
-  `ST_DWithin`, and 16 ms a query at four times the brief's size does not call for one.
+  `ST_DWithin`, and 16 ms a query at four times the basin's size does not call for one.
