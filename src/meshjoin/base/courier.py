@@ -80,7 +80,14 @@ class Courier:
 
     @property
     def has_air_to_spare(self) -> bool:
-        return sum(sent.bits for sent in self._awaited().values()) < BACKGROUND_AIR_MS * self._bits_per_ms / 2
+        return (
+            sum(sent.bits for sent in self._awaited().values()) < self._background_ms * self._bits_per_ms / 2
+        )
+
+    @property
+    def _background_ms(self) -> int:
+        """Where a trip is slow, more has to be on its way for the air to be used at all."""
+        return min(max(BACKGROUND_AIR_MS, self._steering.mesh.trip_ms // 2), 2 * BACKGROUND_AIR_MS)
 
     def is_asking(self, now_ms: int) -> bool:
         return now_ms < self._air_free_ms or any(sent.order.ask for sent in self._sent.values())
@@ -239,7 +246,7 @@ class Courier:
             ),
         ):
             wish, first_hop = wishes[station], routes[station][0]
-            air_ms = LIVE_AIR_MS if station in urgent or (wish.ping and urgent) else BACKGROUND_AIR_MS
+            air_ms = LIVE_AIR_MS if station in urgent or (wish.ping and urgent) else self._background_ms
             if (
                 load.total() > air_ms * self._bits_per_ms
                 or load[first_hop] > self._relay_bits

@@ -37,6 +37,7 @@ LONGEST_SHARE = 3  # of the shortest time that a rally takes, for one that has t
 GAP_SHARE = 2  # of that time, between rallies: one that is called into a busy mesh only makes it busier
 IDLE_GAP_MS = 60_000  # or this, if no window waits for it
 LAST_CHANCE_SHARE = 2.0  # of that time: so near a deadline, routes that keep failing are given up
+ENOUGH_MISSED = 2  # a node that has missed so many is no reason for another
 LONGEST_CALL_MS = 120_000  # of readings
 
 
@@ -102,6 +103,7 @@ class Rallies:
             self._call(now_ms, self._ask(needs, absent, muster), absent, census=False)
         elif deadline_ms and self._is_last_chance(now_ms, deadline_ms):
             is_failing = ((muster.setbacks >= 2) | reach.absent) & ~reach.likely_down
+            is_failing &= reach.missed_rallies < ENOUGH_MISSED
             failing = [station for station in wanted if is_failing[station]]
             if failing:
                 self._last_chance_ms = deadline_ms

@@ -59,6 +59,7 @@ class Reach:
         self.is_hushed = False  # it has so many answers coming that those who owe one are left alone
         self.absent = np.zeros(size, bool)  # it has not answered a rally, nor been heard since
         self.absent_ms = np.full(size, -1)  # of the latest rally that it missed
+        self.missed_rallies = np.zeros(size, int)  # since it was last heard
         self.certain_ms = 0  # before this, those that have missed a rally may yet answer it
         self.returned_ms = -1  # when a node beside others that are written off was last heard again
         self.poor_links: set[tuple[int, int]] = set()  # that keep failing between living nodes
@@ -124,7 +125,7 @@ class Reach:
         ):
             self.returned_ms = now_ms
         self.heard_ms[station] = now_ms
-        self.called[station] = False
+        self.called[station], self.missed_rallies[station] = False, 0
         if now_ms < self.certain_ms:  # it may only have been slow to answer the rally
             self.cut_off_ms[station] = self._cut_off_before_ms[station]
         if self.doubted[station] or self.absent[station]:
@@ -166,6 +167,7 @@ class Reach:
         missed = called & must_answer
         self.absent |= called & bool(certain_ms)
         self.absent_ms[missed & self.absent] = called_ms
+        self.missed_rallies += missed & self.absent
         if certain_ms and called_ms >= self._round_end_ms and missed.any():
             self._missed_rally |= missed
             self._cut_off_before_ms = self.cut_off_ms.copy()

@@ -22,7 +22,7 @@ CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 NO_PARENT = -1
 TRIP_FRAMES = 10
-TRIP_FRAMES_PER_HOP = 3
+TRIP_WAIT_MS = 100  # at each hop, for company
 
 
 class Mesh:
@@ -91,7 +91,7 @@ class Mesh:
     @cached_property
     def trip_ms(self) -> int:
         """For a short question to the farthest station, and its answer."""
-        return (TRIP_FRAMES + TRIP_FRAMES_PER_HOP * self.deepest) * self.hop_ms
+        return (TRIP_FRAMES + 2 * self.deepest) * self.hop_ms + TRIP_WAIT_MS * self.deepest
 
     @cached_property
     def distances(self) -> np.ndarray:
