@@ -255,7 +255,7 @@ class Courier:
             ):
                 continue
             probing_ms -= away[station] * _probe_ms(routes[station])
-            owed = self._rollout.take_order(now_ms, station, with_duty)
+            owed = self._rollout.take_order(now_ms, station, with_duty, bool(wish.ask))
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
                 bits[station] = self._packer.bits(order, now_ms) + self.asks.answer_bits(station, order.ask)

@@ -52,9 +52,7 @@ class Rallies:
         neighbours.schedule.caution_ms = from_ms, until_ms
         self._called_ms = self._answered_ms = self._late_ms = -NEVER
         self._takes_ms = 0
-        self._listed = np.zeros(
-            steering.mesh.size, bool
-        )  # those that have to answer, whatever they heard before
+        self._was_census = False
         self._last_chance_ms = 0  # the deadline that has had one
         self.is_under_way = False
         self.begin_round()
@@ -132,10 +130,10 @@ class Rallies:
 
     def _count(self, certain_ms: int | None) -> None:
         """An absent node that was not called by name answers only if it missed the rally before. It may
-        not have, if its answer was lost then. So its silence counts only while the area stays shut."""
+        not have, if its answer was lost then. So an area that is opening is still owed a census."""
         reach, was_absent = self._reach, self._absent
-        is_opening = not self._listed.all() and reach.is_opening(was_absent)
-        reach.count_absent(self._called_ms, certain_ms, self._listed | (not is_opening))
+        is_opening = not self._was_census and reach.is_opening(was_absent)
+        reach.count_absent(self._called_ms, certain_ms)
         self.is_under_way = False
         self.begin_round()
         self._absent |= was_absent & is_opening
@@ -163,10 +161,11 @@ class Rallies:
         since_s = now_ms // 1000 if census else self._neighbours.rally_s
         self._neighbours.rally(now_ms, Call(ask, slots, since_s))
         self._store.put_state("caution", self._neighbours.schedule.caution_ms)
-        self._listed = np.isin(np.arange(len(reach.absent)), list(stations)) | census
-        reach.called = reach.absent | self._listed
+        listed = np.isin(np.arange(len(reach.absent)), list(stations)) | census
+        reach.called = reach.absent | listed
         reach.called[BASE] = False
-        reach.is_hushed = (self._listed & ~reach.absent).sum() > MANY_ANSWERS
+        reach.is_hushed = (listed & ~reach.absent).sum() > MANY_ANSWERS
+        self._was_census = census
         self._called_ms, self._takes_ms, self.is_under_way = now_ms, self._shortest_ms(), True
 
 

@@ -20,6 +20,7 @@ from scipy.sparse.csgraph import connected_components
 from meshjoin.base.muster import Muster
 from meshjoin.deployment import BASE
 from meshjoin.node.link import TRIES
+from meshjoin.node.ports import NEVER
 from meshjoin.planner.energy import carried_by
 from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths, sums_to_root
 
@@ -36,6 +37,7 @@ OVERLAP_MS = 2_000  # for news of a failure to arrive
 FEW_AWAY = 2  # within two hops
 OPENED_BY_NODES = 2
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it
+JUST_RETURNED_MS = 15_000
 LATELY_MS = 90_000
 BURST_BAN_MS = 3_000
 FIRST_RECHECK_MS = 240_000  # a node that is down and that nothing waits for is tried ever more rarely
@@ -61,7 +63,6 @@ class Reach:
         self.absent_ms = np.full(size, -1)  # of the latest rally that it missed
         self.missed_rallies = np.zeros(size, int)  # since it was last heard
         self.certain_ms = 0  # before this, those that have missed a rally may yet answer it
-        self.returned_ms = -1  # when a node beside others that are written off was last heard again
         self.poor_links: set[tuple[int, int]] = set()  # that keep failing between living nodes
         self._mesh = mesh
         self._bursty = mesh.deployment.settings.radio.loss_burst_ms > 0
@@ -69,6 +70,7 @@ class Reach:
         self._evidence = np.zeros(size)
         self._down_since_ms: dict[int, int] = {}
         self._is_suspect = np.zeros(size, bool)  # it has failed a good link since it was last heard
+        self._returned_ms = np.full(size, -NEVER)  # when it was heard again, after it had been written off
         self._strikes = np.zeros(size)  # failures since it was last heard
         self._cut_off_before_ms = self.cut_off_ms.copy()  # the latest rally was counted
         self._tried_ms = np.zeros(size, int)
@@ -100,6 +102,12 @@ class Reach:
         return set(np.flatnonzero((self.cut_off_ms > self.heard_ms) & self.away).tolist())
 
     @property
+    def is_changing(self) -> bool:
+        """Whether a node has come back in this round, beside others that are still absent."""
+        mesh = self._mesh
+        return bool(self.absent[mesh.dst[(self._returned_ms >= self._round_end_ms)[mesh.src]]].any())
+
+    @property
     def likely_down(self) -> np.ndarray:
         """Those that have failed a good link in this round, or any link if they were down before."""
         was_down = np.isin(np.arange(len(self._evidence)), self.down)
@@ -119,11 +127,8 @@ class Reach:
         self._failed_ms.clear()
 
     def heard(self, now_ms: int, station: int) -> None:
-        if (
-            self.cut_off_ms[station] > self.heard_ms[station]
-            and self.absent[self._mesh.neighbours[station]].any()
-        ):
-            self.returned_ms = now_ms
+        if self.cut_off_ms[station] > self.heard_ms[station]:
+            self._returned_ms[station] = now_ms
         self.heard_ms[station] = now_ms
         self.called[station], self.missed_rallies[station] = False, 0
         if now_ms < self.certain_ms:  # it may only have been slow to answer the rally
@@ -160,15 +165,19 @@ class Reach:
             self._evidence[station] += min(most, evidence)
             self._tried_ms[station] = now_ms
 
-    def count_absent(self, called_ms: int, certain_ms: int | None, must_answer: np.ndarray) -> None:
+    def count_absent(self, called_ms: int, certain_ms: int | None) -> None:
         """The rally is over. Silence means something only if the air has emptied: then `certain_ms` is when
-        even an answer that had to go a long way round would have come."""
-        called, self.called = self.called, np.zeros_like(self.called)
-        missed = called & must_answer
-        self.absent |= called & bool(certain_ms)
-        self.absent_ms[missed & self.absent] = called_ms
-        self.missed_rallies += missed & self.absent
-        if certain_ms and called_ms >= self._round_end_ms and missed.any():
+        even an answer that had to go a long way round would have come. And it proves nothing in an area whose
+        neighbours have just come back, as the rest have probably done so too."""
+        missed, self.called = self.called, np.zeros_like(self.called)
+        if not certain_ms:
+            return
+        self.absent |= missed
+        self.absent_ms[missed], self.missed_rallies[missed] = called_ms, self.missed_rallies[missed] + 1
+        mesh, area = self._mesh, self._areas(missed)
+        has_returned = self._returned_ms > called_ms - JUST_RETURNED_MS
+        missed &= ~np.isin(area, area[mesh.dst[has_returned[mesh.src]]])
+        if called_ms >= self._round_end_ms and missed.any():
             self._missed_rally |= missed
             self._cut_off_before_ms = self.cut_off_ms.copy()
             self._tried_ms[missed], self.certain_ms, self._out_of_reach = called_ms, certain_ms, None
@@ -195,11 +204,7 @@ class Reach:
         """Of those, the ones that border the part of the mesh in which these stations lie."""
         mesh = self._mesh
         beyond = self._unreached((self._no_transit() | self._proved_down())[mesh.src] | self._failed(now_ms))
-        inside = beyond[mesh.src] & beyond[mesh.dst]
-        links = coo_matrix(
-            (np.ones(inside.sum()), (mesh.src[inside], mesh.dst[inside])), (mesh.size, mesh.size)
-        )
-        part = connected_components(links, directed=False)[1]
+        part = self._areas(beyond)
         return self.in_the_way() & set(mesh.src[np.isin(part, part[stranded])[mesh.dst]].tolist())
 
     def worth_a_ping(self, now_ms: int) -> set[int]:
@@ -253,6 +258,15 @@ class Reach:
         self._failed_ms = {
             link: ms for link, ms in self._failed_ms.items() if link[1] not in stale or ms > alive_ms
         }
+
+    def _areas(self, stations: np.ndarray) -> np.ndarray:
+        """A number for each station, shared by those of the mask that hang together."""
+        mesh = self._mesh
+        inside = stations[mesh.src] & stations[mesh.dst]
+        links = coo_matrix(
+            (np.ones(inside.sum()), (mesh.src[inside], mesh.dst[inside])), (mesh.size, mesh.size)
+        )
+        return connected_components(links, directed=False)[1]
 
     def _no_transit(self) -> np.ndarray:
         barred = self.absent.copy()

@@ -82,8 +82,7 @@ class Repair:
         left_ms = (deadline_ms or 0) - muster.next_end_ms
         reach, trip_ms = self._steering.reach, self._steering.mesh.trip_ms
         needed_ms = max(PUT_OFF_SHARE * self._short_round_ms, PUT_OFF_TRIPS * trip_ms)
-        is_changing = reach.returned_ms >= muster.end_ms
-        return reach.written_off if left_ms >= needed_ms and not is_changing else set()
+        return reach.written_off if left_ms >= needed_ms and not reach.is_changing else set()
 
     def _spare_needs(self, now_ms: int) -> Needs:
         """The rest of the live windows' needs, and those of older ones."""

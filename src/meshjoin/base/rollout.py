@@ -42,6 +42,7 @@ class Rollout:
             station: (0, b"") for station in saved.get("on_duty", ())
         }
         self.uninstalled: set[int] = set()
+        self.unplaced: set[int] = set()  # they have said so, and have not used a slot since
         self._places_due = set(saved.get("places_due", ()))
         self._slots_due = set(self._places_due)  # those of them that may not know their slot
         self._rebooted = set(
@@ -148,8 +149,10 @@ class Rollout:
         if order.duty:
             self._next_part[station] = min(order.duty.number, self._next_part.get(station, order.duty.number))
 
-    def take_order(self, now_ms: int, station: int, with_duty: bool) -> Order:
-        """All that this station is owed, but only one part of a duty."""
+    def take_order(self, now_ms: int, station: int, with_duty: bool, with_ask: bool) -> Order:
+        """All that this station is owed, but only one part of a duty. An ask is no use without a slot."""
+        if with_ask and station in self.unplaced:
+            self.repeat_place(station)
         place = watch = duty = None
         if station in self._places_due and self.parent[station] != NO_PARENT:
             place = Place(self.address(station, self.parent[station]))
