@@ -38,7 +38,19 @@ season's worst would take over 60% of that time. 900 nodes that all send take 32
 | rounds as long as the present weather allows | 7 of 150 | 10.9 s (the worst snapshot) | 33 |
 | rounds as long as the worst weather allows | 9 of 250 | 21.8 s (that, and half of the other sources) | 12 |
 
-They also stay short if one source's long round may not fit one answer, which made case 1,008 late at 8.5 s.
+**Case 1,008** was late at only 8.5 s. We first blamed rounds too large for one answer, kept those short, and saw it
+pass. It came back at `4e263c0`, when its rounds were 1,400 bits and an answer could hold 3,200. A trace showed that
+there was air enough, and that repair wasted it:
+
+- Rain set in, and nine quiet sources were told to send everything and asked for the last round. The base expected
+  answers as large as their last claims, 25 bits, so it waited 3 s, and asked again, twice. Each was 1,400 bits.
+- Each answer came in two pieces, as a piece holds 128 values. The first was taken for the whole, and the round was
+  asked for once more while the second was on its way.
+
+The copies filled the road for 25 s. With the first fault mended by hand, the window came after 44 s of its 60. What
+the planner can do is to keep rounds short wherever a long one would come in pieces, which also lose their anchors.
+That takes more than two values a second. Among the 45 admitted air cases of seed 1, the four longest delays (p99) went
+from 55, 49, 48 and 46 s to 46, 41, 40 and 39. The price is twice the frames from such sources in calm weather.
 
 The limit is 21 s in every 30. It cannot be sharp, since history does not show noise: at 21.8 s a noisy case
 was late, and at 25.4 s a smooth one had reported within 16 s.

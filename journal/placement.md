@@ -48,7 +48,7 @@ Instead the base takes a *look*: five rounds behind bands, with the sites still 
 source surges, every 25 rounds during a burst, and every 180 otherwise. A path therefore grows some six
 minutes after a burst begins, and spills to the base until then.
 
-**No flapping.** A site must look 2% better to be taken, and 12% worse to be left. The gap is lopsided because
+**No flapping.** A site had to look 2% better to be taken (now 5%: see below), and 12% worse to be left. The gap is lopsided because
 the model flattered the base: at 6% each way `auto` stayed there at a point where it lost 17%.
 
 **Closing early.** With 48 sources that sample twice as fast, `auto` lost up to 49% to a forced shape. We took
@@ -111,6 +111,30 @@ every round was half forgiven by the short rounds between its own. And `auto` ch
 burst twice, to the site and again when asked for, so that two windows of a 2,400 bit/s storm were never completed.
 A first site now also waits until some size has been measured.
 
-**Still wrong.** Two layouts that the model prices alike can measure 7% apart in a run of 30 rounds, so the 10%
-holds with little room. The forecast leaves out orders and enrolments, 7% of the energy next to the base. A
-replacement layout counts as serving before its duties have arrived, so a slow rollout can end in a retreat.
+**The miss that was noise, and two that were not.** At `4e263c0` the middle point of the 200 m join gave 90 for `auto`
+and 82 for a centroid. We suspected the wider search for the tree. But the hottest node was a site, the same in both
+runs, and the tree had made one move in half an hour. With the map and readings fixed and only the radio's luck changed,
+16 runs of each gave 85.0 and 83.6, with standard deviations of 3.6 and 3.1. Seeds 2 and 3, though, had real faults:
+
+| where | cause | change | before | after |
+|---|---|---|---|---|
+| 200 m, selectivity 0.01, seed 2 | Each cell's matches were taken from history, and no battery news comes with a site's claims. The road's two lanes drew 0.31 and 0.46 mW, while the accounts had them level | the base weighs what each cell sends | 130 | 115 |
+| 200 m, 32+96, seed 3 | A shorter round was tried only if *no* layout was in time. One poor cell just was, so four good ones in short rounds were dropped unpriced, and a window was late | it is tried if the best layout is late, or is running. A late layout is also tried with no spare hops | 265 | 183 |
+
+Smaller changes came with them. Cells are cut to hear alike, partners included: 3% off the modelled objective over 18
+maps, from 17% better to 9% worse. Routes with no spare hops were on average 7% quicker and 24% dearer there, and
+sometimes slower, so they are only one more candidate. History counted as a whole round of measurement, which made the
+base look cheap for ten minutes, so that `auto` moved late and for next to nothing. It now counts as a fifth, and a site
+must look 5% better, not 2%. The tree also knows what each node spends as a site. Those last were measured only together,
+and did not stand out from the noise.
+
+**Where the path wins.** A window of a minute cannot be halved by a shorter round. If its stored operand outgrows a node,
+only a path can hold it, and has the least total energy. The sweep now has that axis. We tried 20 such points for one where
+it also has clearly the best objective, and found none.
+
+**Still wrong.** The 10% has no room to spare, and a better plan cannot give it any. Where a site is best, `auto` and a
+forced centroid lay out the same sites: over 16 runs at each of five points their means were within 4%. But one run of
+30 rounds varies by 3 to 8%, since the objective is mostly one node's retries, and `auto` is held against the luckier of
+two. Of 36 single runs of the smallest points, 3 missed. The forecast leaves out orders and enrolments, 7% of the
+energy next to the base. A replacement layout counts as serving before its duties have arrived, so a slow rollout can end
+in a retreat.

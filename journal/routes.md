@@ -37,3 +37,9 @@ Patchy's seed 3 stayed near 400 days under all of them, and then cloudburst fell
 own (`bdf6d7f`), made without measuring it: a node's first gauge reading was taken to correct the accounts, so its
 start-up counted as wear. That one idle node then held all of the soft maximum, and nothing else was balanced. With the
 change undone they last 505 and 485 days. Capping the heat of idle nodes as well gained nothing (483 against 484).
+
+**Why filter-only outlasts `auto` on cloudburst** (541 days against 485, on seed 1). It is not the tree. A ten-minute
+window ends with one batch of up to 50 asks, and all its answers come back through one neighbour of the base, the
+cheapest at that moment. The accounts charged it up to 347 mJ for one batch, where a neighbour's whole run takes about
+400. That node then rests, and holds all of the soft maximum. Capping the heat of nodes that relay nothing gave 503 days
+against 500 over four seeds, so it was left out again. A heavy batch has to be split between the neighbours.
