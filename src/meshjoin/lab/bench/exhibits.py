@@ -9,7 +9,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
 PANEL_INCHES = (4.2, 3.1)
-MOST_PANELS_ACROSS = 4
+MOST_PANELS_ACROSS = 5
 COLOURS = ("#000000", "#999999", "#0072b2", "#d55e00", "#009e73", "#cc79a7")  # safe for the colour-blind
 MARKERS = "osv^DP"
 

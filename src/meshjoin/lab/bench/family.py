@@ -41,7 +41,7 @@ AXES = {
     "gauges + probes": {f"{n}+{3 * n}": Point(gauges=n, probes=3 * n) for n in (4, 8, 16, 32)},
     "metres to the base": {str(m): Point(distance_m=m) for m in (200, 800, 1800, 3000)},
     "RAM bytes, for a 1,280-byte operand": {str(b): replace(BULKY, ram_bytes=b) for b in (4608, 5120, 32768)},
-    "times as many readings, in a minute's window on 4 KB": {
+    "times the readings, in 60 s on 4 KB": {
         str(times): replace(CRAMPED, times_faster=times) for times in (2, 4, 6)
     },
     "weather": {"storm": Point(selectivity=None)},
