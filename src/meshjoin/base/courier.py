@@ -74,6 +74,7 @@ class Courier:
         self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
+        self.setbacks = np.zeros(steering.mesh.size, int)  # since its last answer: one for none, two for a dead end
         self._probed_ms = np.zeros(steering.mesh.size, int)
         self._issued_ms = 0
         self._air_free_ms = 0
@@ -99,10 +100,11 @@ class Courier:
             if now_ms >= sent.expires_ms + LONGEST_EXTRA_WAIT_MS * (sent.route[0] in flowing):
                 del self._sent[station]
                 muster.swallowed[sent.route] |= sent.order.wants_reply
-                muster.setbacks[station] += sent.order.wants_reply
+                self.setbacks[station] += sent.order.wants_reply
 
     def answered(self, now_ms: int, station: int, by_its_route: bool) -> None:
         """`by_its_route` is false for an answer that took a detour."""
+        self.setbacks[station] = 0
         if station in self._sent and self._sent[station].order.wants_reply:
             sent = self._sent.pop(station)
             self._reply_ms[sent.route[0]] = now_ms
@@ -112,7 +114,7 @@ class Courier:
     def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
         """Nothing that was to go through this station has got there. True if any was sent in this round."""
         behind = {target: sent for target, sent in self._sent.items() if station in sent.route}
-        muster.setbacks[list(behind)] += 2
+        self.setbacks[list(behind)] += 2
         for target in behind:
             self._rollout.repeat(target, self._sent.pop(target).order)
         return any(sent.issued_ms >= muster.end_ms for sent in behind.values())

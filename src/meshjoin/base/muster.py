@@ -14,7 +14,6 @@ class Muster:
         self.claimed = np.zeros(len(due), bool)  # spoke with a claim, as only a source with a watch does
         self.by_tree = np.zeros(len(due), bool)  # its claim came up the planned tree
         self.asked = np.zeros(len(due), bool)
-        self.setbacks = np.zeros(len(due), int)  # of asks for it: one for no answer, two for a dead end
         self.swallowed = np.zeros(len(due), bool)  # on the route of an ask that was never answered
         self.answered = np.zeros(len(due), bool)
         self.bits = np.zeros(len(due))

@@ -37,6 +37,8 @@ OVERLAP_MS = 2_000  # for news of a failure to arrive
 FEW_AWAY = 2  # within two hops
 OPENED_BY_NODES = 2
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it
+RALLY_IN_DOUBT = 8  # once so many that missed it have been heard, it is the rally that failed
+STRIKES_TO_BAR = 3
 JUST_RETURNED_MS = 15_000
 LATELY_MS = 90_000
 BURST_BAN_MS = 3_000
@@ -46,6 +48,7 @@ UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
 BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
 UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
 SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
+ABSENT_HOPS = 3.0  # or through one that missed a rally which is in doubt
 DOUBTED_HOPS = 60.0  # or through one that has failed someone, times the square of how often
 LIKELY_DOWN_HOPS = 2_000.0  # or that has failed a good link: more than any other way costs
 
@@ -71,6 +74,7 @@ class Reach:
         self._down_since_ms: dict[int, int] = {}
         self._is_suspect = np.zeros(size, bool)  # it has failed a good link since it was last heard
         self._returned_ms = np.full(size, -NEVER)  # when it was heard again, after it had been written off
+        self._found_absent = 0  # nodes that missed the latest rally, and have been heard since
         self._strikes = np.zeros(size)  # failures since it was last heard
         self._cut_off_before_ms = self.cut_off_ms.copy()  # the latest rally was counted
         self._tried_ms = np.zeros(size, int)
@@ -133,6 +137,7 @@ class Reach:
         self.called[station], self.missed_rallies[station] = False, 0
         if now_ms < self.certain_ms:  # it may only have been slow to answer the rally
             self.cut_off_ms[station] = self._cut_off_before_ms[station]
+        self._found_absent += bool(self.absent[station]) and station not in self._down_since_ms
         if self.doubted[station] or self.absent[station]:
             self.doubted[station] = self.absent[station] = self._missed_rally[station] = False
             self._is_suspect[station] = False
@@ -170,6 +175,7 @@ class Reach:
         even an answer that had to go a long way round would have come. And it proves nothing in an area whose
         neighbours have just come back, as the rest have probably done so too."""
         missed, self.called = self.called, np.zeros_like(self.called)
+        self._found_absent = 0
         if not certain_ms:
             return
         self.absent |= missed
@@ -212,7 +218,7 @@ class Reach:
         is_open = self.out_of_reach(now_ms) < self._round_end_ms
         return {
             station
-            for station in np.flatnonzero(self.away & is_open).tolist()
+            for station in np.flatnonzero((self.doubted | self._no_transit()) & is_open).tolist()
             for tried_ms, since_ms in [(self._tried_ms[station], self._down_since_ms.get(station))]
             if since_ms is None or now_ms - tried_ms > max(FIRST_RECHECK_MS, tried_ms - since_ms)
         }
@@ -238,7 +244,7 @@ class Reach:
         risk = (
             risk + BESIDE_FAILURE_HOPS * np.maximum(failed_nearby - 0.5, 0) + UNSEEN_HOPS * silent.any()
         ) * ~alive
-        risk += SWALLOWED_HOPS * muster.swallowed
+        risk += SWALLOWED_HOPS * muster.swallowed + ABSENT_HOPS * self.absent
         cost = cost + risk[mesh.src] * mesh.tries
         cost += DOUBTED_HOPS * self._strikes[mesh.src] ** 2 + LIKELY_DOWN_HOPS * self._is_suspect[mesh.src]
         closed = self._no_transit()[mesh.src] | (self._proved_down() | self.left_alone)[mesh.dst]
@@ -269,8 +275,9 @@ class Reach:
         return connected_components(links, directed=False)[1]
 
     def _no_transit(self) -> np.ndarray:
-        barred = self.absent.copy()
+        barred = self.absent & (self._found_absent < RALLY_IN_DOUBT)
         barred[self.down] = True
+        barred |= self._strikes >= STRIKES_TO_BAR
         return barred
 
     def _proved_down(self) -> np.ndarray:

@@ -54,7 +54,7 @@ class Repair:
         deadline_ms, round_in_ms = self._reporter.next_deadline_ms(), muster.next_end_ms - now_ms
         put_off = self._put_off(deadline_ms, muster)
         urgent = _without(self._urgent_needs, put_off)
-        rallies.while_repairing(now_ms, muster, urgent, deadline_ms)
+        rallies.while_repairing(now_ms, muster, urgent, deadline_ms, courier.setbacks)
         air_is_wanted = muster.collecting or round_in_ms < CLEAR_AIR_MS
         is_starved = now_ms - self._caught_up_ms > STARVED_MS
         if air_is_wanted and not (urgent or is_starved):

@@ -44,6 +44,10 @@ GROPING_GAP_MS = 3_000
 LONGEST_GROPING = 4  # times that gap is doubled, while a node has no word from the base
 FAILURES_LAST_MS = 70_000
 SECOND_CHANCE_MS = 2_500  # unless it is the only way on
+WORKING_TRIES = 4  # a link that needs more may not work the other way at all, and is worth a long way round
+HIGHEST_LINK_COST = 600
+FAILED_TRIES = 16  # what a poor link that has failed is taken to need
+FADING = 0.7  # at each rally
 TRIES_WEIGHT = 0.3
 TRIES_BY_CHANCE = 0.5
 POOR_LINK = QUALITY_STEPS * 11 // 16
@@ -66,7 +70,7 @@ class _Way(IntEnum):
 @dataclass(slots=True)
 class _Neighbour:
     surveyed: int = 0
-    route_beacons: int = 0
+    signs: float = 0  # route beacons and acknowledgements. They fade, or in time any link would look good
     cost: int = NO_ROUTE
     blocked_until_ms: int = 0
     tries: float = 1.0  # that frames to it have lately taken. Sixteen beacons one way may flatter a link
@@ -76,17 +80,16 @@ class _Neighbour:
 
     @property
     def heard(self) -> int:
-        """Out of QUALITY_STEPS. Without the survey, route beacons give a cautious guess."""
-        return (
-            min(self.surveyed, QUALITY_STEPS) or min(self.route_beacons, ROUTE_BEACONS) * QUALITY_STEPS // 4
-        )
+        """Out of QUALITY_STEPS. Without the survey, other signs of it give a cautious guess."""
+        return min(self.surveyed, QUALITY_STEPS) or int(min(self.signs, ROUTE_BEACONS) * QUALITY_STEPS / 4)
 
     @property
     def cost_through(self) -> int:
         if self.cost == NO_ROUTE:
             return NO_ROUTE
         tries = max(QUALITY_STEPS**2 / max(1, self.heard) ** 2, self.tries - TRIES_BY_CHANCE)
-        return min(NO_ROUTE - 100, self.cost + int(PERFECT_LINK_COST * tries))
+        tries = max(tries, tries**3 / WORKING_TRIES**2)
+        return min(NO_ROUTE - 100, self.cost + min(int(PERFECT_LINK_COST * tries), HIGHEST_LINK_COST))
 
 
 class Neighbours:
@@ -158,7 +161,7 @@ class Neighbours:
         if beacon.survey:
             neighbour.surveyed += 1
             return False
-        neighbour.route_beacons += 1
+        neighbour.signs = min(neighbour.signs + 1, 2 * ROUTE_BEACONS)
         if beacon.cost != NO_ROUTE and beacon.rally_s > self.rally_s and self._node != BASE:
             self._join_rally(beacon.rally_s, beacon.call)
             self.cost = NO_ROUTE
@@ -183,6 +186,7 @@ class Neighbours:
         neighbour.has_failed_twice = now_ms < neighbour.blocked_until_ms or is_dead_end
         neighbour.is_dead_end = is_dead_end
         if not is_dead_end:
+            neighbour.tries = FAILED_TRIES if self.is_poor(node) else neighbour.tries
             self._failures = 1 + self._failures * (now_ms < self._failed_ms + FAILURES_LAST_MS)
             self._failed_ms = now_ms
         neighbour.blocked_until_ms, neighbour.was_nearer = now_ms + BLOCK_MS, False
@@ -193,6 +197,7 @@ class Neighbours:
     def on_acknowledged(self, node: int, tries: int) -> None:
         if neighbour := self._table.get(node):
             neighbour.tries += TRIES_WEIGHT * (tries - neighbour.tries)
+            neighbour.signs = min(neighbour.signs + 1 / tries, 2 * ROUTE_BEACONS)
             neighbour.blocked_until_ms *= neighbour.is_dead_end
 
     def is_blocked(self, now_ms: int, node: int) -> bool:
@@ -266,6 +271,7 @@ class Neighbours:
         for known in self._table.values():
             known.was_nearer = known.was_nearer if known.cost == NO_ROUTE else known.cost < self.cost
             known.cost, known.blocked_until_ms = NO_ROUTE, 0
+            known.tries, known.signs = known.tries * FADING, known.signs * FADING
 
     def _keep_call(self, call: Call | None) -> None:
         """With no room for its slots, it is as if they had not been heard."""
