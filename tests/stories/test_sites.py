@@ -6,6 +6,7 @@ import pytest
 
 from meshjoin.deployment import Hardware
 from meshjoin.node.site import batch_bytes
+from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import ROUTED, STORED, Leg
 from tests.stories.mesh import WETTER, Mesh, complete, deployment_of
 
@@ -105,3 +106,19 @@ def test_a_sensor_that_crashes_as_a_join_site_loses_no_row_and_is_named_only_for
     mesh.keeps_every_promise()
     assert mesh.story_of(480) == [complete(rows)]
     assert mesh.story_of(510) in ([complete(rows)], [(rows, {victim: "hole"})])
+
+
+def test_a_sites_claim_that_cannot_be_read_settles_nothing():
+    mesh = cluster("path").run_to(479)
+    intake = mesh.base._intake
+    decode, spoilt = intake._decode, []
+
+    def spoil_the_first(station, *arguments):
+        if not spoilt:
+            spoilt.append(station)
+            raise Malformed("for the test")
+        return decode(station, *arguments)
+
+    intake._decode = spoil_the_first
+    mesh.keeps_every_promise()
+    assert spoilt and mesh.base.steering.siting.sited

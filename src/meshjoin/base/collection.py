@@ -4,6 +4,8 @@ Asking for a claim that is only slow wastes air, and waiting for one that is los
 So the base waits longer the more sources are silent, and not at all for those behind a known failure.
 """
 
+from collections import deque
+
 from meshjoin.base.muster import Muster
 from meshjoin.base.steering import Steering
 from meshjoin.node.roll import Roll
@@ -21,7 +23,8 @@ LAST_HOP_MS = 1_500  # for what the relays send when they give up waiting
 SLOWEST_SHARE = 0.65  # of the time to the deadline, for a round that is known to be slow
 LONGEST_SHARE = 0.45  # of that time, for any other. The rest is for repair
 CHEAP_TO_ASK = 64  # so few silent sources are waited for...
-SHORTEST_SHARE = 0.22  # ...for only this much of it
+SHORTEST_SHARE = 0.22  # ...for only this much of it, or until the slowest of the last rounds had come
+TIMED_ROUNDS = 8
 
 
 class Collection:
@@ -34,9 +37,11 @@ class Collection:
         self._unasked_ms = 0  # of the last bundle that was no reply
         self._expected_ms = self._time_left_ms = 0
         self._has_insisted = False
+        self._took_ms: deque[int] = deque([0], maxlen=TIMED_ROUNDS)
 
-    def begin(self, end_ms: int, time_left_ms: int) -> None:
+    def begin(self, end_ms: int, time_left_ms: int, before: Muster) -> None:
         """`time_left_ms` is from the round's end to the earliest deadline of its windows."""
+        self._took_ms.append(before.took_ms)
         self._roll.begin(end_ms)
         self._expected_ms = int(SLOW_ROUND * self._steering.collect_ms) + self._cadence.patience_ms(FEW_HOPS)
         self._time_left_ms, self._has_insisted = time_left_ms, False
@@ -59,7 +64,7 @@ class Collection:
         roll_ms, sites_ms = self._wait_for_children(now_ms), siting.awaited_ms(muster.end_ms, reach.doubted)
         silent = muster.due & ~muster.spoke & ~reach.away
         count = int(silent.sum())
-        if waited_ms >= max(self._longest_ms(muster, count), sites_ms + 3 * QUIET_MS) or not (
+        if waited_ms >= max(self._longest_ms(muster, count, sites_ms > 0), sites_ms + 3 * QUIET_MS) or not (
             count or sites_ms
         ):
             return True
@@ -87,10 +92,11 @@ class Collection:
             self._has_insisted = True
         return (patience_ms + roll.grace_ms) * bool(roll.awaited)
 
-    def _longest_ms(self, muster: Muster, silent: int) -> float:
-        if self._cadence.is_bursty and silent <= min(CHEAP_TO_ASK, muster.due.sum() / 4):
-            return SHORTEST_SHARE * self._time_left_ms  # the last few may take as long again as all the rest
-        return max(
-            (SHORTEST_SHARE if silent <= CHEAP_TO_ASK else LONGEST_SHARE) * self._time_left_ms,
-            min(self._expected_ms, SLOWEST_SHARE * min(self._time_left_ms, muster.round_ms)),
-        )
+    def _longest_ms(self, muster: Muster, silent: int, has_sites: bool) -> float:
+        left_ms = self._time_left_ms
+        wait_ms = LONGEST_SHARE * left_ms
+        if silent <= CHEAP_TO_ASK and not has_sites:
+            if self._cadence.is_bursty and silent <= muster.due.sum() / 4:
+                return SHORTEST_SHARE * left_ms  # the last few may take as long again as all the rest
+            wait_ms = min(wait_ms, max(SHORTEST_SHARE * left_ms, max(self._took_ms) + LAST_HOP_MS))
+        return max(wait_ms, min(self._expected_ms, SLOWEST_SHARE * min(left_ms, muster.round_ms)))

@@ -74,7 +74,9 @@ class Courier:
         self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
-        self.setbacks = np.zeros(steering.mesh.size, int)  # since its last answer: one for none, two for a dead end
+        self.setbacks = np.zeros(
+            steering.mesh.size, int
+        )  # since its last answer: one for none, two for a dead end
         self._probed_ms = np.zeros(steering.mesh.size, int)
         self._issued_ms = 0
         self._air_free_ms = 0

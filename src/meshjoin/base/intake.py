@@ -127,11 +127,12 @@ class Intake:
             )
 
     def _take_sifted(self, now_ms: int, station: int, claim: Claim) -> None:
-        span = self._steering.siting.record(now_ms, claim, station) if claim.topic.leg == Leg.SIFTED else None
+        span = self._steering.siting.span_of(claim.topic) if claim.topic.leg == Leg.SIFTED else None
         if span:
             self._ledger.add_readings(
                 station, self._decode(station, claim.series, *span) if claim.series else []
             )
+            self._steering.siting.record(now_ms, claim, station)
 
     def _decode(
         self, station: int, coded: Series, start_ms: int, end_ms: int, before: Sequence[Reading] = ()

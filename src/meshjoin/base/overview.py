@@ -60,7 +60,7 @@ def _states(now_ms: int, steering: Steering) -> list[str]:
     watching = np.array([band is not None for band in rollout.bands])
     feeding = [source for cell in steering.siting.cells.values() for side in cell.sources for source in side]
     states = {
-        "unreachable": reach.out_of_reach(now_ms) >= 0,
+        "unreachable": reach.verdicts >= 0,
         "doubted": reach.doubted,
         "sending": watching & (steering.outlook.seen_ms > now_ms - 2 * rollout.round_ms),
         "quiet": watching,

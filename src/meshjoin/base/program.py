@@ -145,7 +145,10 @@ class Base:
     def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
         self._collection.on_bundle(now_ms, src, bundle)
         for fact in bundle.facts:
-            self._intake.take(now_ms, fact, self._muster, bundle.lane)
+            try:
+                self._intake.take(now_ms, fact, self._muster, bundle.lane)
+            except Malformed:  # the other facts are other nodes' words
+                self._link.rejected_frames += 1
         if bundle.lane == Lane.DETOUR:
             self._rallies.note_answer(now_ms, bundle)
         self._repair.note_news()
@@ -204,9 +207,9 @@ class Base:
         left_ms = min(
             3 * round_ms // 2, *(time_left_ms(self._deployment.settings, queries, ms) for ms in rounds_ms)
         )
+        self._collection.begin(end_ms, left_ms, self._muster)
         self._muster = Muster(end_ms, round_ms, due & listening)
         self._muster.collecting = listening
-        self._collection.begin(end_ms, left_ms)
         self._rallies.begin_round()
         steering.reach.begin_round(end_ms)
         steering.siting.begin_round(end_ms, steering.reach.doubted)

@@ -83,7 +83,9 @@ class Rallies:
             lost = np.flatnonzero(muster.due & ~muster.spoke & self._steering.behind_failures)
             self._call(now_ms, _latest_round(muster), lost.tolist(), census=True)
 
-    def while_repairing(self, now_ms: int, muster: Muster, needs: Needs, deadline_ms: int | None, setbacks: np.ndarray) -> None:
+    def while_repairing(
+        self, now_ms: int, muster: Muster, needs: Needs, deadline_ms: int | None, setbacks: np.ndarray
+    ) -> None:
         """`deadline_ms` is that of the most urgent window that has no report yet."""
         if self._is_busy(now_ms):
             return
@@ -100,7 +102,9 @@ class Rallies:
         elif is_first and len(absent) >= MANY_ABSENT:
             self._call(now_ms, self._ask(needs, absent, muster), absent, census=False)
         elif deadline_ms and self._is_last_chance(now_ms, deadline_ms):
-            is_failing = ((setbacks >= (1 if self._cadence.is_bursty else 2)) | reach.absent) & ~reach.likely_down
+            is_failing = (
+                (setbacks >= (1 if self._cadence.is_bursty else 2)) | reach.absent
+            ) & ~reach.likely_down
             is_failing &= reach.missed_rallies < ENOUGH_MISSED
             failing = [station for station in wanted if is_failing[station]]
             if failing:
@@ -115,7 +119,11 @@ class Rallies:
 
     def _is_last_chance(self, now_ms: int, deadline_ms: int) -> bool:
         takes_ms = self._shortest_ms()
-        is_time = takes_ms / 2 < deadline_ms - now_ms < LAST_CHANCE_SHARE * max(takes_ms, self._steering.mesh.trip_ms)
+        is_time = (
+            takes_ms / 2
+            < deadline_ms - now_ms
+            < LAST_CHANCE_SHARE * max(takes_ms, self._steering.mesh.trip_ms)
+        )
         return is_time and deadline_ms != self._last_chance_ms
 
     def _is_busy(self, now_ms: int) -> bool:

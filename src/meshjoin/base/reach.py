@@ -59,6 +59,7 @@ class Reach:
         self.heard_ms = np.full(size, -1)
         self.troubled_ms = np.full(size, -1)  # the latest sign that it was down or cut off
         self.cut_off_ms = np.full(size, -1)  # the end of the latest round that proved it so
+        self.verdicts = np.full(size, -1)  # what `out_of_reach` last found, for those who must only look
         self.doubted = np.zeros(size, bool)  # it has failed someone, and has not been heard since
         self.called = np.zeros(size, bool)  # the rally that is under way awaits its answer
         self.is_hushed = False  # it has so many answers coming that those who owe one are left alone
@@ -199,7 +200,7 @@ class Reach:
     def out_of_reach(self, now_ms: int) -> np.ndarray:
         """By station: the end of the latest round that found it out of reach, if it still seems so."""
         if self._out_of_reach is None:
-            self._out_of_reach = self._find_out_of_reach(now_ms)
+            self.verdicts = self._out_of_reach = self._find_out_of_reach(now_ms)
         return self._out_of_reach
 
     def in_the_way(self) -> set[int]:

@@ -67,7 +67,7 @@ class Reporter:
                 report,
                 revised_ms=now_ms,
             )
-            for report in store.open_reports(now_ms - HORIZON_MS)
+            for report in store.open_reports(min(now_ms, store.last_reported_ms()) - HORIZON_MS - KEPT_MS)
         ]
         self._views: dict[tuple[int, int], View] = {}
         self.ledger = Ledger(deployment, store, self._floor_ms(now_ms))

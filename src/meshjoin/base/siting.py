@@ -25,7 +25,7 @@ from meshjoin.planner.duties import duties_of
 from meshjoin.planner.operands import SIFTED_CLAIM_BITS, Cell, traffic_of
 from meshjoin.query.join import Join
 from meshjoin.wire.duty import encode_duty
-from meshjoin.wire.messages import Claim
+from meshjoin.wire.messages import Claim, Topic
 
 KEPT_MS = 900_000  # after this, a window that is still open is settled from the sources' logs instead
 REPLACE_ROUNDS = 8  # how often the places of joins are reconsidered
@@ -166,18 +166,21 @@ class Siting:
             not {*c.holders, *c.toward_site.values()}.isdisjoint(stations) for c in self.cells.values()
         )
 
-    def record(self, now_ms: int, claim: Claim, station: int) -> tuple[int, int] | None:
-        """Returns the span that the claim's readings are from, or None if the cell is unknown."""
-        topic = claim.topic
+    def span_of(self, topic: Topic) -> tuple[int, int] | None:
+        """That a sifted claim's readings are from, or None if the cell is unknown."""
         cell = self.cells.get(topic.cell) or self._retired.get(topic.cell)
-        span = cell.timing.span(topic.end_ms) if cell else None
-        if cell and span:
-            self._took_ms[topic.end_ms] = now_ms - topic.end_ms
-            series_bits = claim.series.length if claim.series else 0
-            self._sent_bits[topic.cell, topic.end_ms] += SIFTED_CLAIM_BITS + series_bits
-            nobody = np.zeros((2, len(self._deployment.stations)), bool)
-            self._sifted.setdefault((topic.cell, topic.end_ms), (cell, nobody))[1][topic.side, station] = True
-        return span
+        return cell.timing.span(topic.end_ms) if cell else None
+
+    def record(self, now_ms: int, claim: Claim, station: int) -> None:
+        """This settles the source's pairs, so its readings must be in the ledger by now."""
+        topic = claim.topic
+        cell = self.cells.get(topic.cell) or self._retired[topic.cell]
+        self._took_ms[topic.end_ms] = now_ms - topic.end_ms
+        self._sent_bits[topic.cell, topic.end_ms] += SIFTED_CLAIM_BITS + (
+            claim.series.length if claim.series else 0
+        )
+        nobody = np.zeros((2, len(self._deployment.stations)), bool)
+        self._sifted.setdefault((topic.cell, topic.end_ms), (cell, nobody))[1][topic.side, station] = True
 
     def latest_round_ms(self, join: Join, end_ms: int) -> int:
         """Sites keep to their own rounds, even while the rest of the mesh speaks at every tick."""

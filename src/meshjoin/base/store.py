@@ -135,6 +135,12 @@ class Store:
             "SELECT max(window_start) FROM reports WHERE query_id = ?", [query_id]
         ).fetchone()[0]
 
+    def last_reported_ms(self) -> int:
+        row = self._db.execute(
+            "SELECT reported_at FROM reports WHERE report = ?", [self.last_report]
+        ).fetchone()
+        return row[0] if row else 0
+
     def open_reports(self, since_ms: int) -> list[Report]:
         """The latest revision of each recent window, where more may follow."""
         # No window is reported before it ends, so the search can start from the last report before that.
