@@ -109,16 +109,17 @@ def test_a_sensor_that_crashes_as_a_join_site_loses_no_row_and_is_named_only_for
 
 
 def test_a_sites_claim_that_cannot_be_read_settles_nothing():
-    mesh = cluster("path").run_to(479)
+    mesh = cluster("path").run_to(359)
     intake = mesh.base._intake
     decode, spoilt = intake._decode, []
 
     def spoil_the_first(station, *arguments):
-        if not spoilt:
+        if station == WET_PROBE and not spoilt:
             spoilt.append(station)
             raise Malformed("for the test")
         return decode(station, *arguments)
 
     intake._decode = spoil_the_first
+    mesh.run_until(lambda: spoilt)
+    assert mesh.base.steering.siting.sited
     mesh.keeps_every_promise()
-    assert spoilt and mesh.base.steering.siting.sited

@@ -111,7 +111,8 @@ class Courier:
             sent = self._sent.pop(station)
             self._reply_ms[sent.route[0]] = now_ms
             for hop in sent.route if by_its_route else ():
-                self._reach.heard(now_ms, hop)
+                if not self._reach.doubted[hop]:  # the answer may be to an earlier ask, by another route
+                    self._reach.heard(now_ms, hop)
 
     def broken(self, now_ms: int, station: int, muster: Muster) -> bool:
         """Nothing that was to go through this station has got there. True if any was sent in this round."""
