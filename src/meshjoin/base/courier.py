@@ -14,6 +14,7 @@ from meshjoin.base.asks import Asks
 from meshjoin.base.ledger import Ledger
 from meshjoin.base.muster import Muster
 from meshjoin.base.parcels import Dispatches, Packer
+from meshjoin.base.probing import Probing
 from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.node.pools import Budget
@@ -35,10 +36,6 @@ BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
 BUSY_BATCH_GAP_MS = 2_500
 FEW_SOURCES = 30
-PROBING_MS = 8_000  # of the base's air, for tries at nodes that have not been answering...
-PROBING_IN_A_CROWD_MS = 2_000  # ...or this, while live windows wait for nodes that have
-FAILED_TRIES_MS = 250
-WITHIN_EARSHOT_HOPS = 3
 HURRIED_FRAMES = 2
 ORDER_BITS = 35  # with its share of the route
 DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
@@ -77,7 +74,7 @@ class Courier:
         self.setbacks = np.zeros(
             steering.mesh.size, int
         )  # since its last answer: one for none, two for a dead end
-        self._probed_ms = np.zeros(steering.mesh.size, int)
+        self._probing = Probing(steering.mesh.size)
         self._issued_ms = 0
         self._air_free_ms = 0
 
@@ -168,7 +165,6 @@ class Courier:
                 order, routes[station], bits[station], issued_ms, expires_ms, station in urgent
             )
             muster.asked[station] |= bool(order.ask)
-            self._probed_ms[station] = now_ms
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits, hurry)
 
@@ -235,8 +231,7 @@ class Courier:
             load[sent.route[0]] += int(sent.bits)
         with_duty, away = not urgent, self._reach.away  # duties are bulky
         has_better_use = any(spans and not away[station] for station, spans in urgent.items())
-        probing_ms: float = PROBING_IN_A_CROWD_MS if has_better_use else PROBING_MS
-        probing_ms -= sum(_probe_ms(sent.route) for station, sent in self._awaited().items() if away[station])
+        self._probing.refill(now_ms, has_better_use)
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits
@@ -246,7 +241,7 @@ class Courier:
                 s not in urgent,
                 not wishes[s].ping,
                 not wishes[s].ask,
-                away[s] and self._probed_ms[s],
+                away[s] and self._probing.last_ms[s],
                 routes[s],
             ),
         ):
@@ -256,10 +251,11 @@ class Courier:
                 load.total() > air_ms * self._bits_per_ms
                 or load[first_hop] > self._relay_bits
                 or first_hop in draining
-                or (away[station] and probing_ms <= 0)
+                or (away[station] and not self._probing.has_air)
             ):
                 continue
-            probing_ms -= away[station] * _probe_ms(routes[station])
+            if away[station]:
+                self._probing.spend(now_ms, station, len(routes[station]))
             owed = self._rollout.take_order(now_ms, station, with_duty, bool(wish.ask))
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
@@ -312,8 +308,3 @@ class Courier:
         self._steering.batteries.charge(
             now_ms, down_mj + tree_mj(mesh, parent, Traffic(0 * bits, replies), is_round=False)
         )
-
-
-def _probe_ms(route: list[int]) -> float:
-    """What a try that fails takes of the base's air."""
-    return FAILED_TRIES_MS * min(1, WITHIN_EARSHOT_HOPS / len(route)) ** 3

@@ -12,6 +12,7 @@ from collections.abc import Collection
 import numpy as np
 
 from meshjoin.base.muster import Muster
+from meshjoin.base.reach import ENOUGH_MISSED
 from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
@@ -26,7 +27,7 @@ from meshjoin.wire.slots import covering
 NEWLY_SILENT_SOURCES = 8
 NEWLY_DOUBTED_NODES = 6
 MANY_ABSENT = 24  # with fewer, it is cheaper to try each
-FEW_CALLED = 30  # so few may as well send all their readings, and spare a second ask
+FEW_CALLED = 80  # so few may as well send all their readings, and spare a second ask
 MANY_ANSWERS = 100  # while so many are on their way, asking along routes too would only hold them up
 BEACON_BITS = 72  # besides the slots that it calls
 FIRST_ANSWER_MS = 1_500
@@ -37,7 +38,6 @@ LONGEST_SHARE = 3  # of the shortest time that a rally takes, for one that has t
 GAP_SHARE = 2  # of that time, between rallies: one that is called into a busy mesh only makes it busier
 IDLE_GAP_MS = 60_000  # or this, if no window waits for it
 LAST_CHANCE_SHARE = 2.0  # of that time: so near a deadline, routes that keep failing are given up
-ENOUGH_MISSED = 2  # a node that has missed so many is no reason for another
 LONGEST_CALL_MS = 120_000  # of readings
 
 
@@ -98,7 +98,8 @@ class Rallies:
         is_first = self._called_ms < muster.end_ms and not muster.collecting
         if (is_spreading and wanted) or (may_reopen and reach.is_opening(self._absent)):
             unheard = [station for station in wanted if reach.heard_ms[station] < muster.end_ms]
-            self._call(now_ms, self._ask(needs, unheard, muster), unheard, census=True)
+            called = wanted if len(wanted) <= MANY_ANSWERS else unheard
+            self._call(now_ms, self._ask(needs, called, muster), called, census=True)
         elif is_first and len(absent) >= MANY_ABSENT:
             self._call(now_ms, self._ask(needs, absent, muster), absent, census=False)
         elif deadline_ms and self._is_last_chance(now_ms, deadline_ms):
@@ -158,7 +159,10 @@ class Rallies:
         if not stations:
             return latest
         starts_ms = [min(span.start_ms for span in needs[station]) for station in stations]
-        start_ms = max(np.quantile(starts_ms, 0.25, method="lower"), latest.end_ms - LONGEST_CALL_MS)
+        start_ms = max(
+            np.quantile(starts_ms, 0.25 * (len(stations) > FEW_CALLED), method="lower"),
+            latest.end_ms - LONGEST_CALL_MS,
+        )
         start_ms = min(int(start_ms) // tick_ms * tick_ms, latest.end_ms - tick_ms)
         return Ask(start_ms, latest.end_ms, exact=len(stations) <= FEW_CALLED)
 

@@ -38,7 +38,8 @@ FEW_AWAY = 2  # within two hops
 OPENED_BY_NODES = 2
 VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still lacks it
 RALLY_IN_DOUBT = 8  # once so many that missed it have been heard, it is the rally that failed
-STRIKES_TO_BAR = 3
+STRIKES_TO_BAR = 3  # failures, after which no route passes through a node
+ENOUGH_MISSED = 2  # rallies, after which nothing is done just in case a node should answer
 JUST_RETURNED_MS = 15_000
 LATELY_MS = 90_000
 BURST_BAN_MS = 3_000
@@ -299,10 +300,8 @@ class Reach:
     def _find_out_of_reach(self, now_ms: int) -> np.ndarray:
         mesh = self._mesh
         # A link that neither end found in the survey is no working route, so it need not be tried first.
-        hopeless = (mesh.tries >= 1 / DOUBTFUL**2) & self.away[mesh.dst]
-        cut_off = self._unreached(
-            self._proved_down()[mesh.dst] | hopeless | (self._failed(now_ms) & (not self._bursty))
-        )
+        hopeless = (mesh.tries >= 1 / DOUBTFUL**2) | (self._failed(now_ms) & (not self._bursty))
+        cut_off = self._unreached(self._proved_down()[mesh.dst] | (hopeless & self.away[mesh.dst]))
         cut_off &= self.heard_ms <= max(
             [*self._failed_ms.values(), *self._tried_ms[self._missed_rally], self._round_end_ms]
         )

@@ -12,6 +12,7 @@ import numpy as np
 from meshjoin.base.catalogue import Catalogue, Entry
 from meshjoin.base.ledger import Ledger, Span
 from meshjoin.base.proof import Cause, Gaps, View, find_gaps
+from meshjoin.base.reach import ENOUGH_MISSED
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Report, Store
 from meshjoin.deployment import Deployment
@@ -186,7 +187,8 @@ class Reporter:
         if window.gaps is None or left_ms >= max(LAST_ASKS_SHARE * deadline_ms, DORMANT_TRIPS * trip_ms):
             return []
         left, right, view = window.gaps.left, window.gaps.right, self._view(window)
-        partners = np.union1d(left[np.isin(right, asks)], right[np.isin(left, asks)])
+        hoped_for = asks[self._reach.missed_rallies[asks] < ENOUGH_MISSED]
+        partners = np.union1d(left[np.isin(right, hoped_for)], right[np.isin(left, hoped_for)])
         partners = np.setdiff1d(partners[view.askable[partners] & ~self._reach.away[partners]], asks)
         if left_ms >= LAST_TRIPS * trip_ms or len(partners) > MOST_PARTNERS_WOKEN:
             partners = partners[view.unheard[partners]]
