@@ -5,7 +5,7 @@ from meshjoin.base.muster import Muster
 from meshjoin.base.steering import Steering
 from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.energy import full_bits
-from meshjoin.wire.band import contains
+from meshjoin.wire.band import NOTHING, contains
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Ask
 
@@ -48,7 +48,8 @@ class Asks:
     def answer_bits(self, station: int, ask: Ask | None) -> float:
         if ask is None:
             return 0
-        if not ask.exact and ask.end_ms - ask.start_ms <= self._rollout.round_ms:
+        is_round = ask.end_ms - ask.start_ms <= self._rollout.round_ms
+        if is_round and not ask.exact and self._rollout.bands[station] != NOTHING:
             return max(CLAIM_BITS, self._steering.sent_bits[station])
         tick_bits = max(
             self._density * self._tick_bits[station],

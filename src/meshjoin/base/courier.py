@@ -146,7 +146,7 @@ class Courier:
             station: route(parent, station)[-2::-1] for station in wishes if parent[station] != NO_PARENT
         }
         wishes = {station: wishes[station] for station in routes}
-        orders, bits = self._choose(now_ms, wishes, routes, urgent)
+        orders, bits = self._choose(now_ms, wishes, routes, urgent, muster)
         if not orders:
             return []
         packet_bits = (
@@ -222,7 +222,12 @@ class Courier:
         return {station: sent for station, sent in self._sent.items() if sent.order.wants_reply}
 
     def _choose(
-        self, now_ms: int, wishes: dict[int, Order], routes: dict[int, list[int]], urgent: Needs
+        self,
+        now_ms: int,
+        wishes: dict[int, Order],
+        routes: dict[int, list[int]],
+        urgent: Needs,
+        muster: Muster,
     ) -> tuple[dict[int, Order], np.ndarray]:
         """As many orders as the air and the relays' queues will take, and each one's bits, both ways."""
         orders: dict[int, Order] = {}
@@ -231,7 +236,7 @@ class Courier:
             load[sent.route[0]] += int(sent.bits)
         with_duty, away = not urgent, self._reach.away  # duties are bulky
         has_better_use = any(spans and not away[station] for station, spans in urgent.items())
-        self._probing.refill(now_ms, has_better_use)
+        self._probing.refill(now_ms, has_better_use or muster.collecting)
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits

@@ -23,7 +23,7 @@ class Probing:
         return self._saved_ms > 0
 
     def refill(self, now_ms: int, is_crowded: bool) -> None:
-        """The air `is_crowded` while live windows wait for nodes that do answer."""
+        """The air `is_crowded` while a round comes in, or live windows wait for nodes that do answer."""
         share, burst_ms = (CROWDED_SHARE, CROWDED_BURST_MS) if is_crowded else (FREE_SHARE, FREE_BURST_MS)
         self._saved_ms = min(self._saved_ms + share * (now_ms - self._refilled_ms), burst_ms)
         self._refilled_ms = now_ms

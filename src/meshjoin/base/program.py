@@ -167,7 +167,7 @@ class Base:
         self._muster.next_end_ms = self._schedule.next_end_ms(now_ms, steering.rollout.round_ms)
         muster = self._muster
         if muster.collecting:
-            self._rallies.while_collecting(now_ms, muster)
+            self._rallies.while_collecting(now_ms, muster, self._repair.urgent_needs)
             self._collect(now_ms)
             if muster.collecting and not reporter.waiting:
                 return True

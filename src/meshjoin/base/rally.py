@@ -77,11 +77,17 @@ class Rallies:
         reach = self._reach
         self._newly_silent = muster.silent & ~reach.away & (reach.heard_ms >= muster.end_ms - muster.round_ms)
 
-    def while_collecting(self, now_ms: int, muster: Muster) -> None:
-        """Most claims that have yet to come are only on their way. Those behind a failure are lost."""
+    def while_collecting(self, now_ms: int, muster: Muster, needs: Needs) -> None:
+        """Most claims that have yet to come are only on their way. Those behind a failure are lost, and so
+        may be the answers that earlier windows wait for."""
         if not self._is_busy(now_ms) and self.newly_failed >= NEWLY_DOUBTED_NODES:
-            lost = np.flatnonzero(muster.due & ~muster.spoke & self._steering.behind_failures)
-            self._call(now_ms, _latest_round(muster), lost.tolist(), census=True)
+            lost = np.flatnonzero(muster.due & ~muster.spoke & self._steering.behind_failures).tolist()
+            wanted = [
+                station for station, spans in needs.items() if spans and not self._reach.absent[station]
+            ]
+            ask = self._ask(needs, wanted, muster)
+            ask = ask._replace(exact=ask.exact and len({*lost, *wanted}) <= 2 * FEW_CALLED)
+            self._call(now_ms, ask, {*lost, *wanted}, census=True)
 
     def while_repairing(
         self, now_ms: int, muster: Muster, needs: Needs, deadline_ms: int | None, setbacks: np.ndarray

@@ -49,7 +49,8 @@ UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
 BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
 UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
 SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
-ABSENT_HOPS = 3.0  # or through one that missed a rally which is in doubt
+FAILED_LINK_HOPS = 500.0
+ABSENT_HOPS = 40.0  # or through one that missed a rally which is in doubt
 DOUBTED_HOPS = 60.0  # or through one that has failed someone, times the square of how often
 LIKELY_DOWN_HOPS = 2_000.0  # or that has failed a good link: more than any other way costs
 
@@ -250,7 +251,9 @@ class Reach:
         cost = cost + risk[mesh.src] * mesh.tries
         cost += DOUBTED_HOPS * self._strikes[mesh.src] ** 2 + LIKELY_DOWN_HOPS * self._is_suspect[mesh.src]
         closed = self._no_transit()[mesh.src] | (self._proved_down() | self.left_alone)[mesh.dst]
-        cost[closed | self._failed(now_ms)] = np.inf
+        failed = self._failed(now_ms)
+        cost[failed] += FAILED_LINK_HOPS  # if its far end has been heard since, it may be the only way on
+        cost[closed | (failed & self.away[mesh.dst])] = np.inf
         return mesh.tree(BASE, cost)[1]
 
     def _reopen_around(self, now_ms: int, station: int, is_sure: bool) -> None:

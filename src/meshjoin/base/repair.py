@@ -35,7 +35,7 @@ class Repair:
         self._short_round_ms = Cadence.of(steering.mesh.deployment.settings).short_round_ms
         self._repaired_ms = self._caught_up_ms = now_ms
         self._live_news = self._old_news = True  # since those windows were last looked at
-        self._urgent_needs: Needs = {}
+        self.urgent_needs: Needs = {}
         self._live_needs: Needs = {}
         self._old_needs: Needs = {}
 
@@ -53,7 +53,7 @@ class Repair:
         courier.expire(now_ms, muster)
         deadline_ms, round_in_ms = self._reporter.next_deadline_ms(), muster.next_end_ms - now_ms
         put_off = self._put_off(deadline_ms, muster)
-        urgent = _without(self._urgent_needs, put_off)
+        urgent = _without(self.urgent_needs, put_off)
         rallies.while_repairing(now_ms, muster, urgent, deadline_ms, courier.setbacks)
         air_is_wanted = muster.collecting or round_in_ms < CLEAR_AIR_MS
         is_starved = now_ms - self._caught_up_ms > STARVED_MS
@@ -72,7 +72,7 @@ class Repair:
         if is_gathering and not is_overdue:
             return False
         if self._live_news or is_overdue or now_ms // STALE_MS != self._repaired_ms // STALE_MS:
-            (self._urgent_needs, self._live_needs), self._live_news = self._reporter.settle(now_ms), False
+            (self.urgent_needs, self._live_needs), self._live_news = self._reporter.settle(now_ms), False
         self._repaired_ms = now_ms
         return True
 
