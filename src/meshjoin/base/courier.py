@@ -38,6 +38,7 @@ BUSY_BATCH_GAP_MS = 2_500
 FEW_SOURCES = 30
 HURRIED_FRAMES = 2
 ORDER_BITS = 35  # with its share of the route
+HELLO_BITS = 240
 DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
 HEAVY_BITS = 6_000  # so many would wear out one trunk, and be slow on it
 MANY_ORDERS = 400  # so many follow the balanced tree
@@ -204,7 +205,8 @@ class Courier:
         owed = set[int]()
         round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
         if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not is_urgent))):
-            owed = self._rollout.owed - awaited.keys() - reach.in_the_way()
+            owed = self._rollout.owed | (set() if is_urgent or round_near else self._rollout.strangers)
+            owed -= awaited.keys() | reach.in_the_way()
         wishes = dict.fromkeys(owed, Order()) | dict.fromkeys(pings, Order(ping=True))
         return wishes | {station: Order(ask=ask) for station, ask in asks.items()}
 
@@ -234,7 +236,7 @@ class Courier:
         bits, load = np.zeros(self._steering.mesh.size), Counter[int]()  # load is by first hop
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
-        with_duty, away = not urgent, self._reach.away  # duties are bulky
+        away = self._reach.away
         has_better_use = any(spans and not away[station] for station, spans in urgent.items())
         self._probing.refill(now_ms, has_better_use or muster.collecting)
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
@@ -261,10 +263,11 @@ class Courier:
                 continue
             if away[station]:
                 self._probing.spend(now_ms, station, len(routes[station]))
-            owed = self._rollout.take_order(now_ms, station, with_duty, bool(wish.ask))
+            owed = self._rollout.take_order(now_ms, station, not urgent, bool(wish.ask))
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
                 bits[station] = self._packer.bits(order, now_ms) + self.asks.answer_bits(station, order.ask)
+                bits[station] += HELLO_BITS * bool(order.place and order.place.introduce)
                 bits[station] *= DUTY_WEIGHT if order.duty else 1
                 load[first_hop] += int(bits[station])
         return orders, bits

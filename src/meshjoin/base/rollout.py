@@ -42,6 +42,7 @@ class Rollout:
             station: (0, b"") for station in saved.get("on_duty", ())
         }
         self.uninstalled: set[int] = set()
+        self.strangers: set[int] = set()  # they have been placed, and not yet been asked for their hello
         self.unplaced: set[int] = set()  # they have said so, and have not used a slot since
         self._places_due = set(saved.get("places_due", ()))
         self._slots_due = set(self._places_due)  # those of them that may not know their slot
@@ -149,20 +150,24 @@ class Rollout:
         if order.duty:
             self._next_part[station] = min(order.duty.number, self._next_part.get(station, order.duty.number))
 
-    def take_order(self, now_ms: int, station: int, with_duty: bool, with_ask: bool) -> Order:
-        """All that this station is owed, but only one part of a duty. An ask is no use without a slot."""
+    def take_order(self, now_ms: int, station: int, is_calm: bool, with_ask: bool) -> Order:
+        """All that this station is owed, but only one part of a duty. An ask is no use without a slot.
+        Duties and the hellos that the base lacks are bulky, so they wait until the air `is_calm`."""
         if with_ask and station in self.unplaced:
             self.repeat_place(station)
         place = watch = duty = None
-        if station in self._places_due and self.parent[station] != NO_PARENT:
+        is_due = station in self._places_due or (is_calm and station in self.strangers)
+        if is_due and self.parent[station] != NO_PARENT:
+            is_stranger = station not in self.hellos
             place = Place(self.address(station, self.parent[station]))
-            if station in self._slots_due or station not in self.hellos:
-                place = place._replace(slot=self.slots[station], introduce=station not in self.hellos)
+            if station in self._slots_due or is_stranger:
+                place = place._replace(slot=self.slots[station], introduce=is_stranger and is_calm)
+            (self.strangers.add if is_stranger and not is_calm else self.strangers.discard)(station)
             self._slots_due.discard(station)
         if station in self._watches_due:
             band, self.watch_sent_ms[station] = self.bands[station], now_ms
             watch = Watch(None) if band is None else Watch(band, self.round_ms, self.watches[station].serial)
-        if with_duty and station in self._next_part:
+        if is_calm and station in self._next_part:
             duty = self._take_part(station)
         self._places_due.discard(station)
         self._watches_due.discard(station)

@@ -10,6 +10,7 @@ from meshjoin.wire.cadence import Cadence
 
 SLOWER = 1.3  # than the last wave, that this one may be
 FRAMES_PER_HOP = 1.5  # at least, for a branch that has just grown
+LONGEST_GRACE_MS = 3_000
 BURSTY_FRAMES = 3
 BURSTY_FRAMES_PER_HOP = 1
 
@@ -47,7 +48,7 @@ class Roll:
     @property
     def grace_ms(self) -> int:
         """Beyond that, for children that have shown that they are alive."""
-        return self._cadence.patience_ms(self.height // 2)
+        return min(self._cadence.patience_ms(self.height // 2), LONGEST_GRACE_MS)
 
     def enrol(self, child: int, height: int | None) -> None:
         """With no height, the child has nothing to say, or is gone."""
