@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.asks import Asks
+from meshjoin.base.descent import tree_down
 from meshjoin.base.ledger import Ledger
 from meshjoin.base.muster import Muster
 from meshjoin.base.parcels import Dispatches, Packer
@@ -20,8 +21,8 @@ from meshjoin.base.steering import Steering
 from meshjoin.node.pools import Budget
 from meshjoin.node.porter import PACKET_FRAMES
 from meshjoin.node.ports import NEVER
-from meshjoin.planner.energy import Traffic, carried_by, frame_bits, tree_mj
-from meshjoin.planner.mesh import NO_PARENT, route, sums_to_root
+from meshjoin.planner.energy import Traffic, frame_bits, tree_mj
+from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.planner.rounds import TRAIN_FRAME_SHARE, air_bits_per_s
 from meshjoin.wire.messages import ISSUE_STEP_MS, Ask, Order
 
@@ -31,6 +32,7 @@ LONGEST_WAIT_MS = 18_000  # for any answer, however slow the air is thought to b
 SECOND_TRY_MS = 12_000  # this late in a round there may be no time to ask twice
 RUSH_TRIPS = 4  # nor with time for only so many trips
 RUSH_AIR_SHARE = 0.2  # of the time that is left
+LEAST_RUSH_AIR_MS = 1_000
 LIVE_AIR_MS = 14_000  # of the base's air, for the asks that are out at one time
 BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
@@ -41,10 +43,6 @@ ORDER_BITS = 35  # with its share of the route
 HELLO_BITS = 240
 DUTY_WEIGHT = 2  # each part is a packet of its own, and nobody waits for it: it had better go slowly
 HEAVY_BITS = 6_000  # so many would wear out one trunk, and be slow on it
-MANY_ORDERS = 400  # so many follow the balanced tree
-HIGHEST_PRICE = 16.0
-TRUNKS = 5
-TRUNK_SHARE = 0.4  # of the cost of a hop, for an order that only makes a packet longer
 
 
 class _Sent(NamedTuple):
@@ -72,9 +70,8 @@ class Courier:
         self._relay_bits = 8 * budget.relay_bytes / 2
         self._sent: dict[int, _Sent] = {}
         self._reply_ms: dict[int, int] = {}  # of the latest answer, by first hop
-        self.setbacks = np.zeros(
-            steering.mesh.size, int
-        )  # since its last answer: one for none, two for a dead end
+        # Since a station last answered: one for each ask that timed out, two for each that met a dead end.
+        self.setbacks = np.zeros(steering.mesh.size, int)
         self._probing = Probing(steering.mesh.size)
         self._issued_ms = 0
         self._air_free_ms = 0
@@ -129,13 +126,12 @@ class Courier:
         There is a deadline as long as some window awaits its first report.
         """
         issued_ms = now_ms // ISSUE_STEP_MS * ISSUE_STEP_MS
-        # When something has gone wrong, short packets that carry nothing else cross the mesh soonest.
-        lately_lost = list(urgent.keys() - self._reach.written_off)
-        trouble = (muster.silent | muster.asked | self._reach.away)[lately_lost].any()
-        hurry = bool(lately_lost) and (muster.collecting or bool(trouble))
         if issued_ms <= self._issued_ms:
             return []
-        asks = self._asks(now_ms, urgent, spare, deadline_ms, muster)
+        asks, hurry = (
+            self._asks(now_ms, urgent, spare, deadline_ms, muster),
+            self._should_hurry(urgent, muster),
+        )
         if not (wishes := self._wishes(now_ms, asks, bool(urgent), hurry, muster)):
             return []
         bits_back = sum(self.asks.answer_bits(station, wish.ask) for station, wish in wishes.items())
@@ -156,11 +152,8 @@ class Courier:
             else self._packet_bits
         )
         self._issued_ms = issued_ms
-        self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits.sum() / self._bits_per_ms)
         trip_ms = self._round_trip_ms(orders, routes, bits, packet_bits)
-        if urgent and deadline_ms is not None:  # leave time for another try
-            trip_ms = min(trip_ms, max(trip_ms // 3, (deadline_ms - self._air_free_ms) * 2 // 5))
-        expires_ms = min(self._air_free_ms + trip_ms, now_ms + LONGEST_WAIT_MS)
+        expires_ms = self._book_air(now_ms, bits.sum(), trip_ms, deadline_ms if urgent else None)
         for station, order in orders.items():
             self._sent[station] = _Sent(
                 order, routes[station], bits[station], issued_ms, expires_ms, station in urgent
@@ -168,6 +161,19 @@ class Courier:
             muster.asked[station] |= bool(order.ask)
         self._charge(now_ms, parent, orders, bits)
         return self._packer.pack(issued_ms, orders, routes, packet_bits, hurry)
+
+    def _should_hurry(self, urgent: Needs, muster: Muster) -> bool:
+        """When something has gone wrong, short packets that carry nothing else cross the mesh soonest."""
+        lately_lost = list(urgent.keys() - self._reach.written_off)
+        trouble = (muster.silent | muster.asked | self._reach.away)[lately_lost].any()
+        return bool(lately_lost) and (muster.collecting or bool(trouble))
+
+    def _book_air(self, now_ms: int, bits: float, trip_ms: int, deadline_ms: int | None) -> int:
+        """Returns when the answers are overdue. Before a deadline, that leaves time for another try."""
+        self._air_free_ms = max(now_ms, self._air_free_ms) + int(bits / self._bits_per_ms)
+        if deadline_ms is not None:
+            trip_ms = min(trip_ms, max(trip_ms // 3, (deadline_ms - self._air_free_ms) * 2 // 5))
+        return min(self._air_free_ms + trip_ms, now_ms + LONGEST_WAIT_MS)
 
     def _asks(
         self, now_ms: int, urgent: Needs, spare: Needs, deadline_ms: int | None, muster: Muster
@@ -190,9 +196,8 @@ class Courier:
             bits = sum(
                 self.asks.answer_bits(s, self.asks.word(s, urgent[s], True, True, muster)) for s in rushed
             )
-            in_a_rush = bits <= self._bits_per_ms * min(
-                max(left_ms * RUSH_AIR_SHARE, 1_000), BACKGROUND_AIR_MS
-            )
+            air_ms = min(max(left_ms * RUSH_AIR_SHARE, LEAST_RUSH_AIR_MS), BACKGROUND_AIR_MS)
+            in_a_rush = bits <= air_ms * self._bits_per_ms
         return {s: self.asks.word(s, spans, s in urgent, in_a_rush, muster) for s, spans in needs.items()}
 
     def _wishes(
@@ -242,15 +247,10 @@ class Courier:
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits
+        turn_ms = away * self._probing.last_ms
         for station in sorted(
             wishes,
-            key=lambda s: (
-                s not in urgent,
-                not wishes[s].ping,
-                not wishes[s].ask,
-                away[s] and self._probing.last_ms[s],
-                routes[s],
-            ),
+            key=lambda s: (s not in urgent, not wishes[s].ping, not wishes[s].ask, turn_ms[s], routes[s]),
         ):
             wish, first_hop = wishes[station], routes[station][0]
             air_ms = LIVE_AIR_MS if station in urgent or (wish.ping and urgent) else self._background_ms
@@ -274,38 +274,12 @@ class Courier:
 
     def _routes(self, now_ms: int, wishes: dict[int, Order], on_trunks: bool, muster: Muster) -> np.ndarray:
         """A tree down from the base. Where an ask has no route, pings for what bars it join `wishes`."""
-        mesh, parent = self._steering.mesh, np.array(self._rollout.parent)
-        if len(wishes) > MANY_ORDERS:
-            cost = mesh.tries * np.where(parent[mesh.dst] == mesh.src, 0.6, 1.0)
-        else:
-            # An order that fails costs far more than its retries, so poor links count for more than those.
-            cost = mesh.priced(np.minimum(self._steering.price, HIGHEST_PRICE)) * mesh.tries
-        reach, trunk = self._reach, np.zeros(mesh.size, bool)
-        tree = reach.routes(now_ms, cost, parent, muster)
-        for _ in range(TRUNKS * on_trunks):
-            if not self._share_a_trunk(cost, tree, list(wishes), trunk):
-                break
-            tree = reach.routes(now_ms, cost, parent, muster)
+        reach, tree = self._reach, tree_down(now_ms, self._steering, list(wishes), on_trunks, muster)
         stranded = [station for station, wish in wishes.items() if wish.ask and tree[station] == NO_PARENT]
         if stranded and not reach.called.any():
             for station in reach.in_the_way_of(now_ms, stranded) - self._awaited().keys():
                 wishes[station] = wishes[station] if wishes.get(station, Order()).ask else Order(ping=True)
         return tree
-
-    def _share_a_trunk(
-        self, cost: np.ndarray, tree: np.ndarray, targets: list[int], trunk: np.ndarray
-    ) -> bool:
-        """Makes the busiest route that is not a trunk yet cheap for the rest: a packet crosses it anyway."""
-        mesh = self._steering.mesh
-        below = carried_by(tree, np.isin(np.arange(mesh.size), targets))
-        open_ = [target for target in targets if not trunk[target] and tree[target] != NO_PARENT]
-        if not open_:
-            return False
-        hops = route(tree, open_[int(sums_to_root(tree, np.sqrt(below) * ~trunk)[open_].argmax())])
-        is_new = np.isin(np.arange(mesh.size), hops) & ~trunk
-        cost[is_new[mesh.dst] & (tree[mesh.dst] == mesh.src)] *= TRUNK_SHARE
-        trunk[hops] = True
-        return True
 
     def _charge(self, now_ms: int, parent: np.ndarray, orders: dict[int, Order], bits: np.ndarray) -> None:
         mesh = self._steering.mesh

@@ -12,7 +12,7 @@ from meshjoin.wire.messages import Branch, Dispatch, Order
 DISPATCH_BITS = 17
 HOP_BITS = 6
 LONG_HOP_BITS = 17  # by node id
-ORDER_BITS = 2  # that a hop takes besides, if it ends at an order
+ORDER_FLAG_BITS = 2  # that a hop takes besides, if it ends at an order
 
 Dispatches = list[tuple[int, Dispatch]]
 """Each with the node that it goes to first."""
@@ -67,7 +67,7 @@ class Packer:
     def _bits_after(self, writer: OrderWriter, order: Order) -> int:
         before_bits = writer.out.length
         writer.order(order)
-        return writer.out.length - before_bits + ORDER_BITS
+        return writer.out.length - before_bits + ORDER_FLAG_BITS
 
 
 def _with_order(branch: Branch, addresses: list[int], order: Order) -> Branch:

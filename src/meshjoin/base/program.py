@@ -23,8 +23,8 @@ from meshjoin.base.reporter import Reporter
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.node.beacons import Beacons
 from meshjoin.node.link import Link
-from meshjoin.node.neighbours import Neighbours
 from meshjoin.node.pools import Memory
 from meshjoin.node.porter import Porter
 from meshjoin.node.trust import Trust
@@ -56,7 +56,8 @@ class Base:
         self._deployment = deployment
         self._cadence = cadence = Cadence.of(deployment.settings)
         memory = Memory(RAM_BYTES)
-        self._neighbours = Neighbours(BASE, memory, cadence, Random(f"{seed}/{now_ms}"), now_ms)
+        self._beacons = Beacons(BASE, memory, cadence, Random(f"{seed}/{now_ms}"), now_ms)
+        self._neighbours = self._beacons.neighbours
         self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
         self._porter = Porter(self._link, memory, cadence, now_ms)
@@ -73,10 +74,10 @@ class Base:
         self._collection.last_frame_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = now_ms
         self._due = self._muster.due
         self._schedule = self._neighbours.schedule
-        self._rallies = Rallies(self._neighbours, steering, store)
+        self._rallies = Rallies(self._beacons, steering, store)
         self._repair = Repair(self.reporter, steering, courier, self._rallies, now_ms)
         if not steering.rollout.commissioned:
-            self._neighbours.rally(now_ms, None)
+            self._beacons.rally(now_ms, None)
 
     @property
     def rejected_frames(self) -> int:
@@ -96,7 +97,7 @@ class Base:
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
         if self._link.wake_at_ms <= now_ms:
             self._link.on_timer(now_ms)
-        if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
+        if self._beacons.wake_at_ms <= now_ms and (beacon := self._beacons.next_beacon(now_ms)):
             self._porter.send(now_ms, BROADCAST, beacon)
         if self._trust.wake_at_ms <= now_ms:
             self._trust.on_timer(now_ms)
@@ -131,12 +132,12 @@ class Base:
 
     def _rearm(self) -> None:
         self.wake_at_ms = min(
-            self._step_at_ms, self._neighbours.wake_at_ms, self._link.wake_at_ms, self._trust.wake_at_ms
+            self._step_at_ms, self._beacons.wake_at_ms, self._link.wake_at_ms, self._trust.wake_at_ms
         )
 
     def _on_message(self, now_ms: int, src: int, message: Message | None) -> None:
         if isinstance(message, Beacon):
-            self._neighbours.on_beacon(now_ms, src, message)
+            self._beacons.on_beacon(now_ms, src, message)
         elif isinstance(message, Enrol):
             self._collection.enrol(now_ms, src, message.height)
         elif isinstance(message, Bundle):

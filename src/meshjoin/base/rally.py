@@ -17,7 +17,7 @@ from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
 from meshjoin.deployment import BASE
-from meshjoin.node.neighbours import Neighbours
+from meshjoin.node.beacons import Beacons
 from meshjoin.node.ports import NEVER
 from meshjoin.planner.energy import frame_bits
 from meshjoin.wire.cadence import Cadence
@@ -42,14 +42,14 @@ LONGEST_CALL_MS = 120_000  # of readings
 
 
 class Rallies:
-    def __init__(self, neighbours: Neighbours, steering: Steering, store: Store) -> None:
-        self._neighbours = neighbours
+    def __init__(self, beacons: Beacons, steering: Steering, store: Store) -> None:
+        self._beacons = beacons
         self._steering = steering
         self._reach = steering.reach
         self._store = store
         self._cadence = Cadence.of(steering.mesh.deployment.settings)
         from_ms, until_ms = store.state("caution") or (0, 0)
-        neighbours.schedule.caution_ms = from_ms, until_ms
+        beacons.neighbours.schedule.caution_ms = from_ms, until_ms
         self._called_ms = self._answered_ms = self._late_ms = -NEVER
         self._takes_ms = 0
         self._was_census = False
@@ -176,9 +176,9 @@ class Rallies:
         reach, steering = self._reach, self._steering
         room_bits = frame_bits(steering.mesh.deployment.settings.radio) - BEACON_BITS
         slots = covering((steering.rollout.slots[station] for station in stations), room_bits)
-        since_s = now_ms // 1000 if census else self._neighbours.rally_s
-        self._neighbours.rally(now_ms, Call(ask, slots, since_s))
-        self._store.put_state("caution", self._neighbours.schedule.caution_ms)
+        since_s = now_ms // 1000 if census else self._beacons.rally_s
+        self._beacons.rally(now_ms, Call(ask, slots, since_s))
+        self._store.put_state("caution", self._beacons.neighbours.schedule.caution_ms)
         listed = np.isin(np.arange(len(reach.absent)), list(stations)) | census
         reach.called = reach.absent | listed
         reach.called[BASE] = False

@@ -1,4 +1,4 @@
-"""Which nodes can be reached, and by which route.
+"""Which nodes can be reached.
 
 A node is never written off for being silent. The evidence against it is a neighbour within our reach
 that tried it a dozen times and got no acknowledgement, weighed by how unlikely that is on a working
@@ -17,12 +17,10 @@ import numpy as np
 from scipy.sparse import coo_matrix
 from scipy.sparse.csgraph import connected_components
 
-from meshjoin.base.muster import Muster
 from meshjoin.deployment import BASE
 from meshjoin.node.link import TRIES
 from meshjoin.node.ports import NEVER
-from meshjoin.planner.energy import carried_by
-from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths, sums_to_root
+from meshjoin.planner.mesh import DOUBTFUL, NO_PARENT, Mesh, depths
 
 # Evidence is in powers of ten: 5 means that a living node fails so once in 100,000 times.
 PROOF = 5.0
@@ -40,19 +38,10 @@ VERDICT_LIFE_MS = 200_000  # then a node is tried again, if some window still la
 RALLY_IN_DOUBT = 8  # once so many that missed it have been heard, it is the rally that failed
 STRIKES_TO_BAR = 3  # failures, after which no route passes through a node
 ENOUGH_MISSED = 2  # rallies, after which nothing is done just in case a node should answer
-JUST_RETURNED_MS = 15_000
+JUST_RETURNED_MS = 15_000  # before a rally
 LATELY_MS = 90_000
 BURST_BAN_MS = 3_000
 FIRST_RECHECK_MS = 240_000  # a node that is down and that nothing waits for is tried ever more rarely
-SILENT_HOPS = 2.5  # what it costs a route to pass through a node that has missed its round
-UNHEARD_HOPS = 0.7  # or through one that hangs below such a node
-BESIDE_FAILURE_HOPS = 2.0  # or, for each, through a neighbour of nodes that have failed
-UNSEEN_HOPS = 0.3  # or, when anyone is silent, through any node that has shown no life
-SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
-FAILED_LINK_HOPS = 500.0
-ABSENT_HOPS = 40.0  # or through one that missed a rally which is in doubt
-DOUBTED_HOPS = 60.0  # or through one that has failed someone, times the square of how often
-LIKELY_DOWN_HOPS = 2_000.0  # or that has failed a good link: more than any other way costs
 
 
 class Reach:
@@ -75,10 +64,10 @@ class Reach:
         self._round_end_ms = 0
         self._evidence = np.zeros(size)
         self._down_since_ms: dict[int, int] = {}
-        self._is_suspect = np.zeros(size, bool)  # it has failed a good link since it was last heard
+        self.is_suspect = np.zeros(size, bool)  # it has failed a good link since it was last heard
         self._returned_ms = np.full(size, -NEVER)  # when it was heard again, after it had been written off
         self._found_absent = 0  # nodes that missed the latest rally, and have been heard since
-        self._strikes = np.zeros(size)  # failures since it was last heard
+        self.strikes = np.zeros(size)  # failures since it was last heard
         self._cut_off_before_ms = self.cut_off_ms.copy()  # the latest rally was counted
         self._tried_ms = np.zeros(size, int)
         self._missed_rally = np.zeros(size, bool)  # in this round
@@ -143,8 +132,8 @@ class Reach:
         self._found_absent += bool(self.absent[station]) and station not in self._down_since_ms
         if self.doubted[station] or self.absent[station]:
             self.doubted[station] = self.absent[station] = self._missed_rally[station] = False
-            self._is_suspect[station] = False
-            self._evidence[station], self._strikes[station], self._out_of_reach = 0, 0, None
+            self.is_suspect[station] = False
+            self._evidence[station], self.strikes[station], self._out_of_reach = 0, 0, None
             if self._down_since_ms.pop(station, None) is None:
                 self._blame_links(station)
 
@@ -167,8 +156,8 @@ class Reach:
         if not self.doubted[station]:
             self._reopen_around(now_ms, station, is_sure=min(most, evidence) >= PROOF_WHEN_DOWN_BEFORE)
         self.doubted[station] = True
-        self._strikes[station] += 1
-        self._is_suspect[station] |= evidence >= MERELY_A_POOR_LINK and not self._bursty
+        self.strikes[station] += 1
+        self.is_suspect[station] |= evidence >= MERELY_A_POOR_LINK and not self._bursty
         if is_evidence:
             self._evidence[station] += min(most, evidence)
             self._tried_ms[station] = now_ms
@@ -207,12 +196,14 @@ class Reach:
 
     def in_the_way(self) -> set[int]:
         """The nodes that routes keep off, but that have not been proved down in this round."""
-        return set(np.flatnonzero(self.away & ~self._proved_down()).tolist())
+        return set(np.flatnonzero(self.away & ~self.proved_down()).tolist())
 
     def in_the_way_of(self, now_ms: int, stranded: list[int]) -> set[int]:
         """Of those, the ones that border the part of the mesh in which these stations lie."""
         mesh = self._mesh
-        beyond = self._unreached((self._no_transit() | self._proved_down())[mesh.src] | self._failed(now_ms))
+        beyond = self._unreached(
+            (self.no_transit() | self.proved_down())[mesh.src] | self.failed_links(now_ms)
+        )
         part = self._areas(beyond)
         return self.in_the_way() & set(mesh.src[np.isin(part, part[stranded])[mesh.dst]].tolist())
 
@@ -221,40 +212,32 @@ class Reach:
         is_open = self.out_of_reach(now_ms) < self._round_end_ms
         return {
             station
-            for station in np.flatnonzero((self.doubted | self._no_transit()) & is_open).tolist()
+            for station in np.flatnonzero((self.doubted | self.no_transit()) & is_open).tolist()
             for tried_ms, since_ms in [(self._tried_ms[station], self._down_since_ms.get(station))]
             if since_ms is None or now_ms - tried_ms > max(FIRST_RECHECK_MS, tried_ms - since_ms)
         }
 
-    def _seems_alive(self, parent: np.ndarray, muster: Muster) -> np.ndarray:
-        """Heard in this round, or on the tree above a source that was."""
-        alive = (self.heard_ms >= self._round_end_ms) | (carried_by(parent, muster.by_tree) > 0)
-        alive[BASE] = True
-        return alive
+    def no_transit(self) -> np.ndarray:
+        """Routes may end at these nodes, but not pass through them."""
+        barred = self.absent & (self._found_absent < RALLY_IN_DOUBT)
+        barred[self.down] = True
+        barred |= self.strikes >= STRIKES_TO_BAR
+        return barred
 
-    def routes(self, now_ms: int, cost: np.ndarray, parent: np.ndarray, muster: Muster) -> np.ndarray:
-        """A tree down from the base that may end at a node that is down or absent, but passes through none.
+    def proved_down(self) -> np.ndarray:
+        needed = np.full(len(self._evidence), PROOF)
+        needed[self.down] = PROOF_WHEN_DOWN_BEFORE
+        return self._evidence + FROM_A_RALLY * self._missed_rally >= needed
 
-        It prefers nodes that have shown life in this round. Failures come in patches, so of the others it
-        keeps off those that missed the round, those below them, and those beside a node that has failed.
-        """
-        mesh, silent = self._mesh, muster.silent
-        alive = self._seems_alive(parent, muster)
-        failed_nearby = np.bincount(
-            mesh.src, self.doubted[mesh.dst] * mesh.quality[mesh.src, mesh.dst], mesh.size
-        )
-        risk = SILENT_HOPS * silent + UNHEARD_HOPS * (sums_to_root(parent, silent.astype(int)) > 0)
-        risk = (
-            risk + BESIDE_FAILURE_HOPS * np.maximum(failed_nearby - 0.5, 0) + UNSEEN_HOPS * silent.any()
-        ) * ~alive
-        risk += SWALLOWED_HOPS * muster.swallowed + ABSENT_HOPS * self.absent
-        cost = cost + risk[mesh.src] * mesh.tries
-        cost += DOUBTED_HOPS * self._strikes[mesh.src] ** 2 + LIKELY_DOWN_HOPS * self._is_suspect[mesh.src]
-        closed = self._no_transit()[mesh.src] | (self._proved_down() | self.left_alone)[mesh.dst]
-        failed = self._failed(now_ms)
-        cost[failed] += FAILED_LINK_HOPS  # if its far end has been heard since, it may be the only way on
-        cost[closed | (failed & self.away[mesh.dst])] = np.inf
-        return mesh.tree(BASE, cost)[1]
+    def failed_links(self, now_ms: int) -> np.ndarray:
+        """By link. In bursty air a failure says little about the link a few seconds later."""
+        mesh = self._mesh
+        recent = [
+            sender * mesh.size + station
+            for (sender, station), since_ms in self._failed_ms.items()
+            if not self._bursty or now_ms - since_ms < BURST_BAN_MS
+        ]
+        return np.isin(mesh.src * mesh.size + mesh.dst, recent) if recent else np.zeros(len(mesh.src), bool)
 
     def _reopen_around(self, now_ms: int, station: int, is_sure: bool) -> None:
         """Two nodes cut a third off only if both are down at once, and those nearby that failed earlier may
@@ -279,32 +262,11 @@ class Reach:
         )
         return connected_components(links, directed=False)[1]
 
-    def _no_transit(self) -> np.ndarray:
-        barred = self.absent & (self._found_absent < RALLY_IN_DOUBT)
-        barred[self.down] = True
-        barred |= self._strikes >= STRIKES_TO_BAR
-        return barred
-
-    def _proved_down(self) -> np.ndarray:
-        needed = np.full(len(self._evidence), PROOF)
-        needed[self.down] = PROOF_WHEN_DOWN_BEFORE
-        return self._evidence + FROM_A_RALLY * self._missed_rally >= needed
-
-    def _failed(self, now_ms: int) -> np.ndarray:
-        """By link. In bursty air a failure says little about the link a few seconds later."""
-        mesh = self._mesh
-        recent = [
-            sender * mesh.size + station
-            for (sender, station), since_ms in self._failed_ms.items()
-            if not self._bursty or now_ms - since_ms < BURST_BAN_MS
-        ]
-        return np.isin(mesh.src * mesh.size + mesh.dst, recent) if recent else np.zeros(len(mesh.src), bool)
-
     def _find_out_of_reach(self, now_ms: int) -> np.ndarray:
         mesh = self._mesh
         # A link that neither end found in the survey is no working route, so it need not be tried first.
-        hopeless = (mesh.tries >= 1 / DOUBTFUL**2) | (self._failed(now_ms) & (not self._bursty))
-        cut_off = self._unreached(self._proved_down()[mesh.dst] | (hopeless & self.away[mesh.dst]))
+        hopeless = (mesh.tries >= 1 / DOUBTFUL**2) | (self.failed_links(now_ms) & (not self._bursty))
+        cut_off = self._unreached(self.proved_down()[mesh.dst] | (hopeless & self.away[mesh.dst]))
         cut_off &= self.heard_ms <= max(
             [*self._failed_ms.values(), *self._tried_ms[self._missed_rally], self._round_end_ms]
         )

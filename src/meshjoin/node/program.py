@@ -7,10 +7,10 @@ place, the hellos that ask for one, its enrolment with a parent, and news of its
 from random import Random
 
 from meshjoin.deployment import Settings, Station, Values
+from meshjoin.node.beacons import CALL_LIFE_MS, Beacons
 from meshjoin.node.cells import Cells
 from meshjoin.node.link import Link
 from meshjoin.node.log import Log
-from meshjoin.node.neighbours import CALL_LIFE_MS, Neighbours
 from meshjoin.node.pools import Budget, Memory
 from meshjoin.node.porter import Porter
 from meshjoin.node.ports import NEVER, Flash
@@ -58,7 +58,8 @@ class Node:
         self._idle_mw = settings.hardware.idle_mw
         random = Random(f"{seed}/{node}/{now_ms}")
         self.memory = memory = Memory(settings.hardware.ram_bytes)
-        self._neighbours = Neighbours(node, memory, cadence, random, now_ms)
+        self._beacons = Beacons(node, memory, cadence, random, now_ms)
+        self._neighbours = self._beacons.neighbours
         self._link = Link(node, key, settings.radio, memory, now_ms, self._neighbours.is_poor)
         self.outbox = self._link.outbox
         self._porter = Porter(self._link, memory, cadence, now_ms)
@@ -126,7 +127,7 @@ class Node:
     def _do_what_is_due(self, now_ms: int) -> None:
         if self._link.wake_at_ms <= now_ms:
             self._link.on_timer(now_ms)
-        if self._neighbours.wake_at_ms <= now_ms and (beacon := self._neighbours.next_beacon(now_ms)):
+        if self._beacons.wake_at_ms <= now_ms and (beacon := self._beacons.next_beacon(now_ms)):
             self._porter.send(now_ms, BROADCAST, beacon)
         if self._hello_at_ms <= now_ms:
             self._say_hello(now_ms)
@@ -146,7 +147,7 @@ class Node:
 
     def _rearm(self) -> None:
         self.wake_at_ms = min(
-            self._neighbours.wake_at_ms,
+            self._beacons.wake_at_ms,
             self._link.wake_at_ms,
             self._hello_at_ms,
             self._enrol_at_ms,
@@ -160,7 +161,7 @@ class Node:
         """Until it has a place, and ever more rarely. A node that the base needs is also sought out."""
         self._asked_for_route = self._neighbours.cost == NO_ROUTE and not self._asked_for_route
         if self._asked_for_route:
-            self._neighbours.announce(now_ms)
+            self._beacons.announce(now_ms)
             self._hello_at_ms = now_ms + ROUTE_WAIT_MS
             return
         self._hello_at_ms = NEVER
@@ -224,20 +225,20 @@ class Node:
             self._relay.trust.withdraw()
 
     def _on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
-        rally_s = self._neighbours.rally_s
-        if self._neighbours.on_beacon(now_ms, src, beacon):
+        rally_s = self._beacons.rally_s
+        if self._beacons.on_beacon(now_ms, src, beacon):
             self._relay.on_new_route(now_ms)
-        if self._neighbours.rally_s == rally_s:
+        if self._beacons.rally_s == rally_s:
             return
         if self._source:
             self._source.reschedule(now_ms)
         self._answer_at_ms, self._earlier_rally_s = now_ms + RALLY_ANSWER_MS, rally_s
 
     def _answer_rally(self, now_ms: int) -> None:
-        call, slot, self._answer_at_ms = self._neighbours.call, self._slot, NEVER
+        call, slot, self._answer_at_ms = self._beacons.call, self._slot, NEVER
         facts: list[Fact] = []
         if call and slot is not None and self._source and is_in(slot, call.slots or ()):
-            facts, self._shown_s = self._source.answer(now_ms, slot, call.ask), self._neighbours.rally_s
+            facts, self._shown_s = self._source.answer(now_ms, slot, call.ask), self._beacons.rally_s
         elif call and (self._earlier_rally_s < call.since_s or call.slots is None):
             facts = self._sign_of_life(now_ms)
         if facts:
@@ -245,7 +246,7 @@ class Node:
 
     def _sign_of_life(self, now_ms: int) -> list[Fact]:
         """Once in a rally. Those that carry its answers give one too, so that the base knows a way down."""
-        rally_s = self._neighbours.rally_s
+        rally_s = self._beacons.rally_s
         if self._shown_s == rally_s or now_ms > rally_s * 1000 + CALL_LIFE_MS:
             return []
         self._shown_s = rally_s
