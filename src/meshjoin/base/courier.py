@@ -38,6 +38,7 @@ BACKGROUND_AIR_MS = 5_000
 ORDERS_BY_MS = 15_000  # before the next round, which needs its tree and its watches whatever else is going on
 BUSY_BATCH_GAP_MS = 2_500
 FEW_SOURCES = 30
+FEW_ORDERS = 60
 HURRIED_FRAMES = 2
 ORDER_BITS = 35  # with its share of the route
 HELLO_BITS = 240
@@ -132,7 +133,7 @@ class Courier:
             self._asks(now_ms, urgent, spare, deadline_ms, muster),
             self._should_hurry(urgent, muster),
         )
-        if not (wishes := self._wishes(now_ms, asks, bool(urgent), hurry, muster)):
+        if not (wishes := self._wishes(now_ms, asks, urgent, hurry, deadline_ms, muster)):
             return []
         bits_back = sum(self.asks.answer_bits(station, wish.ask) for station, wish in wishes.items())
         is_heavy, is_light = ORDER_BITS * len(wishes) + bits_back > HEAVY_BITS, self.has_air_to_spare
@@ -201,7 +202,13 @@ class Courier:
         return {s: self.asks.word(s, spans, s in urgent, in_a_rush, muster) for s, spans in needs.items()}
 
     def _wishes(
-        self, now_ms: int, asks: dict[int, Ask], is_urgent: bool, hurry: bool, muster: Muster
+        self,
+        now_ms: int,
+        asks: dict[int, Ask],
+        urgent: Needs,
+        hurry: bool,
+        deadline_ms: int | None,
+        muster: Muster,
     ) -> dict[int, Order]:
         """Whom to send to. The parts of the plan that each is owed are added once it has a route."""
         reach, awaited = self._reach, self._awaited()
@@ -209,9 +216,12 @@ class Courier:
         pings = reach.worth_a_ping(now_ms) - awaited.keys() if is_settled else set()
         owed = set[int]()
         round_near = muster.next_end_ms - now_ms < ORDERS_BY_MS and not muster.collecting
-        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not is_urgent))):
-            owed = self._rollout.owed | (set() if is_urgent or round_near else self._rollout.strangers)
+        if now_ms >= self._air_free_ms and (round_near or (not hurry and (asks or not urgent))):
+            owed = self._rollout.owed | (set() if urgent or round_near else self._rollout.strangers)
             owed -= awaited.keys() | reach.in_the_way()
+        is_last_call = deadline_ms is not None and deadline_ms - now_ms < ORDERS_BY_MS
+        if is_last_call and len(owed) > FEW_ORDERS and self._any_present(urgent):
+            owed = set()  # the next round has time for repair, and these windows have none
         wishes = dict.fromkeys(owed, Order()) | dict.fromkeys(pings, Order(ping=True))
         return wishes | {station: Order(ask=ask) for station, ask in asks.items()}
 
@@ -224,6 +234,10 @@ class Courier:
         busiest_bits = np.bincount([routes[station][0] for station in orders], bits[list(orders)]).max()
         train_frames = (hops * min(packet_bits, busiest_bits) + busiest_bits) / self._frame_bits
         return int((10 + 2 * hops + TRAIN_FRAME_SHARE * train_frames) * self._steering.mesh.hop_ms)
+
+    def _any_present(self, needs: Needs) -> bool:
+        away = self._reach.away
+        return any(spans and not away[station] for station, spans in needs.items())
 
     def _awaited(self) -> dict[int, _Sent]:
         return {station: sent for station, sent in self._sent.items() if sent.order.wants_reply}
@@ -242,8 +256,7 @@ class Courier:
         for sent in self._awaited().values():
             load[sent.route[0]] += int(sent.bits)
         away = self._reach.away
-        has_better_use = any(spans and not away[station] for station, spans in urgent.items())
-        self._probing.refill(now_ms, has_better_use or muster.collecting)
+        self._probing.refill(now_ms, self._any_present(urgent) or muster.collecting)
         draining = {hop for hop, hop_bits in load.items() if hop_bits > self._relay_bits / 2}
         if load.total() > LIVE_AIR_MS * self._bits_per_ms / 2:
             return orders, bits
@@ -263,7 +276,9 @@ class Courier:
                 continue
             if away[station]:
                 self._probing.spend(now_ms, station, len(routes[station]))
-            owed = self._rollout.take_order(now_ms, station, not urgent, bool(wish.ask))
+            if wish.ask and station in self._rollout.unproven and self._reach.troubled_ms[station] >= 0:
+                self._rollout.repeat_place(station)  # it may have missed its slot, and cannot answer without
+            owed = self._rollout.take_order(now_ms, station, is_calm=not urgent)
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order
                 bits[station] = self._packer.bits(order, now_ms) + self.asks.answer_bits(station, order.ask)

@@ -45,7 +45,7 @@ class Intake:
     def take(self, now_ms: int, fact: Fact, muster: Muster, lane: Lane) -> None:
         if isinstance(fact, Claim | Logged | Bounded | Hole):
             station = self._rollout.station_of.get(fact.slot)
-            self._rollout.unplaced -= {station}
+            self._rollout.unproven -= {station}
         else:
             station = self._index_of.get(fact.node)
         if station is None:

@@ -43,7 +43,7 @@ class Rollout:
         }
         self.uninstalled: set[int] = set()
         self.strangers: set[int] = set()  # they have been placed, and not yet been asked for their hello
-        self.unplaced: set[int] = set()  # they have said so, and have not used a slot since
+        self.unproven = set(range(size))  # they have not been seen to know their slots
         self._places_due = set(saved.get("places_due", ()))
         self._slots_due = set(self._places_due)  # those of them that may not know their slot
         self._rebooted = set(
@@ -150,11 +150,9 @@ class Rollout:
         if order.duty:
             self._next_part[station] = min(order.duty.number, self._next_part.get(station, order.duty.number))
 
-    def take_order(self, now_ms: int, station: int, is_calm: bool, with_ask: bool) -> Order:
-        """All that this station is owed, but only one part of a duty. An ask is no use without a slot.
-        Duties and the hellos that the base lacks are bulky, so they wait until the air `is_calm`."""
-        if with_ask and station in self.unplaced:
-            self.repeat_place(station)
+    def take_order(self, now_ms: int, station: int, is_calm: bool) -> Order:
+        """All that this station is owed, but only one part of a duty. Duties and the hellos that the base
+        lacks are bulky, so they wait until the air `is_calm`."""
         place = watch = duty = None
         is_due = station in self._places_due or (is_calm and station in self.strangers)
         if is_due and self.parent[station] != NO_PARENT:

@@ -83,7 +83,7 @@ class Steering:
         self._links_changed |= rollout.add_hello(station, hello)
         if rollout.commissioned and not hello.placed:
             self.reach.troubled_ms[station] = now_ms
-            rollout.unplaced.add(station)
+            rollout.unproven.add(station)
             rollout.repeat_place(station)
             rollout.repeat_duty(station)
             if rollout.bands[station] is not None:

@@ -53,7 +53,8 @@ class Mesh:
         heard[measured] = _shrink(heard[measured], length_m[measured])
         in_range = length_m <= radio.range_m
         # A node that missed the survey neither counted beacons nor sent them: trust whatever there is.
-        hearsay = np.maximum(np.maximum(heard, heard.T), in_range * (1 - radio.loss) * (0.7 if hellos else 1))
+        either, by_map = np.maximum(heard, heard.T), in_range * (1 - radio.loss) * (0.7 if hellos else 1)
+        hearsay = np.where((counted[:, None] | counted) & (either > 0), either, np.maximum(either, by_map))
         quality = np.where(both_counted, heard, hearsay)
         linked = (quality > 0) | (quality.T > 0) | in_range
         np.fill_diagonal(linked, False)
