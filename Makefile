@@ -15,7 +15,7 @@ run: $(INSTALLED)
 	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED)
 
 test: lint
-	$(BIN)/pytest -n auto
+	$(BIN)/pytest -n auto --dist worksteal
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check

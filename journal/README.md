@@ -21,7 +21,9 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [coding.md](coding.md) | a minute of readings in three bytes |
 | [routes.md](routes.md) | spreading the load over the base's neighbours |
 | [repair.md](repair.md) | finding a way round damage in time |
-| [calls.md](calls.md) | fetching readings with no route down, and where repair still fails |
+| [calls.md](calls.md) | fetching readings with no route down |
+| [bursts.md](bursts.md) | links that fail for a second at a time |
+| [necks.md](necks.md) | when damage leaves one way through, and where repair still fails |
 
 | around it | |
 |---|---|

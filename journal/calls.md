@@ -36,9 +36,9 @@ could stay "on its way" for a minute. A node that always failed stayed cheaper t
 **Trying the dead less often.** A source that is still away is now tried once for two short rounds. With the rest, chaos
 went from 206 days to between 232 and 255. Shortening the caution after a rally from 8 minutes to 3 gained nothing (235 and 234).
 
-## Not solved
+## What was left at `4e263c0`
 
-A reachable source can still be named. The window is then reported on time as incomplete, and completed later. No seed
+[bursts.md](bursts.md) and [necks.md](necks.md) go on from here. A reachable source could still be named. The window was then reported on time as incomplete, and completed later. No seed
 has shown a false, repeated or silently missing row.
 
 | fresh seeds, each run once | 8 to 80 nodes | 900 nodes |
@@ -57,7 +57,7 @@ neither bursts nor patchy links.
 Those that were traced are of three kinds.
 
 - **One-second bursts on a long road.** A round takes 15 to 25 s there, so there is time for one more try at most. Seeds
-  10844 and 32288 (`tests/lab/still_failing.txt`) pass or fail with almost any change. On 900 nodes catching up can also
+  10844 and 32288 passed or failed with almost any change. On 900 nodes catching up can also
   take longer than its 600 s (641). Shorter ticks in such air would leave more time.
 - **Patchy links behind a neck** (`--full-size` seeds 216, 310, 323 and 620). What damage leaves connected hangs on
   links that deliver half their frames, 25 to 47 hops out, and one question and answer takes 20 s.

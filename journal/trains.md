@@ -23,5 +23,5 @@ number is sent and frames of two packets cannot be mixed.
   packets sealed 1,024 ms apart had one name. The repair was never sent and 142 claims vanished from one
   fault-free round of front. The slow path hid it; it showed only as a needless rally. It is 24 bits now.
 
-**In bursty air a train now opens with one acknowledged frame** (`75b38f4`), so that the rest follow in a good spell. That
-rests on reasoning alone: of 40 harsh seeds, 2 failed before it and 3 after, with two other changes in the same step.
+**In bursty air a train then opened with one acknowledged frame** (`75b38f4`; [bursts.md](bursts.md) has what replaced it). That
+rested on reasoning alone: of 40 harsh seeds, 2 failed before it and 3 after, with two other changes in the same step.

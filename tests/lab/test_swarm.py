@@ -3,6 +3,7 @@
 A seed means something only while the generator and `lab/draw.py` stay as they are.
 """
 
+import os
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,24 +15,32 @@ from meshjoin.lab.swarm import run_seed, swarm
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 
-SHORT_SWARM = range(1, 13)
-ONCE_FAILED, STILL_FAILING = (
-    [int(line) for line in (Path(__file__).parent / name).read_text().split()]
-    for name in ("once_failed.txt", "still_failing.txt")
-)
+SHORT_SWARM = range(1, 13)  # of these, 4 and 5 have once failed
+FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 
 
-@pytest.mark.parametrize("seed", sorted({*SHORT_SWARM, *ONCE_FAILED}))
-def test_every_promise_holds(seed):
-    outcome = run_seed(seed)
+def listed_in(name):
+    """A line holds a seed, and the word `full` if it has 900 nodes."""
+    few_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < FULL_SIZE_CORES, reason="too few cores")
+    return [
+        pytest.param(int(seed), bool(full), marks=[few_cores] * len(full), id="-".join([seed, *full]))
+        for seed, *full in map(str.split, (Path(__file__).parent / name).read_text().splitlines())
+    ]
+
+
+@pytest.mark.parametrize(
+    ("seed", "full_size"), [*((seed, False) for seed in SHORT_SWARM), *listed_in("once_failed.txt")]
+)
+def test_every_promise_holds(seed, full_size):
+    outcome = run_seed(seed, full_size)
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, outcome.replay_command])
 
 
-@pytest.mark.parametrize("seed", STILL_FAILING)
-def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(seed):
-    """These are open bugs, described in journal/calls.md. One that is mended moves to once_failed.txt."""
-    outcome = run_seed(seed)
+@pytest.mark.parametrize(("seed", "full_size"), listed_in("still_failing.txt"))
+def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(seed, full_size):
+    """These are open bugs, described in journal/necks.md. One that is mended moves to once_failed.txt."""
+    outcome = run_seed(seed, full_size)
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
     if not outcome.ok:

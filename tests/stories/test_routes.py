@@ -51,3 +51,28 @@ def test_two_relays_that_are_never_down_together_get_nobody_behind_them_named(ki
     mesh.run_to(359 + first_s + gap_s).fault(kind, 3 - first, for_s=90)
     mesh.keeps_every_promise()
     assert not any(report.missing for report in mesh.reports())
+
+
+def test_a_round_that_comes_back_from_the_parent_takes_a_detour_instead_of_going_round_and_round():
+    mesh = columns_of("base", "relay", "relay relay", "rain soil", radio=CLEAR_AIR).running(FLASH_FLOOD)
+    parent = mesh.run_to(355).parent_of(4)
+    other = 5 - parent
+    mesh.node(parent)._relay.parent, mesh.node(other)._relay.parent = other, parent
+    said = mesh.transcript()
+    mesh.run_until(lambda: mesh.reports(330))
+    assert sum({frame.src, frame.dst} == {2, 3} for frame, _ in said) < 10
+    assert not any(isinstance(m, Dispatch) and m.branch.wants_reply for _, m in said)
+    mesh.keeps_every_promise()
+
+
+def test_the_only_link_to_a_source_is_tried_again_in_the_round_in_which_it_failed():
+    mesh = line_of("base", "relay", "relay", "soil", "rain", radio=CLEAR_AIR).running(FLASH_FLOOD)
+    mesh.run_to(390).measure(**STORM)  # the probe is silent, so it will have to be asked
+    said = mesh.transcript()
+    mesh.run_until(lambda: any(isinstance(m, Dispatch) and m.branch.wants_reply for _, m in said))
+    mesh.set_link(1, 2, delivers=0)
+    mesh.run_until(lambda: mesh.base.steering.reach.doubted[2])
+    mesh.set_link(1, 2, delivers=1)
+    mesh.base.steering.reach.heard(mesh.simulation.now_ms, 2)
+    mesh.run_until(lambda: mesh.reports(390))
+    assert mesh.story_of(390) == [complete(rows=9)] and mesh.now_s < 430
