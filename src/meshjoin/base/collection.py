@@ -64,20 +64,16 @@ class Collection:
         roll_ms, sites_ms = self._wait_for_children(now_ms), siting.awaited_ms(muster.end_ms, reach.doubted)
         silent = muster.due & ~muster.spoke & ~reach.away
         count = int(silent.sum())
-        if waited_ms >= max(self._longest_ms(muster, count, sites_ms > 0), sites_ms + 3 * QUIET_MS) or not (
-            count or sites_ms
-        ):
+        longest_ms = max(self._longest_ms(muster, count, has_sites=sites_ms > 0), sites_ms + 3 * QUIET_MS)
+        if waited_ms >= longest_ms or not (count or sites_ms):
             return True
         wait_ms = max(
             min(sites_ms + self._expected_ms, max(siting.overdue_ms(muster.end_ms), self._expected_ms)),
             roll_ms and min(roll_ms, self._expected_ms + LONG_QUIET_MS) + LAST_HOP_MS,
         )
         quiet_ms = LONG_QUIET_MS if count >= MANY_SILENT else QUIET_MS * (2 if roll_ms else 1)
-        if (
-            has_failures
-            and not sites_ms
-            and not (roll_ms and (silent & ~self._steering.behind_failures).any())
-        ):
+        are_lost = has_failures and not (roll_ms and (silent & ~self._steering.behind_failures).any())
+        if are_lost and not sites_ms:
             wait_ms, quiet_ms = 0, QUIET_MS if count <= CHEAP_TO_ASK else quiet_ms
         # Answers to asks keep the air busy too, but are no sign that the round is still coming in.
         heard_ms = min(self.last_frame_ms, self._unasked_ms + TRAIN_MS) if is_asking else self.last_frame_ms

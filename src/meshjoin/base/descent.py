@@ -27,9 +27,7 @@ SWALLOWED_HOPS = 1.0  # or through one that an unanswered ask went through
 ABSENT_HOPS = 40.0  # or through one that missed a rally which is in doubt
 DOUBTED_HOPS = 60.0  # or through one that has failed someone, times the square of how often
 LIKELY_DOWN_HOPS = 2_000.0  # or that has failed a good link: more than any other way costs
-FAILED_LINK_HOPS = (
-    500.0  # for a link that failed, if its far end has been heard since: it may be the only way on
-)
+FAILED_LINK_HOPS = 500.0  # for a link that failed, if its far end has been heard since
 
 
 def tree_down(

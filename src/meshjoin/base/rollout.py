@@ -46,9 +46,7 @@ class Rollout:
         self.unproven = set(range(size))  # they have not been seen to know their slots
         self._places_due = set(saved.get("places_due", ()))
         self._slots_due = set(self._places_due)  # those of them that may not know their slot
-        self._rebooted = set(
-            saved.get("rebooted", ())
-        )  # since the survey, so their hello means nothing to them
+        self._rebooted = set(saved.get("rebooted", ()))  # since the survey: they have forgotten their hello
         self._watches_due = set(saved.get("watches_due", ()))
         self._waking: set[int] = set()  # silent until their watch is sent
         self._next_part: dict[int, int] = {}

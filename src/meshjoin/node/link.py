@@ -27,13 +27,13 @@ TRIES = 12
 is found in under a second."""
 
 MORE_TRIES = 24  # on a poor link, and for a gap list, whose loss nobody would learn of
-FEWEST_TRIES = 12
+FEWEST_TRIES = 12  # in bursty air, where their time counts as well
 BURST_FRAMES = 4  # at a time in bursty air, as a bad spell takes them all
 LONGEST_SPELLS = 7  # times the mean length of a bad one
 REPAIR_FRAMES = 12  # a packet with gaps holds back later ones for as long as this many frames take
 GAP_LIST_WAIT_MS = 10_000  # if there is room, a train is kept so long in case part of it is asked for
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
-_FLOW_BYTES = 16  # kept with each flow, besides the frame in flight
+_FLOW_BYTES = 16  # kept with each flow, besides the frames in flight
 
 
 @dataclass(slots=True)
@@ -54,9 +54,7 @@ class _Flow:
     """What is on its way to one neighbour."""
 
     packets: deque[_Packet]
-    in_doubt: list[int] = field(
-        default_factory=list
-    )  # frames of the first packet that want an acknowledgement
+    in_doubt: list[int] = field(default_factory=list)  # the first packet's frames, until acknowledged
     with_radio: list[int] = field(default_factory=list)
     tries: int = 0  # since the last acknowledgement
     first_try_ms: int = 0

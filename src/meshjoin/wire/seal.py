@@ -22,7 +22,7 @@ FRESH_MS = 20_000
 class Opened(NamedTuple):
     counter: int
     payload: bytes
-    behind: int  # its sender's latest counter before this frame. A lost acknowledgement causes a 0
+    behind: int  # how far it is behind its sender's latest. A lost acknowledgement causes a 0
 
     @property
     def is_new(self) -> bool:
