@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 
 from tests.outside.outages import SLACK_MS, Outages
-from tests.outside.record import Event, Record, Row
+from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
 from tests.outside.truth import Fate, Match, Question, Truth
 
@@ -27,6 +27,8 @@ class Promise(StrEnum):
     QUERIES_KEPT = "confirmed changes are kept"
     REPORTS_KEPT = "published reports are kept"
     STREAM = "a stream misses and repeats nothing"
+    FILES = "a file says whether its window was complete"
+    PLANS = "a plan or a preview is given, and changes nothing"
     REFUSALS = "refusals give a reason"
     WITHIN_BUDGET = "within memory, and no program fails"
 
@@ -45,6 +47,8 @@ class Check:
             self._check_term(term, [report for report in record.reports if report["query_id"] == query_id])
         self._check_the_archive()
         self._check_streams()
+        self._check_sheets()
+        self._check_plans()
         self._check_the_rest()
 
     def _demand(self, kept: object, promise: Promise, otherwise: str) -> None:
@@ -169,6 +173,24 @@ class Check:
                 got == expected, Promise.STREAM, f"{client}'s {len(got)} are not the {len(expected)}"
             )
         self.counts.update({"streams": len(streams), "streamed reports": sum(map(len, streams.values()))})
+
+    def _check_sheets(self) -> None:
+        reports = {report["report"]: report for report in self._record.reports}
+        for sheet in self._record.events["sheet"]:
+            report = reports.get(sheet["report"], {"status": "gone", "total_rows": None})
+            said = f"-{report['status']}." in sheet["name"] and set(sheet["statuses"]) <= {report["status"]}
+            self._demand(said and sheet["rows"] == report["total_rows"], Promise.FILES, str(sheet))
+            self.counts["windows taken as CSV"] += 1
+
+    def _check_plans(self) -> None:
+        events = self._record.events
+        for plan in events["plan"]:
+            proper = plan["status"] == 409 if plan["path"] == f"/queries/{MISTAKEN}/plan" else plan["planned"]
+            self._demand(proper, Promise.PLANS, str(plan))
+            self.counts["plans and previews"] += 1
+        first, last = ({query["name"] for query in listing["queries"]} for listing in events["listing"])
+        unasked = sorted(last - first - {MISTAKEN, *(order["name"] for order in events["order"])})
+        self._demand(not unasked, Promise.PLANS, f"{unasked} are listed, and were never submitted")
 
     def _check_the_rest(self) -> None:
         events, end = self._record.events, self._record.end

@@ -1,5 +1,6 @@
 """The people at the other end: operators who change queries, and watchers who follow the reports."""
 
+import csv
 import hashlib
 import re
 import threading
@@ -9,7 +10,7 @@ from itertools import islice
 from random import Random
 
 from tests.outside.api import RETRY_S, Api
-from tests.outside.record import Pen
+from tests.outside.record import MISTAKEN, Pen
 
 NEXT_VERBS = {
     "dropped": ("add",),
@@ -26,6 +27,8 @@ REQUESTS = {
 RUNNING_MS = 100_000, 330_000  # mostly long enough for a new query to owe some windows
 RESTING_MS = 10_000, 60_000
 LOOK_EVERY_S = 0.25
+PONDER_EVERY_S = 1.0
+DRAFT = "draft"  # previewed, and never submitted
 
 
 class Operator:
@@ -60,7 +63,7 @@ class Operator:
 
     def _next_text(self) -> str:
         self._texts = [*self._texts[1:], self._texts[0]]
-        return re.sub(r"CREATE QUERY \w+", f"CREATE QUERY {self._name}", self._texts[0])
+        return _renamed(self._texts[0], self._name)
 
 
 class Watcher:
@@ -113,13 +116,47 @@ def watch_the_head(api: Api, pen: Pen, over: threading.Event) -> None:
         pen.note("head", now_ms=now_ms, report=sum(r["report"] for r in api.get("/latest", limit=1)))
 
 
+def ponder(api: Api, pen: Pen, texts: list[str], random: Random, over: threading.Event) -> None:
+    """Asks for previews and plans, which the base works out while its loop goes on."""
+    while not over.wait(PONDER_EVERY_S):
+        name = random.choice(api.get("/queries"))["name"]
+        for query, method, path, body in (
+            (DRAFT, "POST", "/preview", {"sql": _renamed(random.choice(texts), DRAFT)}),
+            (name, "GET", f"/queries/{name}/plan", None),
+        ):
+            answer = api.send(method, path, json=body)
+            told = answer.json() if answer.is_success else {}
+            planned = told.get("query") == query and bool(told["plan"])
+            pen.note("plan", path=path, planned=planned, status=answer.status_code, answer=answer.text[:300])
+
+
+def browse(api: Api, pen: Pen, random: Random, over: threading.Event) -> None:
+    """Takes the whole window of one of the newest reports, as a spreadsheet would."""
+    while not over.wait(LOOK_EVERY_S):
+        if newest := api.get("/latest"):
+            number = random.choice(newest)["report"]
+            answer = api.send("GET", f"/reports/{number}/download?format=csv", "viewer").raise_for_status()
+            rows = list(csv.DictReader(answer.text.splitlines()))
+            pen.note(
+                "sheet", report=number, name=answer.headers["content-disposition"], rows=len(rows),
+                statuses=sorted({row["window_status"] for row in rows}),
+            )  # fmt: skip
+
+
 def try_the_doors(api: Api, pen: Pen, query: str) -> None:
-    mistaken = "CREATE QUERY mistaken AS SELECT a.depth FROM rain a JOIN soil b ON TRUE"
+    mistaken = f"CREATE QUERY {MISTAKEN} AS SELECT a.depth FROM rain a JOIN soil b ON TRUE"
     for expected, method, path, role, body in (
         (401, "GET", "/reports", "none", None),
         (403, "DELETE", f"/queries/{query}", "viewer", None),
+        (403, "POST", "/preview", "viewer", {"sql": mistaken}),
+        (404, "GET", "/reports/999999", "viewer", None),
+        (413, "POST", "/queries", "operator", {"sql": " " * 140_000}),
         (409, "POST", "/queries", "operator", {"sql": mistaken}),
         (409, "GET", "/stream?after=999999", "viewer", None),
     ):
         answer = api.send(method, path, role, json=body)
         pen.note("denial", path=path, expected=expected, status=answer.status_code, answer=answer.json())
+
+
+def _renamed(sql: str, name: str) -> str:
+    return re.sub(r"CREATE QUERY \w+", f"CREATE QUERY {name}", sql)

@@ -8,6 +8,8 @@ holds report N's rows exactly as they were first downloaded. The checker reads n
     report   an event of the stream, and which `client` got it
     rows     a digest of a report's rows, each time that they were downloaded
     head     the newest report's number, asked for once the clock had shown `now_ms`
+    plan     whether a preview, or the plan of a query, came when it was asked for
+    sheet    a report's whole window as CSV: the file's name, how many rows it had, and their status
     denial   the answer to a request that has to be turned away
     listing  the queries, at the `first` and at the `last`
     end      all reports as they were read back at last, the nodes' memory, and what the run logged
@@ -26,6 +28,7 @@ Event = dict[str, Any]
 Row = tuple[Any, ...]
 
 EVENTS_NAME = "record.jsonl"
+MISTAKEN = "mistaken"  # the query that is submitted only to be refused, and is listed as such
 
 
 class Pen:

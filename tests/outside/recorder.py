@@ -115,6 +115,8 @@ def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[
         partial(clients.Watcher(api, pen, "choosy", WATCHED, dice("choosy")).work, over),
         partial(clients.collect_rows, api, pen, over),
         partial(clients.watch_the_head, api, pen, over),
+        partial(clients.ponder, api, pen, texts, dice("ponder"), over),
+        partial(clients.browse, api, pen, dice("browse"), over),
     ]
     _together(jobs, [over, api.given_up])
 

@@ -142,6 +142,20 @@ def stream_a_report_twice(record):
     record.events["report"].append(record.events["report"][-1])
 
 
+def cut_a_file_short(record):
+    record.events["sheet"][-1]["rows"] -= 1
+
+
+def call_every_file_complete(record):
+    for sheet in record.events["sheet"]:
+        sheet["name"] = sheet["name"].replace("-incomplete.", "-complete.")
+
+
+def keep_a_previewed_query(record):
+    queries = record.events["listing"][-1]["queries"]
+    queries.append(queries[0] | {"name": "draft"})
+
+
 def let_a_viewer_write(record):
     record.events["denial"][1]["status"] = 200
 
@@ -168,6 +182,9 @@ DOCTORS = {
     alter_published_rows: Promise.REPORTS_KEPT,
     lose_a_report_in_a_restart: Promise.REPORTS_KEPT,
     stream_a_report_twice: Promise.STREAM,
+    cut_a_file_short: Promise.FILES,
+    call_every_file_complete: Promise.FILES,
+    keep_a_previewed_query: Promise.PLANS,
     let_a_viewer_write: Promise.REFUSALS,
     overfill_a_node: Promise.WITHIN_BUDGET,
 }
