@@ -125,3 +125,14 @@ def test_a_query_submitted_while_the_base_is_down_gets_every_window_that_it_owes
     mesh.run_to(300).fault("crash", 0, for_s=outage_s)
     mesh.keeps_every_promise()
     assert mesh.reports(450)[-1].total_rows == 9
+
+
+def test_a_source_that_has_only_rebooted_is_called_late_and_not_unreachable(monkeypatch):
+    mesh = line_of("base", "relay", "soil", "rain", radio=Radio(loss=0)).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(329).fault("crash", 3, for_s=0.5)
+    mesh.run_to(330)
+    for method in ("_claim", "_recount"):  # as if its answers were always just too slow
+        monkeypatch.setattr(mesh.node(3)._source, method, lambda *_: [])
+    mesh.run_until(lambda: mesh.reports(330))
+    assert mesh.story_of(330) == [(0, {3: "late"})]

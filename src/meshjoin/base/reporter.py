@@ -266,10 +266,12 @@ class Reporter:
         named = window.gaps.name([hopeless, *choices])
         if named is None:
             return None
+        # A reboot, or a failure that a node has been heard after, says nothing against its routes.
+        has_no_route = (self._reach.cut_off_ms >= window.start_ms) | (troubled & self._reach.doubted)
         return {
             self._deployment.stations[station].node: (
                 Cause.HOLE if hopeless[station] and not view.askable[station]
-                else Cause.UNREACHABLE if troubled[station] else Cause.LATE
+                else Cause.UNREACHABLE if has_no_route[station] else Cause.LATE
             )
             for station in named
         }  # fmt: skip
