@@ -40,4 +40,5 @@ reset by each round, so with short rounds it never called a rally. And in bursts
 drew a rally every round, which kept older windows from being caught up.
 
 **What is left.** Of 300 later seeds with one-second spells, heavy loss and a road, one failed (246379, since mended). The
-price is energy: on the 150 seeds, over half as many frames again.
+price is energy: on the 150 seeds, over half as many frames again. On 900 nodes with 200 ms spells, days fell from
+393 to 333, which we put down to the acknowledgements. With one-second spells they rose from 197 to 203.

@@ -32,7 +32,9 @@ each neighbour in turn, and now wait twice as long after each failure. In a crow
 6 to 16% of the base's frames and made the median answer 2 s later. Holding them longer near the base saved 7 to 27%, and
 everywhere up to 12%. Neither was kept.
 
-**What it cost.** Nothing that shows in fair weather. Under the requirements' `chaos` scenario the mesh lasts a little longer.
+**What it cost.** In the worst of three seeds, from `4e263c0` to `cb2f75f`: tarrow 575 to 570 days, dry 656 to 668, front 322 to
+311 and patchy 505 to 500. That is about the noise between seeds, except perhaps for front. Under faults, creek-chaos went from
+235 to 348 in the worst of 20 seeds, and chaos from 232 to 224 in the worst of five, though its median rose from 246 to 252.
 
 | fresh seeds, each run once | 8 to 80 nodes | 900 nodes | 900 nodes, patchy or bursty only |
 |---|---|---|---|
