@@ -78,9 +78,9 @@ class Link:
         self.rejected_frames = 0
         self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
-        self._assembly = Assembly(
-            memory.reassembly, REPAIR_FRAMES * frame_ms(radio) * (not radio.loss_burst_ms)
-        )
+        self._is_bursty = radio.loss_burst_ms > 0
+        repair_wait_ms = 0 if self._is_bursty else REPAIR_FRAMES * frame_ms(radio)
+        self._assembly = Assembly(memory.reassembly, repair_wait_ms)
         self._pool, memory.shed = memory.queue, self._shed
         self._flow_bytes = _FLOW_BYTES + radio.payload_bytes
         self._pause_ms = retry_pause_ms(radio)
@@ -118,7 +118,7 @@ class Link:
 
     def tries(self, dst: int) -> int:
         """That the frame in flight has had. In bursty air they say more of the moment than of the link."""
-        return self._flows[dst].tries if dst in self._flows and not self._pause_ms else 1
+        return self._flows[dst].tries if dst in self._flows and not self._is_bursty else 1
 
     def is_sending_to(self, dst: int) -> bool:
         return dst in self._flows
@@ -155,13 +155,13 @@ class Link:
         """Returns the packets from this sender that are now whole, in the order that they were sent."""
         opened = self._seal.open(now_ms, frame)
         if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
-            self.rejected_frames += not (opened and opened.behind < (MAX_FRAMES if self._pause_ms else 1))
+            self.rejected_frames += not (opened and opened.behind < (MAX_FRAMES if self._is_bursty else 1))
             return []
         if opened.payload[0] == GAP_LIST:
             self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
             return []
         packets, gap_list = self._assembly.add(now_ms, frame, opened)
-        if gap_list and not self._pause_ms:
+        if gap_list and not self._is_bursty:
             self._queue(
                 now_ms, _Packet(frame.src, gap_list, now_ms + PACKET_LIFE_MS, is_gap_list=True), first=True
             )
@@ -175,7 +175,7 @@ class Link:
     def _is_worth_a_try(self, now_ms: int, flow: _Flow) -> bool:
         """Tries at a dead neighbour take air from the living. In bursty air, what counts is their time."""
         packet = flow.packets[0]
-        if self._pause_ms:
+        if self._is_bursty:
             return flow.tries < FEWEST_TRIES or now_ms - flow.first_try_ms < self._longest_spell_ms
         return flow.tries < (MORE_TRIES if packet.is_gap_list or self._is_poor(packet.dst) else TRIES)
 
@@ -215,7 +215,7 @@ class Link:
                 return
 
     def _finish(self, now_ms: int, packet: _Packet) -> None:
-        may_have_gaps = len(packet.data) > self.room_bytes and packet.dst != BROADCAST and not self._pause_ms
+        may_have_gaps = len(packet.data) > self.room_bytes and packet.dst != BROADCAST and not self._is_bursty
         if packet.on_trust or may_have_gaps:
             self._kept.append((now_ms + GAP_LIST_WAIT_MS, packet))
         else:
@@ -244,11 +244,12 @@ class Link:
                 earlier.is_overtaken |= earlier.dst == dst
             packet.counter = self._seal.reserve(now_ms, len(packet.numbers))
         flow.tries, flow.first_try_ms, flow.in_doubt = 0, now_ms, []
-        if packet.wants_ack and dst != BROADCAST:
-            flow.in_doubt = packet.numbers[0 if self._pause_ms else -1 :]
-        self._transmit(
-            flow, flow.in_doubt[:BURST_FRAMES] if self._pause_ms and flow.in_doubt else packet.numbers
-        )
+        numbers = packet.numbers
+        if packet.wants_ack and dst != BROADCAST and self._is_bursty:
+            flow.in_doubt, numbers = list(numbers), numbers[:BURST_FRAMES]
+        elif packet.wants_ack and dst != BROADCAST:
+            flow.in_doubt = numbers[-1:]
+        self._transmit(flow, numbers)
 
     def _transmit(self, flow: _Flow, numbers: list[int]) -> None:
         self.outbox += [self._frame(flow.packets[0], number, number in flow.in_doubt) for number in numbers]
