@@ -28,6 +28,12 @@ each neighbour in turn, and now wait twice as long after each failure. In a crow
 | whoever misses a rally is absent | a slow rally left every node absent, and the base crept outward a hop at a time | once eight of them are heard, it is the rally that failed |
 | answers after the count are an area opening | each slow rally called another | none is called while they come |
 
+**A late start.** Where the base was cut off for its whole warm-up, all 900 nodes repeated their full hellos at once, over
+100 in every 3 s for more than a minute, and the base then asked for hundreds more along with its first asks. Now a repeated hello is
+brief, the base asks for those that it lacks only when no window waits, and an ask for a node that may have missed its slot
+brings the slot. Seeds 620, 713, 1047 and 1111 had failed, and pass with all of these in. Attaching the slot only after a node had said that
+it lacked one was not enough: its hello was often the thing that had been lost.
+
 **What failed.** A rally's answers come in some 2,200 packets, and we tried to make them one wave. Timing them by distance saved
 6 to 16% of the base's frames and made the median answer 2 s later. Holding them longer near the base saved 7 to 27%, and
 everywhere up to 12%. Neither was kept.
@@ -35,6 +41,8 @@ everywhere up to 12%. Neither was kept.
 **What it cost.** In the worst of three seeds, from `4e263c0` to `cb2f75f`: tarrow 575 to 570 days, dry 656 to 668, front 322 to
 311 and patchy 505 to 500. That is about the noise between seeds, except perhaps for front. Under faults, creek-chaos went from
 235 to 348 in the worst of 20 seeds, and chaos from 232 to 224 in the worst of five, though its median rose from 246 to 252.
+The baselines share the stack, and moved too: filter-only from 332 to 330 days on tarrow, 340 to 335 on dry, 285 to 279 on front
+and 284 to 278 on patchy. In the generated patchy weather ship-all fell from 445 to 389, which we have not traced.
 
 | fresh seeds, each run once | 8 to 80 nodes | 900 nodes | 900 nodes, patchy or bursty only |
 |---|---|---|---|
