@@ -1,0 +1,107 @@
+"""The logical plan: what the base needs from the mesh in order to answer one query.
+
+The answer is always given by DuckDB. A plan only says which readings can stay at home, and what may
+be worked out on the way. Each use of a sensor table is covered by a `Block`, whose `result` says what
+the base needs of it. All arithmetic is on scaled integers.
+
+With `Matches`, the query's own SQL gives the same rows over any set of readings that includes all
+those that take part in some block's match as it does over all readings. That stays true when any nodes
+are wholly left out of both. So the block's predicates may be weaker than the SQL's.
+
+With `Flags` or `Totals` the predicates are exactly the SQL's and never mention a reading's time, and
+`Query.over_partials` gives the same rows from the partials as the query's own SQL does from the readings.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from enum import IntEnum
+
+from meshjoin.query.model import Expr
+
+PARTIALS_TABLE = "partials"
+
+# By station index: (number of matches, *folded terms). For `Flags` the tuple is (1,). For `Totals` the
+# station is any one member of its group, and one group may appear under several stations. A station
+# with no match is absent.
+Partials = Mapping[int, tuple[int, ...]]
+
+
+class Fold(IntEnum):
+    SUM = 0
+    MIN = 1
+    MAX = 2
+
+
+@dataclass(frozen=True)
+class Term:
+    """An integer expression over both sides, and how its values over many matches become one."""
+
+    fold: Fold
+    expr: Expr
+
+
+@dataclass(frozen=True)
+class Matches:
+    """The base needs every reading that takes part in a match."""
+
+
+@dataclass(frozen=True)
+class Flags:
+    """The base needs only to know which sources of one side have a match in the window."""
+
+    side: int
+
+
+@dataclass(frozen=True)
+class Totals:
+    """The base needs the number of matches, and each term folded over them, for each group of sources.
+
+    A group is the sources of `side` that agree in all the static `keys`. These may be none, or include
+    "node". Like the name of a `Static`, each key is resolved by `Join.static_array`.
+    """
+
+    side: int
+    keys: tuple[str, ...]
+    terms: tuple[Term, ...]
+
+
+@dataclass(frozen=True)
+class Block:
+    """One or two sensor tables. Two readings of a window match if `static`, `own` and `joint` all hold.
+
+    `static` mentions only static columns, and so defines the block's sources. `own[side]` concerns that
+    side alone, and `joint` has the rest. With one table, a match is a reading that passes `static` and
+    `own[0]`, and the other predicates are TRUE.
+    """
+
+    tables: tuple[str, ...]
+    static: Expr
+    own: tuple[Expr, Expr]
+    joint: Expr
+    result: Matches | Flags | Totals
+
+
+@dataclass(frozen=True)
+class Query:
+    """`select` is the statement's SELECT for DuckDB, without CREATE QUERY and WINDOW.
+
+    A query with `Flags` or `Totals` has exactly one block, and `over_partials` is then its SELECT
+    rewritten over `nodes`, the lookup tables and a table `partials`, whose columns `partials_columns`
+    names. `notes` say in whole sentences what was pushed down, what was not, and why.
+    """
+
+    name: str
+    sql: str
+    select: str
+    size_ms: int
+    advance_ms: int
+    is_summary: bool
+    blocks: tuple[Block, ...]
+    over_partials: str | None
+    notes: tuple[str, ...]
+
+
+def partials_columns(result: Flags | Totals) -> tuple[str, ...]:
+    """The columns of `partials`: a station's node id, then its tuple. All are BIGINT or wider integers."""
+    terms = result.terms if isinstance(result, Totals) else ()
+    return ("node", "matches", *(f"term_{position}" for position in range(len(terms))))
