@@ -2,6 +2,9 @@
 
 Nobody can time a fault exactly, so every question has a benefit of the doubt built in: "may have
 been" stretches each fault by the slack at both ends, and "surely was" shrinks it.
+
+A run folder holds what the base's store held at the end. So where the store was wiped or rolled back,
+the base counts as having been down for all the time that it forgot, although its radio was on.
 """
 
 from collections import defaultdict
@@ -44,9 +47,10 @@ class Outages:
             else:
                 for node in fault.nodes:
                     self._spells[node].append(spell)
-        spells = [spell for spell, _ in self._partitions] + [
-            s for mine in self._spells.values() for s in mine
-        ]
+        stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING]
+        self._base_absences = sorted(_as_remembered(spell, deployment.settings.finish_ms) for spell in stops)
+        spells = [spell for spell, _ in self._partitions] + self._base_absences
+        spells += [spell for mine in self._spells.values() for spell in mine]
         self._epochs_ms = np.unique([-FOREVER_MS, *(edge for spell in spells for edge in spell[:2])])
         self._radio_off = np.zeros((len(self._epochs_ms), len(deployment.stations)), dtype=bool)
         for node, mine in self._spells.items():
@@ -60,6 +64,7 @@ class Outages:
         cut_off = []
         for start_ms, radio_off in zip(self._epochs_ms, self._radio_off, strict=True):
             usable = ~radio_off
+            usable[0] &= not any(spell.start_ms <= start_ms < spell.end_ms for spell in self._base_absences)
             for spell, side in self._partitions:
                 if spell.start_ms <= start_ms < spell.end_ms:
                     usable &= side == side[0]
@@ -130,10 +135,28 @@ class Outages:
 
     def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
         """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""
-        for spell in self._spells.get(BASE, ()):
-            if spell.kind in NOT_SAMPLING and spell.start_ms - self.slack_ms <= from_ms + needed_ms:
+        for spell in self._base_absences:
+            if spell.start_ms - self.slack_ms <= from_ms + needed_ms:
                 from_ms = max(from_ms, spell.end_ms + self.slack_ms)
         return from_ms + needed_ms
+
+    def base_surely_absent(self, at_ms: int) -> bool:
+        """Whether the base was down then, or has since forgotten that moment."""
+        return any(s.start_ms + self.slack_ms < at_ms < s.end_ms - self.slack_ms for s in self._base_absences)
+
+    @property
+    def base_remembers_from_ms(self) -> int:
+        """When the base last came back with an empty store."""
+        return max((spell.end_ms for spell in self._base_absences if spell.kind == "wipe"), default=0)
+
+
+def _as_remembered(spell: Spell, finish_ms: int) -> Spell:
+    """A stop of the base, stretched back over all that it forgets. It forgets only if it returns."""
+    if spell.kind not in LOSES_LOG:
+        return spell
+    if spell.end_ms > finish_ms:
+        return spell._replace(kind="crash")
+    return spell._replace(start_ms=spell.start_ms - ROLLBACK_MS if spell.kind == "rollback" else -FOREVER_MS)
 
 
 def _within(time_ms: Integers, spell: Spell, stretch_ms: int) -> Mask:

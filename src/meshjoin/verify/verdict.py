@@ -1,7 +1,7 @@
 """Runs every checker over one run, and gathers the figures."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -64,6 +64,7 @@ def verify(scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), thr
         outages = Outages(scenario, [*faults, *flat], slack_ms)
         charges = charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
+    scenario = _with_repeated_submissions(scenario, record, outages.base_remembers_from_ms)
     violations = (
         *_check_results(scenario, record, frames, outages, threads),
         *budgets.check_saved(scenario, record, outages),
@@ -88,6 +89,17 @@ def delivery_of(reports: Sequence[Report]) -> Delivery:
     )
 
 
+def _with_repeated_submissions(scenario: Scenario, record: Record, wiped_until_ms: int) -> Scenario:
+    """After a wipe, queries are submitted anew. One that had been dropped by then need not be."""
+    decided = {admission.query for admission in record.admissions}
+    queries = tuple(
+        replace(query, submit_ms=max(query.submit_ms, wiped_until_ms))
+        for query in scenario.queries
+        if query.drop_ms is None or query.drop_ms > wiped_until_ms or query.name in decided
+    )
+    return replace(scenario, queries=queries)
+
+
 def _admitted(scenario: Scenario, record: Record) -> dict[str, ScheduledQuery]:
     """Where statements share a name, decisions are matched with them in order of submission."""
     waiting = sorted(scenario.queries, key=lambda query: query.submit_ms)
@@ -104,7 +116,7 @@ def _check_results(
     scenario: Scenario, record: Record, frames: Frames, outages: Outages, threads: int
 ) -> Iterator[Violation]:
     deployment, admitted = scenario.deployment, _admitted(scenario, record)
-    yield from windows.check_publication(record, admitted, deployment.settings.finish_ms)
+    yield from windows.check_publication(record, admitted, deployment.settings.finish_ms, outages)
     truth = Truth(scenario, record.saved, threads)
     word = word_at_base(frames, len(deployment.stations), {report.reported_at for report in record.reports})
     rows = RowCheck(truth, deployment, outages, word)

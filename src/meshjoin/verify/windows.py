@@ -28,8 +28,14 @@ def with_expiry(reports: Sequence[Report], finish_ms: int) -> Iterator[tuple[Rep
         yield from zip(revisions, [*(later.reported_at for later in revisions[1:]), finish_ms], strict=True)
 
 
-def check_publication(record: Record, admitted: Collection[str], finish_ms: int) -> Iterator[Violation]:
+def check_publication(
+    record: Record, admitted: Collection[str], finish_ms: int, outages: Outages
+) -> Iterator[Violation]:
     for report in record.reports:
+        if outages.base_surely_absent(report.reported_at):
+            yield Violation(
+                Promise.IN_ORDER, f"{report.title}: came from a base that was down, or a lost store"
+            )
         if report.reported_at > finish_ms:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came after the run had ended")
     for earlier, later in pairwise(record.reports):
