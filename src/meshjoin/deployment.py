@@ -7,13 +7,19 @@ last decimal place: 8.5 in a DECIMAL(5,1) column is 85.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from decimal import Decimal
 from functools import cached_property
 
 BASE = 0
 MAX_NODE_ID = 65_534
 VALUE_MIN, VALUE_MAX = -32_768, 32_767
 
+STATIC_PRECISION, STATIC_SCALE = 18, 3  # a decimal in nodes.csv or a lookup table is a DECIMAL(18,3)
+GEOMETRY_COLUMN = "geometry"
+
 Values = tuple[int, ...]
+StaticValue = int | Decimal | str | None
+"""A cell of nodes.csv or of a lookup table. None is NULL, and a column's other cells all have one type."""
 
 
 @dataclass(frozen=True)
@@ -86,7 +92,18 @@ class Station:
     kind: str
     x: int
     y: int
-    static: Mapping[str, int | str] = field(default_factory=dict)
+    static: Mapping[str, StaticValue] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Lookup:
+    """A table that does not change, such as thresholds by catchment.
+
+    In a table of polygons the last column is GEOMETRY_COLUMN, which holds GeoJSON geometries as text.
+    """
+
+    columns: tuple[str, ...]
+    rows: tuple[tuple[StaticValue, ...], ...]
 
 
 @dataclass(frozen=True)
@@ -105,6 +122,7 @@ class Deployment:
     settings: Settings
     stations: tuple[Station, ...]
     history: Mapping[str, History] = field(default_factory=dict)
+    lookups: Mapping[str, Lookup] = field(default_factory=dict)
 
     @cached_property
     def index_of(self) -> dict[int, int]:
@@ -117,4 +135,4 @@ class Deployment:
 
     def battery_j(self, station: Station) -> float:
         """A `battery_j` column in nodes.csv gives nodes unequal batteries."""
-        return float(station.static.get("battery_j", self.settings.hardware.battery_j))
+        return float(station.static.get("battery_j") or self.settings.hardware.battery_j)

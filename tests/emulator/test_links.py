@@ -1,3 +1,4 @@
+from dataclasses import replace
 from itertools import groupby
 from random import Random
 from statistics import mean
@@ -5,7 +6,8 @@ from statistics import mean
 import pytest
 
 from meshjoin.deployment import Radio
-from meshjoin.emulator.links import BurstyLoss, IndependentLoss, links_of
+from meshjoin.emulator.links import BurstyLoss, IndependentLoss, links_of, loss_in
+from meshjoin.scenario.model import Air
 from tests.emulator.meshes import line
 
 
@@ -22,3 +24,18 @@ def test_both_kinds_of_loss_lose_the_same_share_in_spells_of_their_own_length(lo
     spells_ms = [10 * len(list(spell)) for good, spell in groupby(delivered) if not good]
     assert mean(delivered) == pytest.approx(0.85, abs=0.015)
     assert mean(spells_ms) == pytest.approx(bad_spell_ms, rel=0.1)
+
+
+def test_the_true_loss_replaces_the_data_sheet_and_measured_links_replace_both():
+    scenario = replace(line(radio=Radio(loss=0.1)), air=Air(loss=0.25))
+    assert links_of(scenario)[1] == {0: 0.75, 2: 0.75}
+    assert links_of(replace(scenario, links={(1, 0): 0.5}))[1] == {0: 0.5}
+
+
+def test_spells_come_only_between_their_start_and_their_end():
+    loss = loss_in(Air(burst_ms=500, burst_from_ms=1_000_000, burst_until_ms=2_000_000), Random(1))
+    for start_s, bad_spell_ms in [(0, 10 / 0.8), (1000, 500), (2000, 10 / 0.8)]:
+        delivered = [loss.delivers(1, 2, 0.8, start_s * 10**6 + us) for us in range(0, 10**9, 10_000)]
+        spells_ms = [10 * len(list(spell)) for good, spell in groupby(delivered) if not good]
+        assert mean(delivered) == pytest.approx(0.8, abs=0.03)
+        assert mean(spells_ms) == pytest.approx(bad_spell_ms, rel=0.15)

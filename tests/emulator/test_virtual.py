@@ -1,11 +1,12 @@
 import json
+from dataclasses import replace
 
 import pytest
 
 from meshjoin.deployment import Radio
 from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.scenario.model import Air, ScheduledQuery
 from meshjoin.wire.frame import Frame
 from tests.emulator.meshes import fault, frames, line, saved_s, table
 from tests.emulator.programs import RELAYS, noted
@@ -26,6 +27,14 @@ def simulated(scenario, run, seed=1):
 def arrivals_s(run, node):
     """When each of a node's readings first reached the base, in whole seconds."""
     return {ts // 1000: at_ms // 1000 for at_ms, src, ts, _ in reversed(noted(run, "reading")) if src == node}
+
+
+def test_the_medium_obeys_the_air_and_not_the_data_sheet(tmp_path):
+    airs = {"told": Air(), "lossy": Air(loss=0.3), "bursty": Air(loss=0.3, burst_ms=500)}
+    for name, air in airs.items():
+        simulated(replace(line(), air=air), tmp_path / name)
+    told, lossy, bursty = ([bool(frame["heard"]) for frame in frames(tmp_path / name)] for name in airs)
+    assert all(told) and not all(lossy) and not all(bursty) and lossy != bursty
 
 
 def test_the_same_seed_gives_the_same_run_and_another_seed_does_not(tmp_path):

@@ -4,7 +4,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.scenario.model import Fault, ScenarioError
+from meshjoin.scenario.model import Air, Fault, ScenarioError
 from meshjoin.scenario.read import read_scenario
 
 FILES = {
@@ -49,8 +49,37 @@ def complaint(folder) -> str:
 def test_stations_are_sorted_and_their_columns_typed(folder):
     deployment = read_scenario(folder).deployment
     assert [station.node for station in deployment.stations] == [0, 3, 9, 40]
-    assert deployment.stations[3].static == {"height": 3, "owner": "ann", "battery_j": 100}
+    assert deployment.stations[3].static == {"height": 3, "owner": "ann", "battery_j": Decimal("99.6")}
     assert deployment.stations[0].static["owner"] == "7"
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (["1", "", "-2", "+3"], [1, None, -2, 3]),
+        (["1", "", "97.8", "-.125"], [Decimal("1.000"), None, Decimal("97.800"), Decimal("-0.125")]),
+        (["1", "", "2.5", "high"], ["1", None, "2.5", "high"]),
+        (["007", "7", "10", "0"], ["007", "7", "10", "0"]),
+        (["nan", "1e3", "1", "2"], ["nan", "1e3", "1", "2"]),
+        (["", "", "", ""], [None] * 4),
+    ],
+)
+def test_a_static_column_has_one_type_and_an_empty_cell_is_null(folder, cells, expected):
+    starts = ["0,base,0,0", "3,relay,1,1", "9,rain,5,5", "40,rain,9,9"]
+    lines = [f"{start},{cell}" for start, cell in zip(starts, cells, strict=True)]
+    (folder / "nodes.csv").write_text("\n".join(["node,kind,x,y,height", *lines]))
+    heights = [station.static["height"] for station in read_scenario(folder).deployment.stations]
+    assert list(map(repr, heights)) == list(map(repr, expected))
+
+
+def test_the_air_is_read_and_the_deployment_knows_nothing_of_it(folder):
+    before = read_scenario(folder)
+    air = "[air]\nloss = 0.3\nburst_ms = 500\nburst_from_s = 1.5\nburst_until_s = 90\n"
+    (folder / "scenario.toml").write_text(FILES["scenario.toml"] + air)
+    after = read_scenario(folder)
+    assert (before.air, before.true_loss) == (Air(), 0.2)
+    assert (after.air, after.true_loss) == (Air(0.3, 500, 1_500, 90_000), 0.3)
+    assert after.deployment == before.deployment
 
 
 def test_settings_have_defaults_and_unknown_keys_are_ignored(folder):
@@ -91,7 +120,6 @@ def test_faults_come_in_order_of_time(folder):
         ("nodes.csv", "9,rain", "9,base", "4: node 0, and no other, must be the base"),
         ("nodes.csv", "9,rain", "70000,rain", "4: node must be between 0 and 65534"),
         ("nodes.csv", "rain,5,5", "rain,5.5,5", "4: x must be a whole number"),
-        ("nodes.csv", "-2,bob", ",bob", "4: height is empty"),
         ("nodes.csv", "bob,50", "bob,0", "4: battery_j must be more than 0"),
         ("nodes.csv", "bob,50", "bob,50,1", "4: 8 cells for 7 columns"),
         ("nodes.csv", "0,base,0,0,1,7,\n", "", "1: there is no node 0"),

@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.scenario.generate.build import build_scenario, generate
 from meshjoin.scenario.generate.recipe import PRESETS
-from meshjoin.scenario.model import Origin, ScenarioError
+from meshjoin.scenario.model import Air, Origin, ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 
@@ -18,6 +18,7 @@ EVERYTHING = replace(
     battery_spread=0.5,
     faults=12,
     scheduled_share=0.5,
+    air=Air(loss=0, burst_ms=300, burst_from_ms=1_500, burst_until_ms=60_000),
 )
 
 

@@ -2,16 +2,17 @@
 
 Bursty loss is a Gilbert-Elliott chain on each directed link: a good spell delivers every frame and a
 bad one none. The chain is in continuous time, so its state need only be drawn when a frame asks for
-it, and the share of time that is bad equals the link's ordinary loss.
+it, and the share of time that is bad equals the link's ordinary loss. Before the spells begin and
+after they end, each frame is lost independently.
 """
 
-from math import exp
+from math import exp, inf
 from random import Random
 
 import numpy as np
 from scipy.spatial import KDTree
 
-from meshjoin.scenario.model import Scenario
+from meshjoin.scenario.model import Air, Scenario
 
 Links = dict[int, dict[int, float]]
 """For each sender, the share of its frames that each listener hears. No share is zero."""
@@ -24,11 +25,11 @@ def links_of(scenario: Scenario) -> Links:
         for (src, dst), pdr in sorted(scenario.links.items()):
             if pdr > 0 and src != dst:
                 links[src][dst] = pdr
-    elif radio.loss < 1:
+    elif scenario.true_loss < 1:
         tree = KDTree(np.array([(station.x, station.y) for station in stations]))
         for a, b in sorted(tree.query_pairs(radio.range_m)):
             one, other = stations[a].node, stations[b].node
-            links[one][other] = links[other][one] = 1 - radio.loss
+            links[one][other] = links[other][one] = 1 - scenario.true_loss
     return links
 
 
@@ -41,12 +42,16 @@ class IndependentLoss:
 
 
 class BurstyLoss:
-    def __init__(self, rng: Random, bad_spell_ms: int) -> None:
+    def __init__(self, rng: Random, bad_spell_ms: int, from_ms: int = 0, until_ms: int | None = None) -> None:
         self._draw = rng.random
         self._bad_spell_us = bad_spell_ms * 1000
+        self._from_us = from_ms * 1000
+        self._until_us = inf if until_ms is None else until_ms * 1000
         self._last_seen: dict[tuple[int, int], tuple[int, bool]] = {}
 
     def delivers(self, src: int, dst: int, pdr: float, now_us: int) -> bool:
+        if not self._from_us <= now_us < self._until_us:
+            return self._draw() < pdr
         chance = pdr
         if seen := self._last_seen.get((src, dst)):
             then_us, was_good = seen
@@ -54,3 +59,9 @@ class BurstyLoss:
         good = self._draw() < chance
         self._last_seen[src, dst] = now_us, good
         return good
+
+
+def loss_in(air: Air, rng: Random) -> IndependentLoss | BurstyLoss:
+    if air.burst_ms:
+        return BurstyLoss(rng, air.burst_ms, air.burst_from_ms, air.burst_until_ms)
+    return IndependentLoss(rng)

@@ -7,19 +7,22 @@ owner drains.
 """
 
 from collections.abc import Callable
+from dataclasses import replace
 from random import Random
 from typing import Protocol
 
 from meshjoin.deployment import Radio
 from meshjoin.emulator.agenda import Agenda
-from meshjoin.emulator.links import BurstyLoss, IndependentLoss, Links
+from meshjoin.emulator.links import Links, loss_in
 from meshjoin.emulator.timetable import Timetable
+from meshjoin.scenario.model import Air
 from meshjoin.wire.frame import BROADCAST, Frame
 
 LoggedFrame = tuple[int, int, int, int, bytes, bool, list[int], int, bytes]
 """queued_us, start_us, src, dst, data, ack, heard, counter, tag."""
 
 _ACK = Frame(0, 0, 0, b"", b"")  # it carries nothing
+_AS_ON_THE_DATA_SHEET = Air()
 
 
 class Listener(Protocol):
@@ -66,7 +69,15 @@ class Transceiver:
 
 
 class Medium:
-    def __init__(self, radio: Radio, links: Links, agenda: Agenda, rng: Random, log: list[LoggedFrame]):
+    def __init__(
+        self,
+        radio: Radio,
+        links: Links,
+        agenda: Agenda,
+        rng: Random,
+        log: list[LoggedFrame],
+        air: Air = _AS_ON_THE_DATA_SHEET,
+    ):
         self.transceivers = {node: Transceiver(node, listeners) for node, listeners in links.items()}
         self.eavesdropper: Callable[[Frame], None] | None = None
         self._agenda = agenda
@@ -77,8 +88,8 @@ class Medium:
         self._tx_mj = [radio.awake_s(size) * radio.tx_mw for size in sizes]
         self._rx_mj = [radio.awake_s(size) * radio.rx_mw for size in sizes]
         self.timetable = Timetable(links, ack_us=self._airtime_us[0])
-        loss = BurstyLoss(rng, radio.loss_burst_ms) if radio.loss_burst_ms else IndependentLoss(rng)
-        self._delivers = loss.delivers
+        air = replace(air, burst_ms=air.burst_ms or radio.loss_burst_ms)
+        self._delivers = loss_in(air, rng).delivers
 
     def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:
         """Make one attempt at `frame`, then tell the sender's listener how it went."""

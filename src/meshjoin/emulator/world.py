@@ -32,7 +32,9 @@ class World:
         self.settings = scenario.deployment.settings
         self.agenda = Agenda()
         rng = Random(f"medium/{seed}")
-        self.medium = Medium(self.settings.radio, links_of(scenario), self.agenda, rng, folder.frames.rows)
+        self.medium = Medium(
+            self.settings.radio, links_of(scenario), self.agenda, rng, folder.frames.rows, scenario.air
+        )
         self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
         self.motes = {
             s.node: Mote(s, self._sensor_of(s), self.agenda, self.medium, self.batteries, folder.saved.rows)

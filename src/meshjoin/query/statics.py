@@ -7,11 +7,12 @@ the deployment alone: a node's static row serves every query.
 
 import weakref
 from bisect import bisect_left
+from decimal import Decimal
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import Deployment, Station
+from meshjoin.deployment import Deployment, StaticValue, Station
 
 
 class StaticColumn(NamedTuple):
@@ -56,8 +57,8 @@ class Statics:
             self._arrays[name] = np.array(values, np.int64)
         return self._arrays[name]
 
-    def _encode(self, cells: list[int | str | None], is_text: bool) -> StaticColumn:
-        def encode(cell: int | str) -> int:
+    def _encode(self, cells: list[StaticValue], is_text: bool) -> StaticColumn:
+        def encode(cell: int | Decimal | str) -> int:
             return self.code_of(str(cell)) if is_text else int(cell)
 
         return StaticColumn(is_text, tuple(None if cell is None else encode(cell) for cell in cells))

@@ -17,8 +17,9 @@ import numpy as np
 from meshjoin.deployment import VALUE_MAX, Column, Deployment, Radio, Settings, Station, Table
 from meshjoin.scenario.manifest import NAME, RESERVED_COLUMNS, RESERVED_KINDS
 from meshjoin.scenario.model import Origin, Scenario, ScenarioError, Trace
-from meshjoin.scenario.read import read_queries, static_column
+from meshjoin.scenario.read import read_queries
 from meshjoin.scenario.rows import Row, read_rows
+from meshjoin.scenario.static_columns import typed
 
 STATION_COLUMNS = ("station", "kind", "latitude", "longitude")
 READING_COLUMNS = ("station", "time")
@@ -112,7 +113,8 @@ def _usable_stations(sources: Sources, remarks: Remarks) -> list[Row]:
 def _stations(rows: Sequence[Row], origin: Origin, taken: set[str]) -> tuple[Station, ...]:
     """The name, and any further columns, become static columns that queries can use."""
     taken = taken | RESERVED_COLUMNS | set(STATION_COLUMNS)
-    static = {name: static_column(rows, name) for name in rows[0].cells if name and name.lower() not in taken}
+    names = [name for name in rows[0].cells if name and name.lower() not in taken]
+    static = {name: typed([row.cells[name] for row in rows]) for name in names}
     return tuple(
         Station(
             node,

@@ -17,7 +17,7 @@ from pydantic import NonNegativeFloat as NonNegative
 from pydantic import PositiveFloat as Positive
 
 from meshjoin.deployment import Column, Hardware, Radio, Settings, Table
-from meshjoin.scenario.model import Origin, Scenario, ScenarioError
+from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError
 from meshjoin.scenario.rows import read_text
 
 RESERVED_COLUMNS = frozenset({"node", "ts", "pos", "kind", "x", "y"})
@@ -53,6 +53,13 @@ class _Radio(_Section):
     loss_burst_ms: int = Field(default=Radio.loss_burst_ms, ge=0)
 
 
+class _Air(_Section):
+    loss: float | None = Field(default=None, ge=0, lt=1)
+    burst_ms: int = Field(default=0, ge=0)
+    burst_from_s: NonNegative = 0
+    burst_until_s: NonNegative | None = None
+
+
 class _Table(_Section):
     period_s: float = Field(ge=0.001)
     burst: Count = 1
@@ -77,6 +84,7 @@ class _File(_Section):
     may_refuse: list[str] = []
     node: _Node = _Node()
     radio: _Radio = _Radio()
+    air: _Air = _Air()
     tables: dict[str, _Table] = Field(min_length=1)
     origin: _Origin | None = None
 
@@ -87,6 +95,7 @@ class Manifest:
     seed: int
     may_refuse: frozenset[str]
     origin: Origin | None
+    air: Air
 
 
 class _BadKey(Exception):
@@ -128,7 +137,14 @@ def _manifest(document: dict[str, Any], default_name: str) -> Manifest:
         radio=Radio(**file.radio.model_dump()),
     )
     origin = Origin(**file.origin.model_dump()) if file.origin else None
-    return Manifest(settings, file.seed, frozenset(file.may_refuse), origin)
+    return Manifest(settings, file.seed, frozenset(file.may_refuse), origin, _air(file.air))
+
+
+def _air(air: _Air) -> Air:
+    if air.burst_until_s is not None and air.burst_until_s < air.burst_from_s:
+        raise _BadKey(["air", "burst_until_s"], f"must not be less than burst_from_s, {air.burst_from_s:g}")
+    until_ms = None if air.burst_until_s is None else round(air.burst_until_s * 1000)
+    return Air(air.loss, air.burst_ms, round(air.burst_from_s * 1000), until_ms)
 
 
 def _table(name: str, table: _Table) -> Table:
@@ -178,6 +194,13 @@ def manifest_text(scenario: Scenario) -> str:
         "node": asdict(settings.hardware),
         "radio": asdict(settings.radio),
     }
+    if (air := scenario.air) != Air():
+        sections["air"] = _Air(
+            loss=air.loss,
+            burst_ms=air.burst_ms,
+            burst_from_s=air.burst_from_ms / 1000,
+            burst_until_s=None if air.burst_until_ms is None else air.burst_until_ms / 1000,
+        ).model_dump(exclude_defaults=True)
     for table in settings.tables.values():
         sections[f"tables.{table.name}"] = {
             "period_s": table.period_ms / 1000,

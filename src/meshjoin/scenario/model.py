@@ -1,7 +1,7 @@
 """A scenario in memory: a deployment, and everything that will happen to it.
 
-The base may see only `Scenario.deployment`. Readings, links and faults are for the emulator and the
-verifier. This module imports nothing heavy, so that a process that forks nodes can stay lean.
+The base may see only `Scenario.deployment`. Readings, links, the air and faults are for the emulator
+and the verifier. This module imports nothing heavy, so that a process that forks nodes stays lean.
 """
 
 from __future__ import annotations
@@ -49,6 +49,20 @@ class Fault:
     end_ms: int | None
     kind: str
     nodes: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Air:
+    """What the air really does, whatever the radio's data sheet says. No node or base is told.
+
+    `loss` is the true mean loss, or None if the data sheet is right. With a `burst_ms`, each directed link
+    loses its share in bad spells of that mean length, from `burst_from_ms` until `burst_until_ms`.
+    """
+
+    loss: float | None = None
+    burst_ms: int = 0
+    burst_from_ms: int = 0
+    burst_until_ms: int | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -106,3 +120,9 @@ class Scenario:
     links: Mapping[tuple[int, int], float] | None
     readings: Mapping[int, Trace]
     origin: Origin | None = None
+    air: Air = Air()
+
+    @property
+    def true_loss(self) -> float:
+        """The share of frames that a link loses, unless `links` gives each link its own."""
+        return self.deployment.settings.radio.loss if self.air.loss is None else self.air.loss

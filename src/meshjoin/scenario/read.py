@@ -5,7 +5,6 @@ others. The SQL alone is left unchecked, since a bad query is for the base to re
 """
 
 import math
-import re
 from array import array
 from collections.abc import Collection, Container, Sequence
 from dataclasses import replace
@@ -13,18 +12,18 @@ from pathlib import Path
 
 from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, Station
 from meshjoin.query.statements import split_statements
+from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest
 from meshjoin.scenario.measurements import Measurements, read_measurements
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario, ScenarioError, ScheduledQuery, Trace
-from meshjoin.scenario.rows import Row, read_rows, read_text
+from meshjoin.scenario.rows import read_rows, read_text
+from meshjoin.scenario.static_columns import typed
 
 NODE_COLUMNS = ("node", "kind", "x", "y")
 FAULT_COLUMNS = ("start_s", "end_s", "kind", "nodes")
 LINK_COLUMNS = ("src", "dst", "pdr")
 SCHEDULE_COLUMNS = ("query", "submit_s", "drop_s")
 MAX_COORDINATE_M = 20_000_000  # half way round the Earth
-
-_INTEGER = re.compile(r"[+-]?[0-9]{1,18}")
 
 
 def read_scenario(folder: Path | str) -> Scenario:
@@ -43,10 +42,11 @@ def read_scenario(folder: Path | str) -> Scenario:
             readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
+    lookups = read_lookups(folder / "tables", manifest.settings.tables)
     faults, links = folder / "faults.csv", folder / "links.csv"
     return Scenario(
         folder=folder,
-        deployment=Deployment(manifest.settings, stations, history),
+        deployment=Deployment(manifest.settings, stations, history, lookups),
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
         queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),
@@ -54,6 +54,7 @@ def read_scenario(folder: Path | str) -> Scenario:
         links=_read_links(links, nodes) if links.exists() else None,
         readings=readings,
         origin=manifest.origin,
+        air=manifest.air,
     )
 
 
@@ -81,7 +82,7 @@ def _read_stations(path: Path, settings: Settings) -> tuple[Station, ...]:
     measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
     if taken := [name for name in names if name.lower() in measured | RESERVED_COLUMNS]:
         raise ScenarioError.at(path, 1, f"{taken[0]} is already the name of a table's column")
-    static = {name: static_column(rows, name) for name in names}
+    static = {name: typed([row.cells[name] for row in rows]) for name in names}
     stations: dict[int, Station] = {}
     for index, row in enumerate(rows):
         node, kind = row.integer("node", 0, MAX_NODE_ID), row.cells["kind"]
@@ -91,27 +92,13 @@ def _read_stations(path: Path, settings: Settings) -> tuple[Station, ...]:
             raise row.error(f"kind must be base, relay or a table in scenario.toml, not {kind!r}")
         if (kind == "base") != (node == BASE):
             raise row.error(f"node {BASE}, and no other, must be the base")
-        if "battery_j" in names and node != BASE and row.number("battery_j") <= 0:
+        if row.cells.get("battery_j") and row.number("battery_j") <= 0 and node != BASE:
             raise row.error("battery_j must be more than 0")
         x, y = (row.integer(axis, -MAX_COORDINATE_M, MAX_COORDINATE_M) for axis in "xy")
         stations[node] = Station(node, kind, x, y, {name: static[name][index] for name in names})
     if BASE not in stations:
         raise ScenarioError.at(path, 1, f"there is no node {BASE}, the base")
     return tuple(stations[node] for node in sorted(stations))
-
-
-def static_column(rows: Sequence[Row], name: str) -> Sequence[int | str]:
-    """Integers if every cell is one, otherwise text. A gap among integers is more likely a slip."""
-    cells = [row.cells[name] for row in rows]
-    if name == "battery_j":
-        return [
-            round(row.number(name)) if row.cells["kind"] != "base" or row.cells[name] else 0 for row in rows
-        ]
-    if not any(cells) or not all(_INTEGER.fullmatch(cell) for cell in cells if cell):
-        return cells
-    if "" in cells:
-        raise rows[cells.index("")].error(f"{name} is empty, but holds integers in the other rows")
-    return [int(cell) for cell in cells]
 
 
 def read_queries(path: Path) -> tuple[ScheduledQuery, ...]:

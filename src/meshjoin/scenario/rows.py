@@ -9,6 +9,8 @@ from pathlib import Path
 
 from meshjoin.scenario.model import ScenarioError
 
+csv.field_size_limit(2**31 - 1)  # one cell may hold a polygon of many thousand corners
+
 
 def read_text(path: Path) -> str:
     try:
@@ -61,6 +63,13 @@ class Row:
             if not word.isdecimal() or (known is not None and int(word) not in known):
                 raise self.error(f"{column} names {word}, which is not a node in nodes.csv")
         return tuple(dict.fromkeys(int(word) for word in words))
+
+
+def read_header(path: Path) -> list[str]:
+    try:
+        return [name.strip() for name in next(csv.reader(io.StringIO(read_text(path))), [])]
+    except csv.Error as error:
+        raise ScenarioError.at(path, 1, str(error)) from None
 
 
 def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:

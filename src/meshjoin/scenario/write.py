@@ -19,14 +19,17 @@ def write_scenario(scenario: Scenario) -> None:
         raise ScenarioError.at(folder, None, "already exists; choose a new folder")
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "scenario.toml").write_text(manifest_text(scenario), encoding="utf-8")
-    static = list(stations[0].static)
+    static = list(dict.fromkeys(name for station in stations for name in station.static))
     _write_csv(
         folder / "nodes.csv",
         [*NODE_COLUMNS, *static],
-        ([s.node, s.kind, s.x, s.y, *(s.static[name] for name in static)] for s in stations),
+        ([s.node, s.kind, s.x, s.y, *(s.static.get(name) for name in static)] for s in stations),
     )
     _write_queries(folder, scenario.queries)
     _write_tables(scenario)
+    for name, lookup in scenario.deployment.lookups.items():
+        (folder / "tables").mkdir(exist_ok=True)
+        _write_csv(folder / "tables" / f"{name}.csv", lookup.columns, lookup.rows)
     if scenario.faults:
         write_faults(folder / "faults.csv", scenario.faults)
     if scenario.links is not None:

@@ -57,7 +57,7 @@ class Station(BaseModel):
     latitude: float | None
     longitude: float | None
     battery_j: float
-    static: dict[str, int | str]
+    static: dict[str, int | float | str | None]
 
 
 class Deployment(BaseModel):

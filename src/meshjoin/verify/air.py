@@ -20,8 +20,11 @@ LUCK_SIGMAS = 5  # an honest medium is this lucky less than once in a million ru
 
 
 class AirCheck:
-    def __init__(self, frames: Frames, deployment: Deployment, ratios: csr_array, outages: Outages) -> None:
+    def __init__(
+        self, frames: Frames, deployment: Deployment, ratios: csr_array, outages: Outages, burst_ms: int
+    ) -> None:
         self._frames, self._deployment, self._ratios, self._outages = frames, deployment, ratios, outages
+        self._burst_ms = burst_ms
         self._pdr = ratios.toarray()
         self._start_ms = frames.start_us // 1000
 
@@ -127,7 +130,7 @@ class AirCheck:
     def _luck(self, pdr: np.ndarray) -> float:
         """Under bursty loss the frames of one bad spell share their fate, which widens the spread."""
         radio = self._deployment.settings.radio
-        frames_per_spell = 1 + 2 * radio.loss_burst_ms / max(radio.hop_latency_ms, 10)
+        frames_per_spell = 1 + 2 * (self._burst_ms or radio.loss_burst_ms) / max(radio.hop_latency_ms, 10)
         return LUCK_SIGMAS * float(np.sqrt(frames_per_spell * (pdr * (1 - pdr)).sum()))
 
 

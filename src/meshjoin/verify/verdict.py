@@ -71,7 +71,7 @@ def verify(scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), thr
         *budgets.check_memory(scenario, record),
         *budgets.check_admission(scenario, record, outages),
         *budgets.check_season(scenario, record, energy),
-        *AirCheck(frames, deployment, ratios, outages).check(),
+        *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
     )
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     return Verdict(violations, energy, delivery_of(record.reports), len(frames.src), peak_ram_bytes)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from itertools import cycle, islice
 from random import Random
+from typing import cast
 
 from meshjoin.deployment import Station
 from meshjoin.scenario.generate.layout import LANDS
@@ -50,7 +51,7 @@ class Dice(Random):
     def __init__(self, recipe: Recipe, stations: tuple[Station, ...]) -> None:
         super().__init__(f"queries {recipe.seed}")
         self.recipe = recipe
-        catchments = sorted({station.static["catchment"] for station in stations if station.kind == "rain"})
+        catchments = sorted({cast(int, s.static["catchment"]) for s in stations if s.kind == "rain"})
         self.catchments = cycle(catchments)
 
     def near(self, *radii_m: int) -> str:

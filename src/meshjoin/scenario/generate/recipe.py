@@ -3,9 +3,10 @@
 import math
 from dataclasses import dataclass, replace
 from enum import StrEnum
+from itertools import chain
 
 from meshjoin.deployment import Hardware, Radio, Settings
-from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.model import Air, ScenarioError
 
 MIN_NODES, MAX_NODES = 5, 10_000
 
@@ -53,6 +54,7 @@ class Recipe:
     battery_spread: float = 0  # batteries hold between 1 - spread and 1 times the usual
     hardware: Hardware = Hardware()  # noqa: RUF009 (frozen)
     radio: Radio = Radio()  # noqa: RUF009 (frozen)
+    air: Air = Air()  # noqa: RUF009 (frozen)
 
     warmup_s: int = 900
     duration_s: int = 4500
@@ -86,7 +88,9 @@ class Recipe:
             "ram_bytes": (1, math.inf),
             "battery_j": (0.001, math.inf),
         }
-        for name, value in (vars(self) | vars(self.radio) | vars(self.hardware)).items():
+        for name, value in chain(
+            *(vars(part).items() for part in (self, self.radio, self.air, self.hardware))
+        ):
             least, most = limits.get(name, (0, 1 if name.endswith("_share") else math.inf))
             if isinstance(value, int | float) and not least <= value <= most:
                 raise ScenarioError(f"{name} must be between {least} and {most}, not {value}")

@@ -1,0 +1,90 @@
+"""The lookup tables in a scenario's tables/ folder: CSV files, and GeoJSON files of polygons.
+
+Both become a `Lookup`, whose columns are typed like those of nodes.csv. A GeoJSON file gives a row for
+each feature: its properties, and then its geometry as GeoJSON text. Coordinates are kept as they are.
+"""
+
+import json
+import math
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from meshjoin.deployment import GEOMETRY_COLUMN, Lookup
+from meshjoin.scenario.manifest import NAME
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.rows import read_header, read_rows, read_text
+from meshjoin.scenario.static_columns import typed
+
+
+def read_lookups(folder: Path, sensor_tables: Collection[str]) -> dict[str, Lookup]:
+    taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
+    lookups = {}
+    for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
+        if not NAME.fullmatch(path.stem):
+            raise ScenarioError.at(path, None, f"{path.stem!r} cannot be the name of a table")
+        if path.stem.lower() in taken:
+            raise ScenarioError.at(path, None, f"there is already a table called {path.stem}")
+        taken.add(path.stem.lower())
+        cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path)
+        if not cells or len({name.lower() for name in cells}) < len(cells):
+            raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
+        lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*map(typed, cells.values()), strict=True)))
+    return lookups
+
+
+def _csv_cells(path: Path) -> Mapping[str, Sequence[str]]:
+    rows = list(read_rows(path, ()))
+    return {name: [row.cells[name] for row in rows] for name in read_header(path) if name}
+
+
+def _geojson_cells(path: Path) -> Mapping[str, Sequence[str]]:
+    try:
+        document = json.loads(read_text(path))
+    except json.JSONDecodeError as error:
+        raise ScenarioError.at(path, error.lineno, error.msg) from None
+    features = document.get("features") if isinstance(document, dict) else None
+    if not isinstance(features, list):
+        raise ScenarioError.at(path, None, "must be a GeoJSON FeatureCollection")
+    for number, feature in enumerate(features, start=1):
+        if problem := _problem_with(feature):
+            raise ScenarioError.at(path, None, f"feature {number}: {problem}")
+    properties = [feature.get("properties") or {} for feature in features]
+    names = dict.fromkeys(name for each in properties for name in each)
+    cells = {name: [_cell(each.get(name)) for each in properties] for name in names}
+    return cells | {GEOMETRY_COLUMN: [_cell(feature["geometry"]) for feature in features]}
+
+
+def _cell(value: object) -> str:
+    """A JSON value as it would stand in a CSV file."""
+    if value is None:
+        return ""
+    return value.strip() if isinstance(value, str) else json.dumps(value, separators=(",", ":"))
+
+
+def _problem_with(feature: Any) -> str | None:
+    geometry = feature.get("geometry") if isinstance(feature, dict) else None
+    if not isinstance(geometry, dict) or geometry.get("type") not in ("Polygon", "MultiPolygon"):
+        return "the geometry must be a Polygon or a MultiPolygon"
+    coordinates = geometry.get("coordinates")
+    polygons = [coordinates] if geometry["type"] == "Polygon" else coordinates
+    if not isinstance(polygons, list) or not all(
+        isinstance(rings, list) and rings and all(map(_is_ring, rings)) for rings in polygons
+    ):
+        return "each ring must have at least four positions, and end where it starts"
+    properties = feature.get("properties") or {}
+    if not isinstance(properties, dict) or GEOMETRY_COLUMN in properties:
+        return f"the properties must be an object, and none may be called {GEOMETRY_COLUMN}"
+    return None
+
+
+def _is_ring(ring: object) -> bool:
+    return isinstance(ring, list) and len(ring) >= 4 and ring[0] == ring[-1] and all(map(_is_position, ring))
+
+
+def _is_position(position: object) -> bool:
+    return (
+        isinstance(position, list)
+        and len(position) >= 2
+        and all(isinstance(number, int | float) and math.isfinite(number) for number in position)
+    )

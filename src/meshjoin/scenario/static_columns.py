@@ -1,0 +1,26 @@
+"""Gives a type to each column of nodes.csv and of the lookup tables.
+
+A column holds integers if every cell that is not empty is one, exact decimals if every such cell is a
+number, and otherwise text. An empty cell is NULL and says nothing about the type. A cell such as 007
+is a code and not a number, so it makes its column text, and keeps its zeros.
+"""
+
+import re
+from collections.abc import Sequence
+from decimal import ROUND_HALF_UP, Decimal
+
+from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, StaticValue
+
+_INTEGER = re.compile(r"[+-]?(0|[1-9][0-9]{0,17})")
+_NUMBER = re.compile(r"[+-]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)")
+_LAST_PLACE = Decimal(1).scaleb(-STATIC_SCALE)
+_LARGEST = 10 ** (STATIC_PRECISION - STATIC_SCALE) - _LAST_PLACE
+
+
+def typed(cells: Sequence[str]) -> list[StaticValue]:
+    """One column's values. Every decimal has STATIC_SCALE places."""
+    if all(_INTEGER.fullmatch(cell) for cell in cells if cell):
+        return [int(cell) if cell else None for cell in cells]
+    if all(_NUMBER.fullmatch(cell) and abs(Decimal(cell)) <= _LARGEST for cell in cells if cell):
+        return [Decimal(cell).quantize(_LAST_PLACE, ROUND_HALF_UP) if cell else None for cell in cells]
+    return [cell or None for cell in cells]

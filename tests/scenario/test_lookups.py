@@ -1,0 +1,78 @@
+import json
+from dataclasses import replace
+from decimal import Decimal
+
+import pytest
+
+from meshjoin.deployment import Lookup
+from meshjoin.scenario.generate.build import generate
+from meshjoin.scenario.generate.recipe import PRESETS
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.read import read_scenario
+from meshjoin.scenario.write import write_scenario
+
+SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [9.123456789, 0], [9, 9], [0, 9], [0, 0]]]}
+THRESHOLDS = 'catchment,district,warning_mm\n1,"Ashby, North",6.5\n2,,\n'
+
+
+def collection(*features) -> str:
+    listed = [{"type": "Feature", "geometry": shape, "properties": facts} for shape, facts in features]
+    return json.dumps({"type": "FeatureCollection", "features": listed})
+
+
+@pytest.fixture
+def tables(tmp_path):
+    generate(replace(PRESETS["small"], nodes=8), tmp_path / "basin")
+    (tmp_path / "basin" / "tables").mkdir()
+    return tmp_path / "basin" / "tables"
+
+
+def test_a_csv_file_is_typed_like_the_nodes(tables):
+    (tables / "thresholds.csv").write_text(THRESHOLDS)
+    (tables / "none.csv").write_text("a,b\n")
+    assert read_scenario(tables.parent).deployment.lookups == {
+        "thresholds": Lookup(
+            ("catchment", "district", "warning_mm"), ((1, "Ashby, North", Decimal("6.5")), (2, None, None))
+        ),
+        "none": Lookup(("a", "b"), ()),
+    }
+
+
+def test_polygons_have_their_properties_and_then_their_geometry(tables):
+    (tables / "zones.geojson").write_text(collection((SQUARE, {"name": "Mill", "risk": 0.1}), (SQUARE, None)))
+    zones = read_scenario(tables.parent).deployment.lookups["zones"]
+    assert zones.columns == ("name", "risk", "geometry")
+    assert [(name, risk, json.loads(shape)) for name, risk, shape in zones.rows] == [
+        ("Mill", Decimal("0.1"), SQUARE),
+        (None, None, SQUARE),
+    ]
+
+
+def test_lookups_read_back_as_they_were_written(tables, tmp_path):
+    coast = {"type": "MultiPolygon", "coordinates": [[[[i % 40_000, 0.5] for i in range(40_001)]]]}
+    (tables / "thresholds.csv").write_text(THRESHOLDS)
+    (tables / "zones.geojson").write_text(collection((coast, {"id": 1})))
+    first = read_scenario(tables.parent)
+    write_scenario(replace(first, folder=tmp_path / "copy"))
+    assert read_scenario(tmp_path / "copy").deployment.lookups == first.deployment.lookups
+
+
+@pytest.mark.parametrize(
+    ("file", "text", "expected"),
+    [
+        ("Rain.csv", THRESHOLDS, "already a table called Rain"),
+        ("nodes.csv", THRESHOLDS, "already a table called nodes"),
+        ("my table.csv", THRESHOLDS, "cannot be the name of a table"),
+        ("t.csv", "a,A\n1,2\n", "a different name for each"),
+        ("t.csv", "", "at least one column"),
+        ("t.geojson", "{\n,", "t.geojson:2"),
+        ("t.geojson", "[]", "FeatureCollection"),
+        ("t.geojson", collection(({"type": "Point", "coordinates": [0, 0]}, {})), "feature 1: the geometry"),
+        ("t.geojson", collection((SQUARE | {"coordinates": [[[0, 0], [1, 1]]]}, {})), "feature 1: each ring"),
+        ("t.geojson", collection((SQUARE, {"geometry": 1})), "none may be called geometry"),
+    ],
+)
+def test_a_bad_table_is_named(tables, file, text, expected):
+    (tables / file).write_text(text)
+    with pytest.raises(ScenarioError, match=expected):
+        read_scenario(tables.parent)
