@@ -37,6 +37,7 @@ REPORT_COLUMNS = pa.schema(
         ("missing", pa.list_(pa.int32())),
         ("causes", pa.list_(pa.string())),
         ("rows", pa.int64()),
+        ("query_id", pa.int64()),
     ]
 )
 
@@ -99,7 +100,9 @@ class Archive:
         return [self._deployment.stations[station].node for station in stations]
 
     def export(self, run_folder: Path) -> None:
-        """Writes admission.json, reports.parquet and rows/."""
+        """Writes queries.json, admission.json, reports.parquet and rows/."""
+        history = [record._asdict() for record in self.queries()]
+        (run_folder / "queries.json").write_text(json.dumps(history, indent=1) + "\n")
         latest = {
             record.name: record for record in sorted(self.queries(), key=lambda record: record.admitted)
         }
