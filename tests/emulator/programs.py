@@ -1,13 +1,16 @@
 """The smallest programs that exercise a driver: nodes log each reading and pass it to the base.
 
-Each keeps a diary of the events it was given. The base's store is a file of JSON lines.
+Each keeps a diary of the events it was given. The base's store is one table of JSON lines.
 """
 
 import json
+import sqlite3
 import struct
 import time
 from collections import deque
+from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 from zlib import crc32
 
 from meshjoin.emulator.board import Software
@@ -100,7 +103,10 @@ class Sink:
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True):
         self.outbox = []
-        self.store = store_path.open("a", buffering=1)
+        self.store = sqlite3.connect(store_path, isolation_level=None)
+        self.store.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF; CREATE TABLE IF NOT EXISTS notes (line)"
+        )
         self._note("boot", now_ms)
 
     def on_frame(self, now_ms, frame):
@@ -117,7 +123,7 @@ class Sink:
         self.store.close()
 
     def _note(self, *entry):
-        print(json.dumps(entry), file=self.store)
+        self.store.execute("INSERT INTO notes VALUES (?)", [json.dumps(entry)])
 
 
 class SlowSink(Sink):
@@ -127,7 +133,7 @@ class SlowSink(Sink):
 
 def operator(handle, name):
     """A service. In the base's first life it tries everything and crashes it; in the second it drops."""
-    if name in handle.store_path.read_text():
+    if name in Archive(handle.store_path, handle.deployment).text():
         handle.call(lambda base, now_ms: base.drop(now_ms, name))
         return
     handle.call(lambda base, now_ms: base.submit(now_ms, name))
@@ -147,8 +153,27 @@ class Archive:
     def __init__(self, store_path, deployment):
         self.store_path = store_path
 
+    def text(self):
+        if not self.store_path.exists():
+            return ""
+        with closing(sqlite3.connect(self.store_path)) as store:
+            if not store.execute("SELECT 1 FROM sqlite_master").fetchall():
+                return ""
+            return "".join(f"{line}\n" for (line,) in store.execute("SELECT line FROM notes"))
+
+    def queries(self):
+        """Here a query's text is its name in capitals."""
+        entries = [json.loads(line) for line in self.text().splitlines()]
+        dropped_ms = {entry[2]: entry[3] for entry in entries if entry[0] == "drop"}
+        return [
+            SimpleNamespace(
+                name=sql.lower(), sql=sql, submitted_ms=ms, dropped_ms=dropped_ms.get(sql.lower())
+            )
+            for _, _, sql, ms in (entry for entry in entries if entry[0] == "submit")
+        ]
+
     def export(self, run_folder):
-        (run_folder / "exported").write_text(self.store_path.read_text())
+        (run_folder / "exported").write_text(self.text())
 
 
 def noted(run_folder: Path, kind: str) -> list[tuple]:

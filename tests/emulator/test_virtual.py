@@ -105,7 +105,7 @@ def test_power_that_fails_as_a_reading_is_due_tears_its_record(run):
 
 def test_queries_wait_for_a_base_that_is_down_and_keep_their_own_times(run):
     queries = [ScheduledQuery("a", "A", 0, 25_000), ScheduledQuery("b", "B", 20_000)]
-    simulated(line(faults=[fault("wipe", 10, 30, 0)], queries=queries), run)
+    simulated(line(faults=[fault("crash", 10, 30, 0)], queries=queries), run)
     assert noted(run, "boot") == [(0,), (30_000,)]
     assert noted(run, "submit") == [(0, "A", 0), (30_000, "B", 20_000)]
     assert noted(run, "drop") == [(30_000, "a", 25_000)]

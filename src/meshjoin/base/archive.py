@@ -166,12 +166,20 @@ class Archive:
         return db.execute(sql, parameters).fetchall() if db else []
 
     def _db(self) -> sqlite3.Connection | None:
-        """This thread's connection, once the base has made its store."""
-        if not hasattr(self._local, "db") and self._path.exists():
+        """This thread's connection, once the base has made its store. A restored store is opened anew."""
+        try:
+            file = self._path.stat().st_ino
+        except FileNotFoundError:
+            return None
+        if hasattr(self._local, "db") and self._local.file != file:
+            del self._local.db
+            for cached in (self._join, self._chunk, self._window):
+                cached.cache_clear()
+        if not hasattr(self._local, "db"):
             db = sqlite3.connect(self._path, isolation_level=None)
             db.execute("PRAGMA query_only = true")
             if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'reports'").fetchall():
-                self._local.db = db
+                self._local.db, self._local.file = db, file
         return getattr(self._local, "db", None)
 
 

@@ -42,6 +42,9 @@ class Device(Protocol):
 
     def freeze(self, frozen: bool) -> None: ...
 
+    def come_to_rest(self) -> bool:
+        """Let the program finish all that it has been given. False if it does not answer."""
+
     def usage(self) -> Usage: ...
 
 
@@ -66,7 +69,6 @@ class Mote:
         self._wake_at_ms = self._alarm_ms = NEVER
         self._last_timer_ms = -1
         self._unreported: list[tuple[int, bool]] = []  # on_sent calls that wait for a pause to end
-        self._orders: list[tuple[str, str, int]] = []  # the operator's calls that wait for the base
 
     def start(self, device: Device) -> None:
         self.device = device
@@ -94,22 +96,18 @@ class Mote:
         else:
             self._unreported.append((dst, acked))
 
-    def order(self, method: str, text: str, first_tried_ms: int) -> None:
-        """Submit or drop a query, as soon as the base runs."""
-        if self.running:
-            self.device.call(method, self._agenda.now_ms, text, first_tried_ms)
-        else:
-            self._orders.append((method, text, first_tried_ms))
-
     def strike(self, kind: str, until_ms: int) -> None:
         self._faults[kind] += 1
         self._settle(until_ms)
         if kind in ("wipe", "rollback"):
-            self.device.spoil_flash(kind, self._agenda.now_ms)
+            self._spoil(kind)
 
     def release(self, kind: str) -> None:
         self._faults[kind] -= 1
         self._settle(NEVER)
+
+    def _spoil(self, kind: str) -> None:
+        self.device.spoil_flash(kind, self._agenda.now_ms)
 
     def _settle(self, until_ms: int) -> None:
         """Bring the device and the radio into the state that the faults now dictate."""
@@ -141,11 +139,9 @@ class Mote:
         return None
 
     def _catch_up(self) -> None:
-        unreported, orders, self._unreported, self._orders = self._unreported, self._orders, [], []
+        unreported, self._unreported = self._unreported, []
         for outcome in unreported:
             self.sent(*outcome)
-        for order in orders:
-            self.order(*order)
         self._set_alarm()
 
     def _tick(self) -> None:

@@ -111,6 +111,10 @@ class RunFolder:
         (self.path / KEY_NAME).touch(mode=0o600)
         (self.path / KEY_NAME).write_text(key.hex() + "\n")
 
+    def archive(self) -> Any:
+        """A reader of the base's store as it is now."""
+        return resolve_name(self._software.archive)(self.store_path, self._deployment)
+
     def log_failure(self, node: int, now_ms: int, traceback: str) -> Path:
         with (path := self.path / FAILURES_NAME).open("a") as file:
             print(f"Node {node} at {now_ms / 1000} s:\n{traceback}", file=file)
@@ -141,8 +145,7 @@ class RunFolder:
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
         write_faults(self.path / "outages.csv", outages)
-        if self.store_path.exists():
-            resolve_name(self._software.archive)(self.store_path, self._deployment).export(self.path)
+        self.archive().export(self.path)
         hottest = min(accounts, key=lambda account: account.days)
         summary = Summary(
             ended_ms=now_ms,

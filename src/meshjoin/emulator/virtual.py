@@ -153,6 +153,9 @@ class _VirtualDevice:
     def freeze(self, frozen: bool) -> None:
         """A program that is not called is frozen already."""
 
+    def come_to_rest(self) -> bool:
+        return True
+
     def usage(self) -> Usage:
         alive = self._mote.node in self._programs
         return self._past_lives.followed_by(self._usage_since_boot()) if alive else self._past_lives
@@ -220,4 +223,4 @@ class _VirtualBase(_VirtualDevice):
         raise AssertionError("the base has no sensor")
 
     def spoil_flash(self, kind: str, now_ms: int) -> None:
-        """The base keeps its store on a proper disk: for it, these faults are only a crash."""
+        raise AssertionError("the base has no flash")

@@ -13,6 +13,7 @@ from random import Random
 
 from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.base_mote import BaseMote, Order
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.links import links_of
 from meshjoin.emulator.medium import Medium
@@ -36,9 +37,13 @@ class World:
             self.settings.radio, links_of(scenario), self.agenda, rng, folder.frames.rows, scenario.air
         )
         self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
+        stations, surroundings = scenario.deployment.stations, (self.agenda, self.medium, self.batteries)
+        self.base = BaseMote(stations[scenario.deployment.index_of[BASE]], *surroundings, folder)
         self.motes = {
-            s.node: Mote(s, self._sensor_of(s), self.agenda, self.medium, self.batteries, folder.saved.rows)
-            for s in scenario.deployment.stations
+            s.node: self.base
+            if s.node == BASE
+            else Mote(s, self._sensor_of(s), *surroundings, folder.saved.rows)
+            for s in stations
         }
         self._faults = list(scenario.faults)  # outages follow; a fault's place here is its number
         self._weather_changed = False
@@ -50,11 +55,11 @@ class World:
             mote.start(device_for(mote))
         for number in range(len(self._faults)):
             self._schedule(number)
-        order = self.motes[BASE].order
+        order = self.base.order
         for query in self.scenario.queries:
-            agenda.at(query.submit_ms * 1000, order, "submit", query.sql, query.submit_ms)
+            agenda.at(query.submit_ms * 1000, order, Order(query.name, query.sql, query.submit_ms))
             if query.drop_ms is not None:
-                agenda.at(query.drop_ms * 1000, order, "drop", query.name, query.drop_ms)
+                agenda.at(query.drop_ms * 1000, order, Order(query.name, None, query.drop_ms))
         agenda.at(self.settings.warmup_ms * 1000, self.batteries.start_meter, self.settings.warmup_ms)
         agenda.at(self.settings.duration_ms * 1000, self.batteries.stop_meter, self.settings.duration_ms)
         self._check_batteries()

@@ -101,6 +101,10 @@ class RemoteDevice:
             self._frozen = frozen
             self._host.post(Freeze(self.node, frozen))
 
+    def come_to_rest(self) -> bool:
+        self._context.wait_until(lambda: self.settled)
+        return self._line is None or not self._line.unanswered
+
     def usage(self) -> Usage:
         return self._past_lives.followed_by(Usage(*self._since_boot))
 

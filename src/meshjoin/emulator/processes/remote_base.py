@@ -24,7 +24,7 @@ FAULT_NOTICE_S = 0.2
 
 
 class BaseHost:
-    """A `Host` of the base alone. Its store is on a proper disk, which no fault spoils."""
+    """A `Host` of the base alone."""
 
     def __init__(self, setup: BaseSetup, pid_path: Path) -> None:
         self.nodes = [BASE]

@@ -1,0 +1,124 @@
+"""Continuous backups of the base's store, so that a `rollback` can strike without warning.
+
+The store is SQLite with a write-ahead log. A *generation* is one full copy of it, followed by the log's
+bytes as they were committed, each piece stamped with mesh time. To restore is to put back the copy and
+the log up to a moment, and to let SQLite recover as it would after a crash. A new generation begins
+whenever the log starts afresh, so no commit can be missed, and the rest of the time a backup costs only
+as much as was written. Nobody may be writing to the store during a call.
+"""
+
+import shutil
+import sqlite3
+import struct
+from collections.abc import Iterator
+from contextlib import closing
+from io import BytesIO
+from pathlib import Path
+from typing import BinaryIO
+
+from meshjoin.emulator.flash import ROLLBACK_MS
+
+# The log's format is given in section 4 of SQLite's "Database File Format".
+_LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
+_FRAME_HEADER = struct.Struct(">4xI8s8x")  # the store's size if the frame ends a commit, and salt
+_PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log
+
+
+class Backups:
+    def __init__(self, store_path: Path) -> None:
+        self._store_path = store_path
+        self._log_path = Path(f"{store_path}-wal")
+        self._folder = store_path.with_suffix(".backups")
+        self._folder.mkdir(exist_ok=True)
+        self._identity: object = None  # of the log that the newest generation follows
+        self._generation_ms = self._copied_bytes = 0
+
+    def update(self, now_ms: int) -> None:
+        """Record whatever has been committed since the last call."""
+        with self._open_log() as log:
+            identity = log.read(_LOG_HEADER.size) or self._stamp_of_store()
+            if identity != self._identity:
+                self._identity = identity
+                self._begin_generation(now_ms)
+            if piece := _commits(log, self._copied_bytes):
+                self._copied_bytes += len(piece)
+                with self._path(self._generation_ms, "log").open("ab") as file:
+                    file.write(_PIECE.pack(now_ms, len(piece)) + piece)
+
+    def wipe(self, now_ms: int) -> None:
+        self._remove_store()
+        self.update(now_ms)
+
+    def roll_back(self, now_ms: int) -> None:
+        """Like a wipe, this is itself recorded, so a later rollback can reach back past it."""
+        then_ms = now_ms - ROLLBACK_MS
+        self._remove_store()
+        older = [ms for ms in self._generations_ms() if ms <= then_ms]
+        if older and self._path(older[-1], "copy").stat().st_size:
+            shutil.copyfile(self._path(older[-1], "copy"), self._store_path)
+            pieces = _pieces(self._path(older[-1], "log").read_bytes())
+            self._log_path.write_bytes(b"".join(piece for at_ms, piece in pieces if at_ms <= then_ms))
+        self.update(now_ms)
+
+    def _begin_generation(self, now_ms: int) -> None:
+        self._generation_ms, self._copied_bytes = now_ms, 0
+        self._path(now_ms, "log").write_bytes(b"")
+        (draft := self._folder / "draft").write_bytes(b"")
+        if self._store_path.exists():
+            # Through SQLite, because closing a plain handle on the file would drop this process's locks.
+            uri = f"{self._store_path.resolve().as_uri()}?mode=ro"
+            with closing(sqlite3.connect(uri, uri=True)) as store, closing(sqlite3.connect(draft)) as copy:
+                copy.execute("PRAGMA synchronous = OFF")
+                store.backup(copy)
+        draft.replace(self._path(now_ms, "copy"))
+        for ms in [ms for ms in self._generations_ms() if ms <= now_ms - ROLLBACK_MS][:-1]:
+            self._path(ms, "copy").unlink()
+            self._path(ms, "log").unlink()
+
+    def _remove_store(self) -> None:
+        self._identity = None
+        for ending in ("-wal", "-shm", ""):
+            Path(f"{self._store_path}{ending}").unlink(missing_ok=True)
+
+    def _open_log(self) -> BinaryIO:
+        try:
+            return self._log_path.open("rb", buffering=0)
+        except FileNotFoundError:
+            return BytesIO()
+
+    def _stamp_of_store(self) -> tuple[int, ...]:
+        """A store that has been closed has no log."""
+        status = self._store_path.stat() if self._store_path.exists() else None
+        return (status.st_mtime_ns, status.st_size) if status else ()
+
+    def _generations_ms(self) -> list[int]:
+        return sorted(int(path.stem) for path in self._folder.glob("*.copy"))
+
+    def _path(self, generation_ms: int, part: str) -> Path:
+        return self._folder / f"{generation_ms}.{part}"
+
+
+def _commits(log: BinaryIO, start: int) -> bytes:
+    """The log from `start` to the end of its last commit. Frames with another salt are left-overs."""
+    log.seek(0)
+    if len(header := log.read(_LOG_HEADER.size)) < _LOG_HEADER.size:
+        return b""
+    page_bytes, salt = _LOG_HEADER.unpack(header)
+    frame_bytes, end = _FRAME_HEADER.size + page_bytes, start
+    position = log.seek(max(start, _LOG_HEADER.size))
+    while len(frame := log.read(frame_bytes)) == frame_bytes:
+        ends_commit, frame_salt = _FRAME_HEADER.unpack_from(frame)
+        if frame_salt != salt:
+            break
+        position += frame_bytes
+        end = position if ends_commit else end
+    log.seek(start)
+    return log.read(end - start)
+
+
+def _pieces(data: bytes) -> Iterator[tuple[int, bytes]]:
+    end = 0
+    while (start := end + _PIECE.size) <= len(data):
+        at_ms, length = _PIECE.unpack_from(data, end)
+        end = start + length
+        yield at_ms, data[start:end]

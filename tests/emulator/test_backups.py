@@ -1,0 +1,54 @@
+import sqlite3
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from meshjoin.emulator.backups import Backups
+
+STEP_MS = 10_000
+
+
+def opened(path):
+    store = sqlite3.connect(path, isolation_level=None)
+    store.executescript("""
+        PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 40;
+        CREATE TABLE IF NOT EXISTS things (key INTEGER PRIMARY KEY, data)""")
+    return store
+
+
+def contents(store):
+    assert store.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    return store.execute("SELECT * FROM things").fetchall()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_rollback_restores_exactly_what_was_held_whatever_happened_since(tmp_path, seed):
+    """That includes checkpoints, restarts, failed transactions, wipes and other rollbacks."""
+    path, random, held = tmp_path / "base.sqlite", Random(seed), {}
+    store, backups = opened(path), Backups(path)
+    for now_ms in range(0, 3_000_000, STEP_MS):
+        event = random.choices(["write", "restart", "wipe", "rollback"], [40, 2, 1, 4])[0]
+        if event == "write":
+            for _ in range(random.randrange(6)):
+                store.execute("BEGIN")
+                thing = random.randrange(30), random.randbytes(random.randrange(20_000))
+                store.execute("INSERT OR REPLACE INTO things VALUES (?, ?)", thing)
+                store.execute(random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
+        else:
+            store.close()
+            {"restart": backups.update, "wipe": backups.wipe, "rollback": backups.roll_back}[event](now_ms)
+            store = opened(path)
+        held[now_ms] = contents(store)
+        if event in ("wipe", "rollback"):
+            assert held[now_ms] == (held.get(now_ms - 600_000, []) if event == "rollback" else [])
+        backups.update(now_ms)
+    store.close()
+
+
+def test_backups_that_no_rollback_can_reach_are_removed(tmp_path):
+    backups = Backups(tmp_path / "base.sqlite")
+    for minute in range(60):
+        with closing(opened(tmp_path / "base.sqlite")):
+            backups.wipe(minute * 60_000)
+    assert len(list((tmp_path / "base.backups").glob("*.copy"))) == 11

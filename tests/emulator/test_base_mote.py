@@ -1,0 +1,64 @@
+import pytest
+
+from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.emulator.virtual import Simulation
+from meshjoin.scenario.model import ScheduledQuery
+from tests.emulator.meshes import fault, line
+from tests.emulator.programs import RELAYS, noted
+
+QUERIES = [
+    ScheduledQuery("old", "OLD", 0, 400_000),
+    ScheduledQuery("kept", "KEPT", 0),
+    ScheduledQuery("new", "NEW", 300_000),
+    ScheduledQuery("late", "LATE", 705_000),
+]
+
+
+def planned(harm, run):
+    mesh = Simulation(line(1, 750, [harm], QUERIES), run, software=RELAYS)
+    mesh.run_until(750_000)
+    mesh.finish()
+
+
+def injected(harm, run):
+    mesh = Simulation(line(1, 750, [], QUERIES), run, software=RELAYS)
+    mesh.run_until(harm.start_ms)
+    mesh.inject(harm)
+    mesh.run_until(750_000)
+    mesh.finish()
+
+
+def with_processes(harm, run):
+    LiveRun(line(1, 750, [harm], QUERIES), run, Options(1_000, software=RELAYS)).run()
+
+
+def readings_s(run):
+    return [ts // 1000 for _, _, ts, _ in noted(run, "reading")]
+
+
+@pytest.mark.parametrize("play", [planned, injected, with_processes])
+def test_a_wiped_base_holds_only_new_submissions_of_the_queries_that_still_run(play, tmp_path):
+    play(fault("wipe", 700, 710, 0), tmp_path)
+    assert noted(tmp_path, "boot") == [(710_000,)]
+    assert noted(tmp_path, "submit") == [(710_000, sql, 710_000) for sql in ("KEPT", "NEW", "LATE")]
+    assert noted(tmp_path, "drop") == []
+    assert readings_s(tmp_path) == list(range(701, 750, 10))
+
+
+@pytest.mark.parametrize("play", [planned, injected, with_processes])
+def test_a_base_that_is_rolled_back_loses_ten_minutes_and_is_told_the_orders_of_that_time(play, tmp_path):
+    play(fault("rollback", 700, 710, 0), tmp_path)
+    assert noted(tmp_path, "submit") == [
+        (0, "OLD", 0),
+        (0, "KEPT", 0),
+        (710_000, "NEW", 300_000),
+        (710_000, "LATE", 705_000),
+    ]
+    assert noted(tmp_path, "drop") == [(710_000, "old", 400_000)]
+    assert readings_s(tmp_path) == [*range(1, 100, 10), *range(701, 750, 10)]
+
+
+def test_a_rollback_to_before_the_start_leaves_nothing_but_owes_everything(tmp_path):
+    planned(fault("rollback", 200, 210, 0), tmp_path)
+    assert noted(tmp_path, "boot") == [(210_000,)]
+    assert noted(tmp_path, "submit")[:2] == [(210_000, "OLD", 0), (210_000, "KEPT", 0)]
