@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.desk import NoSuchQuery
+from meshjoin.base.catalog import NoSuchQuery
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
 
 NEVER_MATCHES = query(where="r.mm > 50 AND s.saturation >= 95")
@@ -65,7 +65,7 @@ def test_a_replacement_that_is_refused_leaves_the_old_query_running(mesh):
 
 
 def test_a_paused_query_reports_the_windows_that_had_ended_and_resumes_like_a_new_one(mesh):
-    mesh.run_to(335).base.desk.drop(335_000, "flash_flood", paused=True)
+    mesh.run_to(335).base.desk.pause(335_000, "flash_flood")
     mesh.fault("crash", 0, for_s=1)
     assert mesh.run_to(480).base.desk.resume(480_000, "flash_flood").admitted
     assert rows_by_window(mesh) == windows(270, 330, rows=9) + windows(600, 840, rows=9)

@@ -6,6 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from meshjoin.base.ledger import Ledger, Span
+from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.store import Store
 from meshjoin.wire.band import NOTHING, everything, meet
 from tests.stories.mesh import deployment_of
@@ -24,8 +25,13 @@ spans = st.builds(lambda stretch, band: Span(*stretch, band), stretches, bands) 
 )
 
 
+def save(ledger, store):
+    Publisher(store).publish(0, [], ledger.unsaved())
+    ledger.note_saved()
+
+
 def new_store():
-    return Store(Path(":memory:"), durable=False)
+    return Store(Path(":memory:"), durable=False, now_ms=0)
 
 
 def by_moment(ledger, start_ms=0, end_ms=END_MS):
@@ -47,7 +53,7 @@ def test_each_moment_is_bounded_by_all_that_was_said_of_it_before_and_after_a_re
         ledger.narrow(GAUGE, span)
         for ms in model.keys() & range(span.start_ms, span.end_ms):
             model[ms] = meet(model[ms][0], span.unseen), model[ms][1] or span.lost
-    ledger.save()
+    save(ledger, store)
     expected = {ms: entry for ms, entry in model.items() if entry[0]}
     assert by_moment(ledger, *asked) == by_moment(Ledger(DEPLOYMENT, store, 0), *asked) == expected
 
@@ -73,11 +79,11 @@ def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and
         elif step == "restart":
             ledger = Ledger(DEPLOYMENT, store, argument)
         else:
-            ledger.save()
+            save(ledger, store)
         held, lacking = ledger.readings_of(GAUGE, 0, END_MS), by_moment(ledger)
         assert held == sorted(set(held) & set(truth(0, END_MS)))
         assert {ts for ts, _ in held} | lacking.keys() == set(range(END_MS))
-    ledger.save()
+    save(ledger, store)
     stored = [ts for chunk in store.readings_since(0, 1) for ts in chunk[:, 1].tolist()]
     assert len(stored) == len(set(stored))
 

@@ -49,7 +49,7 @@ def test_nor_by_a_kill_right_after_any_kind_of_write(write):
     mesh, published = eventful_mesh("auto"), []
     mesh.measure(**STORM)
     for from_s in range(250, 700, 140):
-        store = mesh.run_to(from_s).base._store
+        store = mesh.run_to(from_s).base.store
         written = getattr(store, write)
 
         def write_and_die(*arguments, written=written):

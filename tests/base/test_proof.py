@@ -26,7 +26,7 @@ PREDICATES = {
 
 
 def new_ledger():
-    return Ledger(DEPLOYMENT, Store(Path(":memory:"), durable=False), 0)
+    return Ledger(DEPLOYMENT, Store(Path(":memory:"), durable=False, now_ms=0), 0)
 
 
 def gaps_of(where, ledger, joined=(), away=()):

@@ -11,12 +11,13 @@ def publish(store, window, at_ms=None, revision=0, missing=(), query="flood", qu
     times_ms, causes = (start_ms, end_ms, at_ms or end_ms), ["late"] * len(missing)
     number, final = store.last_report + 1, not missing
     report = Report(number, query_id, query, *times_ms, revision, list(missing), causes, 2, 2, 0, 0, final)
+    report = report._replace(follows=store.last_report)
     store.add_report(report)
     return report
 
 
 def test_only_recent_windows_whose_last_word_is_not_final_are_open(tmp_path):
-    store = Store(tmp_path / "base.sqlite", durable=False)
+    store = Store(tmp_path / "base.sqlite", durable=False, now_ms=0)
     firsts = [publish(store, window, missing=[7, 8]) for window in range(5)]
     _, _, revised = (
         publish(store, window, 10 * WINDOW_MS, revision=1, missing=missing)

@@ -149,8 +149,9 @@ class Check:
     def _check_the_archive(self) -> None:
         """Against all that was seen of it along the way."""
         reports, events, digests = self._record.reports, self._record.events, defaultdict(list)
-        gapless = [report["report"] for report in reports] == list(range(1, len(reports) + 1))
-        self._demand(gapless, Promise.REPORTS_KEPT, "report numbers have gaps")
+        before = [0, *(report["report"] for report in reports)]
+        gapless = all(r["follows"] == n < r["report"] for n, r in zip(before, reports, strict=False))
+        self._demand(gapless, Promise.REPORTS_KEPT, "the chain of report numbers has gaps")
         for event in events["rows"]:
             digests[event["report"]].append(event["digest"])
         for number, seen in digests.items():
@@ -159,7 +160,7 @@ class Check:
         for head in events["head"]:
             self._demand(head["report"] >= newest, Promise.REPORTS_KEPT, f"report {newest} went away")
             newest = head["report"]
-            for report in reports[newest : newest + 1]:
+            for report in [report for report in reports if report["report"] > newest][:1]:
                 readable = report["reported_at_ms"] >= head["now_ms"] - SLACK_MS
                 self._demand(readable, Promise.ON_TIME, f"{_where(report)}: not there at {head['now_ms']}")
 

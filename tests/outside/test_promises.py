@@ -37,7 +37,7 @@ def change_rows(record, change):
     rows = record.rows[report["report"]] = change(record.rows[report["report"]])
     more = len(rows) - report["rows"]
     report["rows"] += more
-    for later in record.reports[report["report"] - 1 :]:
+    for later in record.reports[record.reports.index(report) :]:
         if all(later[key] == report[key] for key in ("query_id", "window_start_ms")):
             later["total_rows"] += more
 

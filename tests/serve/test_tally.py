@@ -1,6 +1,6 @@
 """A tally that starts late knows what one that ran all along does, without reading every report."""
 
-from meshjoin.base.archive import Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import QueryRecord, Store
 from meshjoin.serve.tally import RECENT_WINDOWS, Tally
 from tests.base.test_store import publish
@@ -8,7 +8,7 @@ from tests.stories.mesh import deployment_of
 
 
 def test_totals_and_newest_windows_reach_back_beyond_the_recent_reports(tmp_path):
-    store, windows = Store(tmp_path / "base.sqlite", durable=False), 2 * RECENT_WINDOWS
+    store, windows = Store(tmp_path / "base.sqlite", durable=False, now_ms=0), 2 * RECENT_WINDOWS
     for number, name in enumerate(("flood", "paused"), start=1):
         store.put_query(QueryRecord(number, name, "", True, None, None, 0))
     long_ago = {"query": "paused", "query_id": 2}

@@ -6,7 +6,7 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 
-from meshjoin.base.archive import Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Report
 from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
 from meshjoin.emulator.virtual import Simulation

@@ -5,9 +5,11 @@ model. Busy nodes report their fuel gauge now and then, which corrects the model
 Start-up is left out of the rate, as it is spent only once.
 """
 
+from contextlib import suppress
+
 import numpy as np
 
-from meshjoin.base.store import Store
+from meshjoin.base.store import Store, StoreError
 from meshjoin.deployment import Deployment
 from meshjoin.planner.energy import days_left
 
@@ -58,7 +60,8 @@ class Batteries:
     def save(self) -> None:
         unmodelled_mj = [None if np.isnan(mj) else round(mj) for mj in self._unmodelled_mj.tolist()]
         accounts = [mj.round(1).tolist() for mj in (self._model_mj, self._warmup_mj)]
-        self._store.put_state("batteries", [*accounts, unmodelled_mj])
+        with suppress(StoreError):  # the next round saves them again
+            self._store.put_state("batteries", [*accounts, unmodelled_mj])
 
     def _idle_mj(self, span_ms: int) -> float:
         return self._deployment.settings.hardware.idle_mw * span_ms / 1000

@@ -8,10 +8,11 @@ from collections.abc import Sequence
 from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
-from meshjoin.base.catalogue import Entry
+from meshjoin.base.catalog import Decision, Entry, decide
 from meshjoin.base.pacing import time_for_sites_ms
+from meshjoin.base.profiles import Profiles
 from meshjoin.base.steering import Steering
 from meshjoin.planner.admission import objections, season_days, season_traffic
 from meshjoin.planner.demand import Demand, expected_demands
@@ -23,19 +24,13 @@ from meshjoin.planner.placement import Situation, place
 from meshjoin.planner.strategy import Strategy
 
 
-class Decision(NamedTuple):
-    query: str
-    admitted: bool
-    reason: str | None = None
-    warning: str | None = None
-
-
 @dataclass(frozen=True)
 class Study:
     """One query, beside the others that are running. Plans are plain data."""
 
     mesh: Mesh
     strategy: Strategy
+    profiles: Profiles
     entry: Entry
     others: tuple[Entry, ...]
     measured: Demand | None  # once it has run for a round
@@ -49,24 +44,29 @@ class Study:
         cells = tuple(cell for cell in steering.siting.cells.values() if cell.serves(entry.join))
         # Sites keep their own rounds.
         round_ms = cells[0].timing.round_ms if cells else steering.rollout.round_ms
-        return cls(steering.mesh, steering.strategy, entry, tuple(others), measured, cells, round_ms)
+        return cls(
+            steering.mesh,
+            steering.strategy,
+            steering.profiles,
+            entry,
+            tuple(others),
+            measured,
+            cells,
+            round_ms,
+        )
 
-    def decision(self) -> Decision:
-        name = self.entry.record.name
-        found = objections(self.mesh, [entry.profile for entry in (*self.others, self.entry)])
-        strict = self.mesh.deployment.settings.must_last_season and self.strategy == Strategy.AUTO
-        if binding := [objection.reason for objection in found if strict or objection.budget == "memory"]:
-            return Decision(name, False, reason=". ".join(binding))
-        return Decision(name, True, warning=". ".join(objection.reason for objection in found) or None)
+    def decision(self, enforces_season: bool) -> Decision:
+        found = objections(self.mesh, [self.profiles.of(entry) for entry in (*self.others, self.entry)])
+        return decide(self.entry.record.name, found, enforces_season)
 
     def expected_plan(self) -> dict[str, Any]:
         """From the past season. The days are admission's: every query behind bands, whatever the strategy."""
         mesh, strategy, entry = self.mesh, self.strategy, self.entry
-        beside, days = [other.profile for other in self.others], []
-        for profiles in (beside, [*beside, entry.profile]):
+        beside, days = [self.profiles.of(other) for other in self.others], []
+        for profiles in (beside, [*beside, self.profiles.of(entry)]):
             traffic, round_ms = season_traffic(mesh, profiles)
             days.append(round(float(season_days(mesh, spread_mj(mesh, traffic), round_ms).min()), 1))
-        [demand] = expected_demands([entry.profile], mesh.size)
+        [demand] = expected_demands([self.profiles.of(entry)], mesh.size)
         situation = Situation(round_ms, partial(time_for_sites_ms, mesh, [entry.join.query]), strategy.shape)
         cells = [] if strategy.is_baseline else place(mesh, [demand], situation)
         return self._placed(cells) | {

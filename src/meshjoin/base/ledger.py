@@ -6,6 +6,7 @@ the band, and readings are a set. So the order and number of arrivals cannot mat
 that is proved once stays proved, whatever plan runs later.
 """
 
+import json
 from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.base.results.publisher import Evidence
 from meshjoin.base.store import Store
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
@@ -97,13 +99,14 @@ class Ledger:
         stations = np.repeat(np.arange(len(counts)), counts)
         return Readings(stations, np.array(times, np.int64), np.array(values, np.int64).reshape(-1, width))
 
-    def save(self) -> None:
-        """Within the transaction that publishes reports, so that no report rests on anything unsaved."""
-        if self._unsaved_readings:
-            self._store.add_readings(np.array(self._unsaved_readings, np.int64))
-        if self._unsaved_spans:
-            last_ms = max(span.end_ms for _, span in self._unsaved_spans)
-            self._store.add_evidence(last_ms, self._unsaved_spans, self._floor_ms)
+    def unsaved(self) -> Evidence:
+        rows = np.array(self._unsaved_readings, np.int64).reshape(-1, 2 + self._width)
+        spans, records = self._unsaved_spans, []
+        if spans:
+            records.append((max(span.end_ms for _, span in spans), json.dumps(spans).encode()))
+        return Evidence(Readings(rows[:, 0], rows[:, 1], rows[:, 2:]), tuple(records), self._floor_ms)
+
+    def note_saved(self) -> None:
         self._unsaved_readings, self._unsaved_spans = [], []
 
     def forget_before(self, floor_ms: int) -> None:
@@ -129,7 +132,7 @@ class Ledger:
             for station, ts, *values in chunk:
                 self.add_readings(station, [(ts, tuple(values))])
         for batch in self._store.evidence_since(self._floor_ms):
-            for station, (start_ms, end_ms, unseen, lost) in batch:
+            for station, (start_ms, end_ms, unseen, lost) in json.loads(batch):
                 self.narrow(station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), lost))
         self._unsaved_readings, self._unsaved_spans = unsaved
 

@@ -11,10 +11,10 @@ from random import Random
 
 import numpy as np
 
-from meshjoin.base.catalogue import Catalogue
+from meshjoin.base.catalog import Catalog, Decision, NoSuchQuery
 from meshjoin.base.collection import Collection
 from meshjoin.base.courier import Courier
-from meshjoin.base.desk import Decision, Desk, NoSuchQuery
+from meshjoin.base.desk import Desk
 from meshjoin.base.intake import Intake
 from meshjoin.base.muster import Muster
 from meshjoin.base.rally import Rallies
@@ -62,11 +62,11 @@ class Base:
         self.outbox = self._link.outbox
         self._porter = Porter(self._link, memory, cadence, now_ms)
         self._trust = Trust(self._link, self._porter, self._neighbours, cadence, memory.neighbours)
-        self._store = store = Store(store_path, durable)
-        self._catalogue = Catalogue(deployment, store)
-        self.steering = steering = Steering(deployment, store, self._catalogue, Strategy(strategy))
-        self.desk = Desk(deployment, store, self._catalogue, steering)
-        self.reporter = Reporter(deployment, store, self._catalogue, steering, now_ms)
+        self.store = store = Store(store_path, durable, now_ms)
+        self._catalog = Catalog(deployment, store)
+        self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy))
+        self.desk = Desk(deployment, self._catalog, steering)
+        self.reporter = Reporter(deployment, store, self._catalog, steering, now_ms)
         courier = Courier(steering, self.reporter.ledger)
         self._intake = Intake(deployment, self.reporter.ledger, steering, courier)
         self._collection = Collection(steering, self._trust, cadence, memory.neighbours)
@@ -92,7 +92,7 @@ class Base:
             self.desk.drop(now_ms, name, dropped_ms)
 
     def close(self) -> None:
-        self._store.close()
+        self.store.close()
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
         if self._link.wake_at_ms <= now_ms:
@@ -173,10 +173,9 @@ class Base:
             if muster.collecting and not reporter.waiting:
                 return True
         dispatches = self._repair.step(now_ms, muster, self._collection.last_frame_ms)
-        if dispatches:
-            steering.rollout.save()
-        for node, dispatch in dispatches:
-            self._porter.send(now_ms, node, dispatch)
+        if dispatches and steering.rollout.save():  # otherwise they are as good as lost on the air
+            for node, dispatch in dispatches:
+                self._porter.send(now_ms, node, dispatch)
         return muster.collecting or self._repair.is_busy(now_ms)
 
     def _collect(self, now_ms: int) -> None:
@@ -193,7 +192,7 @@ class Base:
     def _survey_is_over(self, now_ms: int) -> bool:
         everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1
         quiet = now_ms > max(self._cadence.hellos_until_ms, self._collection.last_frame_ms) + SURVEY_QUIET_MS
-        needed = any(now_ms >= entry.next_start_ms for entry in self._catalogue.owing)
+        needed = any(now_ms >= entry.next_start_ms for entry in self._catalog.owing)
         return everyone or quiet or needed
 
     def _begin_round(self, now_ms: int) -> None:
@@ -202,7 +201,7 @@ class Base:
         start_ms, end_ms = self._schedule.round_at(now_ms, steering.rollout.round_ms)
         round_ms, listening = end_ms - start_ms, self._listening_ms <= end_ms
         due = steering.rollout.watching
-        queries = [entry.join.query for entry in self._catalogue.owing]
+        queries = [entry.join.query for entry in self._catalog.owing]
         # Sites keep to their own rounds, so their windows may have waited longer than this one.
         rounds_ms = {round_ms, *(cell.timing.round_ms for cell in steering.siting.cells.values())}
         left_ms = min(

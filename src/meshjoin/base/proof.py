@@ -54,6 +54,7 @@ class View:
         np.minimum.at(self.seen.lo, readings.station, readings.values)
         np.maximum.at(self.seen.hi, readings.station, readings.values)
         self.either = box.hull(self.seen, self.unseen)
+        self.took_none = self.either.lo[:, 0] > self.either.hi[:, 0]
         return self
 
     def _summary(self, station: int) -> tuple[Band, bool, bool]:

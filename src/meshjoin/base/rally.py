@@ -8,6 +8,7 @@ every node about as much as three rounds, so it needs a reason.
 """
 
 from collections.abc import Collection
+from contextlib import suppress
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from meshjoin.base.muster import Muster
 from meshjoin.base.reach import ENOUGH_MISSED
 from meshjoin.base.reporter import Needs
 from meshjoin.base.steering import Steering
-from meshjoin.base.store import Store
+from meshjoin.base.store import Store, StoreError
 from meshjoin.deployment import BASE
 from meshjoin.node.beacons import Beacons
 from meshjoin.node.ports import NEVER
@@ -178,7 +179,8 @@ class Rallies:
         slots = covering((steering.rollout.slots[station] for station in stations), room_bits)
         since_s = now_ms // 1000 if census else self._beacons.rally_s
         self._beacons.rally(now_ms, Call(ask, slots, since_s))
-        self._store.put_state("caution", self._beacons.neighbours.schedule.caution_ms)
+        with suppress(StoreError):  # a call must go out all the same
+            self._store.put_state("caution", self._beacons.neighbours.schedule.caution_ms)
         listed = np.isin(np.arange(len(reach.absent)), list(stations)) | census
         reach.called = reach.absent | listed
         reach.called[BASE] = False

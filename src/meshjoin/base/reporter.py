@@ -9,12 +9,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from meshjoin.base.catalogue import Catalogue, Entry
+from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.ledger import Ledger, Span
 from meshjoin.base.proof import Cause, Gaps, View, find_gaps
 from meshjoin.base.reach import ENOUGH_MISSED
+from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.steering import Steering
-from meshjoin.base.store import Report, Store
+from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
 
 HORIZON_MS = 24 * 3_600_000
@@ -48,7 +49,7 @@ class Window:
 
 class Reporter:
     def __init__(
-        self, deployment: Deployment, store: Store, catalogue: Catalogue, steering: Steering, now_ms: int
+        self, deployment: Deployment, store: Store, catalog: Catalog, steering: Steering, now_ms: int
     ) -> None:
         self.back_ms = now_ms  # when the base last began to run: no deadline counts from before
         self._due = np.zeros(len(deployment.stations), bool)
@@ -56,13 +57,13 @@ class Reporter:
         self._siting = steering.siting
         self._usage = steering.usage
         self._deployment = deployment
-        self._store = store
-        self._catalogue = catalogue
+        self._publisher = Publisher(store)
+        self._catalog = catalog
         self._reach = steering.reach
         self._live: dict[Entry, list[Window]] = {}
         self._open = [
             Window(
-                catalogue.entry(report.query_id),
+                catalog.entry(report.query_id),
                 report.window_start,
                 report.window_end,
                 report,
@@ -96,21 +97,22 @@ class Reporter:
     def open_windows(self, now_ms: int, end_ms: int, due: np.ndarray) -> None:
         """Those that ended by `end_ms`. The `due` sources have watches, and so should have spoken."""
         self._due = due
-        self._catalogue.retire(now_ms)
-        self._live = {entry: self._live.get(entry, []) for entry in self._catalogue.owing}
+        self._catalog.retire(now_ms)
+        self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
         for entry, windows in self._live.items():
             query = entry.join.query
             start_ms = windows[-1].start_ms + query.advance_ms if windows else entry.next_start_ms
             until_ms = self._siting.latest_round_ms(entry.join, end_ms)
-            while start_ms + query.size_ms <= until_ms and self._catalogue.owes(entry, start_ms):
+            while start_ms + query.size_ms <= until_ms and self._catalog.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + query.size_ms))
                 start_ms += query.advance_ms
+        self._open = [window for window in self._open if not window.entry.record.suspended]
         expired = [window for window in self._open if window.end_ms <= now_ms - HORIZON_MS]
         for window in expired:
             self._judge(now_ms, window)
             window.wanted = window.wanted[:0]  # so that its last revision says that no more will follow
-        self._publish(now_ms, expired)
-        self._open = [window for window in self._open if window.end_ms > now_ms - HORIZON_MS]
+        if self._publish(now_ms, expired):
+            self._open = [window for window in self._open if window.end_ms > now_ms - HORIZON_MS]
         self._views.clear()
         self.ledger.forget_before(self._floor_ms(now_ms))
 
@@ -122,7 +124,7 @@ class Reporter:
         pressing: dict[tuple[int, int], set[int]] = {}
         ready = []
         for entry, windows in self._live.items():
-            windows[:] = [window for window in windows if self._catalogue.owes(entry, window.start_ms)]
+            windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             in_turn = True
             for window in windows:
                 asks, left_ms = self._judge(now_ms, window), self._deadline_ms(window) - now_ms
@@ -135,11 +137,10 @@ class Reporter:
                 stations.update(self._partners_to_wake(window, asks, left_ms))
                 needs.setdefault(span, set()).update(stations)
                 pressing.setdefault(span, set()).update(self._not_kept_back(window, stations))
-        self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms))
-        for window in ready:
-            self._live[window.entry].remove(window)
-            window.entry.next_start_ms = window.start_ms + window.entry.join.query.advance_ms
-        self._open += [window for window in ready if len(window.wanted)]
+        if self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms)):
+            for window in ready:
+                self._live[window.entry].remove(window)
+            self._open += [window for window in ready if len(window.wanted)]
         return self._spans_of(pressing), self._spans_of(needs)
 
     def catch_up(self, now_ms: int) -> Needs:
@@ -156,9 +157,9 @@ class Reporter:
             # One source whose fate stays open must not keep all the others named.
             if not len(asks) or now_ms - window.revised_ms > LONGEST_UNREVISED_MS:
                 ready.append(window)
-        self._publish(now_ms, ready)
-        finished = {window for window in ready if not len(window.wanted)}
-        self._open = [window for window in self._open if window not in finished]
+        if self._publish(now_ms, ready):
+            finished = {window for window in ready if not len(window.wanted)}
+            self._open = [window for window in self._open if window not in finished]
         return self._spans_of(needs)
 
     def _judge(self, now_ms: int, window: Window) -> np.ndarray:
@@ -197,50 +198,44 @@ class Reporter:
     def _to_ask(self, now_ms: int, window: Window) -> np.ndarray:
         return window.wanted[self._reach.out_of_reach(now_ms)[window.wanted] < window.end_ms]
 
-    def _publish(self, now_ms: int, windows: list[Window]) -> None:
+    def _publish(self, now_ms: int, windows: list[Window]) -> bool:
+        """False if the store has no room. That is an outage of the base, and the windows wait for its end."""
         if not windows:
-            return
-        with self._store.transaction():
-            self.ledger.save()
-            for window in windows:
-                window.revised_ms = now_ms
-                window.published = not len(self._to_ask(now_ms, window))
-                if report := self._report(now_ms, window):
-                    self._store.add_report(report)
-                    window.latest = report
+            return True
+        stated = {window: said for window in windows if (said := self._statement(now_ms, window))}
+        try:
+            reports = self._publisher.publish(now_ms, list(stated.values()), self.ledger.unsaved())
+        except StoreError:
+            self.back_ms = now_ms
+            return False
+        self.ledger.note_saved()
+        for window in windows:
+            window.revised_ms = now_ms
+            window.published = not len(self._to_ask(now_ms, window))
+        for (window, statement), report in zip(stated.items(), reports, strict=True):
+            window.latest = report or window.latest
+            if report and not report.revision:
+                join, readings = window.entry.join, statement.readings
+                self._usage.note_window(
+                    join, self._view(window), np.union1d(*join.matches(readings, readings))
+                )
+        return True
 
-    def _report(self, now_ms: int, window: Window) -> Report | None:
-        """None if a revision would say nothing new. That nothing more will come is news, also to a base
-        that restarts: it would otherwise reopen the window, long after its evidence was let go."""
-        join, view, before = window.entry.join, self._view(window), window.latest
+    def _statement(self, now_ms: int, window: Window) -> Statement | None:
+        view, stations = self._view(window), self._deployment.stations
         causes = self._name_missing(now_ms, window, view)
         if causes is None:
             return None
-        i, j = join.matches(view.readings, view.readings)
-        total_rows = (
-            len(join.project(view.readings, view.readings, i, j))
-            if join.query.distinct and len(i)
-            else len(i)
-        )
-        if before is None:
-            self._usage.note_window(join, view, np.union1d(i, j))
-        elif len(window.wanted) and (before.missing, before.total_rows) == (sorted(causes), total_rows):
-            return None
-        return Report(
-            report=self._store.last_report + 1,
-            query_id=window.entry.record.id,
-            query=join.query.name,
-            window_start=window.start_ms,
-            window_end=window.end_ms,
-            reported_at=now_ms,
-            revision=before.revision + 1 if before else 0,
-            missing=sorted(causes),
-            causes=[causes[node] for node in sorted(causes)],
-            rows=total_rows - (before.total_rows if before else 0),
-            total_rows=total_rows,
-            after_chunk=before.upto_chunk if before else 0,
-            upto_chunk=self._store.last_chunk,
+        took_none = np.flatnonzero(view.took_none & window.entry.join.sources).tolist()
+        return Statement(
+            window.entry,
+            window.start_ms,
+            window.latest,
+            missing=causes,
+            excluded=(),
+            no_reading=tuple(stations[i].node for i in took_none if stations[i].node not in causes),
             final=not len(window.wanted),
+            readings=view.readings,
         )
 
     def _name_missing(self, now_ms: int, window: Window, view: View) -> dict[int, Cause] | None:
@@ -301,5 +296,5 @@ class Reporter:
         return max(window.end_ms, self.back_ms) + self._deployment.settings.deadline_ms - DEADLINE_MARGIN_MS
 
     def _floor_ms(self, now_ms: int) -> int:
-        owing = (e.next_start_ms for e in self._catalogue.owing if self._catalogue.owes(e, e.next_start_ms))
+        owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
         return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS

@@ -6,7 +6,7 @@ The plan is saved before it is sent: a base that restarts must know every band t
 
 import numpy as np
 
-from meshjoin.base.store import Store
+from meshjoin.base.store import Store, StoreError
 from meshjoin.base.watches import Watches
 from meshjoin.deployment import Deployment
 from meshjoin.node.pools import Budget
@@ -171,7 +171,15 @@ class Rollout:
         self._unsaved |= bool(place or watch)
         return Order(place, watch, duty=duty)
 
-    def save(self) -> None:
+    def save(self) -> bool:
+        """False if the store has no room, and then no order may be sent."""
+        try:
+            self._write()
+        except StoreError:
+            return False
+        return True
+
+    def _write(self) -> None:
         if self._unsaved_hellos:
             self._store.put_state("hellos", list(self.hellos.items()))
         if self._unsaved:

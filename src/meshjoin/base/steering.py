@@ -10,9 +10,10 @@ import numpy as np
 
 from meshjoin.base.banding import Banding
 from meshjoin.base.batteries import Batteries
-from meshjoin.base.catalogue import Catalogue
+from meshjoin.base.catalog import Catalog
 from meshjoin.base.muster import Muster
 from meshjoin.base.pacing import Pacing, round_with_sites, time_for_sites_ms
+from meshjoin.base.profiles import Profiles
 from meshjoin.base.reach import Reach
 from meshjoin.base.rollout import Rollout
 from meshjoin.base.siting import Siting
@@ -40,9 +41,7 @@ MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the re
 
 
 class Steering:
-    def __init__(
-        self, deployment: Deployment, store: Store, catalogue: Catalogue, strategy: Strategy
-    ) -> None:
+    def __init__(self, deployment: Deployment, store: Store, catalog: Catalog, strategy: Strategy) -> None:
         self.strategy = strategy
         self.rollout = Rollout(deployment, store)
         self.mesh = Mesh.surveyed(deployment, self.rollout.hellos)
@@ -50,13 +49,14 @@ class Steering:
         self.batteries = Batteries(deployment, store)
         self.siting = Siting(deployment, self.rollout)
         self.usage = Usage(deployment)
-        self.outlook = Outlook(catalogue.season.typical, catalogue.season.has_typical)
+        self.profiles = profiles = Profiles(deployment)
+        self.outlook = Outlook(profiles.season.typical, profiles.season.has_typical)
         self.price = np.ones(self.mesh.size)
         self.sent_bits = np.zeros(self.mesh.size)  # by station, in the latest round that it spoke in
         self._deployment = deployment
-        self._catalogue = catalogue
+        self._catalog = catalog
         self._joins: list[Join] | None = None
-        self._banding = Banding(strategy, catalogue.season, self.outlook)
+        self._banding = Banding(strategy, profiles, self.outlook)
         self._pacing = Pacing()
         self._links_changed = False
         self._poor_links = 0
@@ -92,7 +92,7 @@ class Steering:
     def commission(self, now_ms: int) -> None:
         """The first plan. Every source sends one round in full, so that bands start from real values."""
         self._refresh_mesh()
-        self._follow_catalogue()
+        self._follow_catalog()
         joins = self._joins or []
         round_ms = self._safe_round_ms
         bands, round_bits = ship_all(self._deployment, joins), full_bits(self._deployment, round_ms)
@@ -120,7 +120,7 @@ class Steering:
         self.batteries.charge(now_ms, tree_mj(self.mesh, np.array(rollout.parent), traffic))
         self._refresh_mesh()
         self._chase(muster)
-        changed = self._follow_catalogue()
+        changed = self._follow_catalog()
         self.usage.note_round(muster, self.siting.sited, self.reach.doubted)
         changed |= self.siting.depends_on(self.reach.down)
         self.siting.retreat_if_failing(muster.end_ms, self.reach.doubted)
@@ -133,7 +133,7 @@ class Steering:
             round_with_sites(self.mesh, self._queries, self.siting.close_ms),
             self._safe_round_ms,
         )
-        at_base = [entry for entry in self._catalogue.owing if entry.join not in self.siting.sited]
+        at_base = [entry for entry in self._catalog.owing if entry.join not in self.siting.sited]
         rollout.set_bands(now_ms, self._banding.choose(self.mesh, at_base, rollout, muster.end_ms), round_ms)
         self._choose_parents(now_ms, muster)
         self.batteries.save()
@@ -174,12 +174,13 @@ class Steering:
         for station in list(rollout.uninstalled):
             rollout.repeat_duty(station)
 
-    def _follow_catalogue(self) -> bool:
-        joins = [entry.join for entry in self._catalogue.owing]
+    def _follow_catalog(self) -> bool:
+        joins = [entry.join for entry in self._catalog.owing]
         if joins == self._joins:
             return False
         self._joins = joins
-        profiles = [entry.profile for entry in self._catalogue.owing]
+        self.profiles.keep_only(self._catalog.owing)
+        profiles = [self.profiles.of(entry) for entry in self._catalog.owing]
         self._safe_round_ms = safe_round_ms(self.mesh, profiles)
         self.usage.follow(expected_demands(profiles, self.mesh.size))
         return True

@@ -1,8 +1,13 @@
 """The base's durable state, in SQLite.
 
 Nothing is confirmed to an operator, published or sent to the mesh before it is committed here, so
-the base may be killed at any moment. Rows are not stored: readings are, in numbered chunks, and a
-report names the chunks that it was made from. `archive` writes the rows out on demand.
+the base may be killed at any moment. A write either commits or raises `StoreError` and changes nothing.
+Rows are not stored: readings are, in numbered chunks, and a report names the chunks that it was made
+from. `results.archive` writes the rows out on demand.
+
+The file may have been emptied, or replaced by an old backup, and nothing in it can show that. So each
+start of the base takes its numbers for reports, queries and chunks from the clock, above any that an
+earlier start can have given out, and leaves a notice of the span that the store knows nothing about.
 
 Reports and readings are kept for good, so nothing that a restart does may read them all.
 """
@@ -11,30 +16,45 @@ import json
 import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+SCHEMA_VERSION = 1
 SCHEMA = """
-CREATE TABLE IF NOT EXISTS queries (
+CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
-    submitted_ms INT, dropped_ms INT, paused INT);
-CREATE TABLE IF NOT EXISTS reports (
+    submitted_ms INT, dropped_ms INT, paused INT, suspended TEXT, overridden TEXT);
+CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
-    after_chunk INT, upto_chunk INT, final INT, UNIQUE (query_id, window_start, revision));
-CREATE INDEX IF NOT EXISTS reports_by_query ON reports (query, report);
-CREATE TABLE IF NOT EXISTS totals (
+    after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
+    UNIQUE (query_id, window_start, revision));
+CREATE INDEX reports_by_query ON reports (query, report);
+CREATE TABLE totals (
     query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
-CREATE TABLE IF NOT EXISTS readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
-CREATE INDEX IF NOT EXISTS readings_by_time ON readings (last_ms, first_ms);
-CREATE TABLE IF NOT EXISTS evidence (last_ms INT, data TEXT);
-CREATE INDEX IF NOT EXISTS evidence_by_time ON evidence (last_ms);
-CREATE TABLE IF NOT EXISTS state (key TEXT PRIMARY KEY, data TEXT);
+CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
+CREATE TABLE evidence (last_ms INT, data BLOB);
+CREATE INDEX evidence_by_time ON evidence (last_ms);
+CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
+CREATE TABLE notices (at_ms INT, text TEXT);
+CREATE TABLE clock (written_ms INT);
+INSERT INTO clock VALUES (NULL);
 """
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
+NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
+RECENT_NOTICES = 10
+
+
+class StoreError(Exception):
+    """The store cannot be written, most often because its disk is full. Nothing has changed."""
+
+
+class UnreadableStore(Exception):
+    """The file is not a store of this version."""
 
 
 class QueryRecord(NamedTuple):
@@ -49,6 +69,18 @@ class QueryRecord(NamedTuple):
     submitted_ms: int
     dropped_ms: int | None = None
     paused: bool = False  # dropped, but meant to be resumed
+    suspended: str | None = None  # why the base itself stopped it. It then reports nothing more
+    overridden: str | None = None  # the objection over which an operator had it admitted
+
+    @property
+    def state(self) -> str:
+        if not self.admitted:
+            return "refused"
+        if self.dropped_ms is None:
+            return "running"
+        if not self.paused:
+            return "dropped"
+        return "suspended" if self.suspended else "paused"
 
 
 class Report(NamedTuple):
@@ -60,20 +92,29 @@ class Report(NamedTuple):
     reported_at: int
     revision: int
     missing: list[int]
-    causes: list[str]  # for each missing node, a `proof.Cause`
+    causes: list[str]  # for each missing node: unreachable, hole or late
     rows: int  # that this revision adds
     total_rows: int
     after_chunk: int
     upto_chunk: int
     final: bool  # no revision will follow: it is complete, or lacks only what no log holds
+    excluded: tuple[int, ...] = ()  # the missing nodes whose readings a summary leaves out
+    no_reading: tuple[int, ...] = ()  # the sources that are known to have taken none in the window
+    follows: int = 0  # the number of the report before it in the store, of any query
 
     @property
     def status(self) -> str:
         return "incomplete" if self.missing else "complete"
 
+    def as_row(self) -> list[Any]:
+        return [json.dumps(value) if isinstance(value, list | tuple) else value for value in self]
+
     @classmethod
     def of_row(cls, row: Sequence[Any]) -> "Report":
-        return cls._make([*row[:7], json.loads(row[7]), json.loads(row[8]), *row[9:-1], bool(row[-1])])
+        fields = dict(zip(cls._fields, row, strict=True))
+        fields |= {name: json.loads(fields[name]) for name in ("missing", "causes")}
+        fields |= {name: tuple(json.loads(fields[name])) for name in ("excluded", "no_reading")}
+        return cls(**fields)._replace(final=bool(fields["final"]))
 
 
 class Total(NamedTuple):
@@ -86,9 +127,38 @@ class Total(NamedTuple):
     rows: int
 
 
+class Notice(NamedTuple):
+    """Tells the operator what the store has lost, or may have."""
+
+    at_ms: int
+    text: str
+
+
+def has_schema(db: sqlite3.Connection, path: Path) -> bool:
+    """False for an empty file. Raises UnreadableStore."""
+    sql = "SELECT user_version, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version"
+    try:
+        version, tables = db.execute(sql).fetchone()
+    except sqlite3.OperationalError:
+        raise  # says nothing about what the file holds
+    except sqlite3.DatabaseError as error:
+        raise UnreadableStore(f"{path} is not a store: {error}") from None
+    if tables and version != SCHEMA_VERSION:
+        raise UnreadableStore(
+            f"{path} is a store of schema version {version}, and this meshjoin reads only version "
+            f"{SCHEMA_VERSION}. It has not been changed: read it with the meshjoin that wrote it"
+        )
+    return bool(tables)
+
+
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
     return [record._replace(admitted=bool(record.admitted), paused=bool(record.paused)) for record in records]
+
+
+def recent_notices(db: sqlite3.Connection) -> list[Notice]:
+    newest = db.execute("SELECT * FROM notices ORDER BY rowid DESC LIMIT ?", [RECENT_NOTICES])
+    return [Notice._make(row) for row in newest][::-1]
 
 
 def unpack_readings(data: bytes, width: int) -> np.ndarray:
@@ -97,38 +167,82 @@ def unpack_readings(data: bytes, width: int) -> np.ndarray:
 
 
 class Store:
-    def __init__(self, path: Path, durable: bool) -> None:
-        self._db = db = sqlite3.connect(path, isolation_level=None)
-        db.execute("PRAGMA journal_mode = WAL")
-        db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
-        db.executescript(f"BEGIN; {SCHEMA} COMMIT;")
-        self.last_chunk = self._highest("chunk", "readings")
-        self.last_report = self._highest("report", "reports")
+    def __init__(self, path: Path, durable: bool, now_ms: int) -> None:
+        """Raises UnreadableStore, or StoreError if there is no room even to open it."""
+        try:
+            self._db = db = sqlite3.connect(path, isolation_level=None)
+            is_new = not has_schema(db, path)
+            db.execute("PRAGMA journal_mode = WAL")
+            db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
+            if is_new:
+                db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;")
+        except sqlite3.OperationalError as error:
+            raise StoreError(f"the base's store cannot be opened: {error}") from error
+        self.failure: str | None = None
+        """Why the latest write failed, if it did."""
+        self.first_number = now_ms * NUMBERS_PER_MS + 1
+        """Every number below this may have been given out before this start, and then lost."""
+        self._now_ms = now_ms
+        self._unsaved_notices: list[Notice] = []
+        [(written_ms,)] = db.execute("SELECT written_ms FROM clock")
+        if now_ms > (written_ms or 0):
+            self.note_lost(_start_notice(now_ms, written_ms))
 
     def close(self) -> None:
         self._db.close()
 
     @contextmanager
-    def transaction(self) -> Iterator[None]:
-        with self._db:
-            self._db.execute("BEGIN IMMEDIATE")
+    def transaction(self, now_ms: int | None = None) -> Iterator[None]:
+        """All the writes inside it, or none. One that is inside another is part of it."""
+        db = self._db
+        if db.in_transaction:
             yield
+            return
+        try:
+            with db:
+                db.execute("BEGIN IMMEDIATE")
+                db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
+                if now_ms is not None:
+                    self._now_ms = now_ms
+                    db.execute("UPDATE clock SET written_ms = ?", [now_ms])
+                yield
+        except sqlite3.OperationalError as error:
+            self.failure = f"the base's store cannot be written: {error}"
+            raise StoreError(self.failure) from error
+        self.failure, self._unsaved_notices = None, []
+
+    # Numbers are read from the tables each time, so a transaction that is undone uses none up.
+
+    @property
+    def last_report(self) -> int:
+        return self._highest("report", "reports")
+
+    @property
+    def last_chunk(self) -> int:
+        return self._highest("chunk", "readings")
+
+    @property
+    def next_report(self) -> int:
+        return max(self.last_report + 1, self.first_number)
+
+    @property
+    def next_query_id(self) -> int:
+        return max(self._highest("id", "queries") + 1, self.first_number)
 
     def queries(self) -> list[QueryRecord]:
         return query_records(self._db)
 
     def put_query(self, record: QueryRecord) -> None:
-        self._db.execute("INSERT OR REPLACE INTO queries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", record)
+        self._put("INSERT OR REPLACE INTO queries", record)
 
     def add_report(self, report: Report) -> None:
-        row = (*report[:7], json.dumps(report.missing), json.dumps(report.causes), *report[9:])
-        self._db.execute(f"INSERT INTO reports VALUES ({', '.join('?' * len(row))})", row)
-        self._db.execute(
-            "INSERT INTO totals VALUES (?, ?, ?, 1, ?) ON CONFLICT (query, status, revised) "
-            "DO UPDATE SET reports = reports + 1, rows = rows + excluded.rows",
-            [report.query, report.status, report.revision > 0, report.rows],
-        )
-        self.last_report = report.report
+        with self.transaction():
+            self._put("INSERT INTO reports", report.as_row())
+            self._db.execute(
+                "INSERT INTO totals VALUES (?, ?, ?, 1, ?) ON CONFLICT (query, status, revised) "
+                "DO UPDATE SET reports = reports + 1, rows = rows + excluded.rows",
+                [report.query, report.status, report.revision > 0, report.rows],
+            )
 
     def last_window_start(self, query_id: int) -> int | None:
         return self._db.execute(
@@ -136,9 +250,7 @@ class Store:
         ).fetchone()[0]
 
     def last_reported_ms(self) -> int:
-        row = self._db.execute(
-            "SELECT reported_at FROM reports WHERE report = ?", [self.last_report]
-        ).fetchone()
+        row = self._db.execute("SELECT reported_at FROM reports ORDER BY report DESC LIMIT 1").fetchone()
         return row[0] if row else 0
 
     def open_reports(self, since_ms: int) -> list[Report]:
@@ -149,35 +261,71 @@ class Store:
             f"SELECT max(report) FROM reports NOT INDEXED WHERE report > coalesce(({older}), 0) "
             "AND window_end >= ?1 GROUP BY query_id, window_start"
         )
-        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
+        sql = (
+            f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final "
+            "AND query_id NOT IN (SELECT id FROM queries WHERE suspended IS NOT NULL) ORDER BY report"
+        )
         return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
 
     def add_readings(self, rows: np.ndarray) -> None:
-        self.last_chunk += 1
-        data = zlib.compress(rows.tobytes(), ZLIB_LEVEL)
-        chunk = (self.last_chunk, int(rows[:, 1].min()), int(rows[:, 1].max()), data)
-        self._db.execute("INSERT INTO readings VALUES (?, ?, ?, ?)", chunk)
+        number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
+        self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
     def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]:
+        """Whole chunks, so some of the readings may be older."""
         for (data,) in self._db.execute("SELECT data FROM readings WHERE last_ms >= ?", [since_ms]):
             yield unpack_readings(data, width)
 
-    def add_evidence(self, last_ms: int, evidence: object, forget_before_ms: int) -> None:
-        self._db.execute("INSERT INTO evidence VALUES (?, ?)", [last_ms, json.dumps(evidence)])
-        self._db.execute("DELETE FROM evidence WHERE last_ms < ?", [forget_before_ms])
+    def add_evidence(self, records: Sequence[tuple[int, bytes]], floor_ms: int) -> None:
+        """Each is kept until the time that stands beside it falls below a floor."""
+        with self.transaction():
+            self._db.executemany("INSERT INTO evidence VALUES (?, ?)", records)
+            self._db.execute("DELETE FROM evidence WHERE last_ms < ?", [floor_ms])
 
-    def evidence_since(self, since_ms: int) -> Iterator[Any]:
-        for (data,) in self._db.execute(
-            "SELECT data FROM evidence WHERE last_ms >= ? ORDER BY rowid", [since_ms]
-        ):
-            yield json.loads(data)
+    def evidence_since(self, since_ms: int) -> Iterator[bytes]:
+        """In the order in which it was added."""
+        sql = "SELECT data FROM evidence WHERE last_ms >= ? ORDER BY rowid"
+        return (data for (data,) in self._db.execute(sql, [since_ms]))
 
     def put_state(self, key: str, state: object) -> None:
-        self._db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", [key, json.dumps(state)])
+        """Bytes, or whatever JSON can hold."""
+        data = state if isinstance(state, bytes) else json.dumps(state)
+        self._put("INSERT OR REPLACE INTO state", (key, data))
 
     def state(self, key: str) -> Any:
-        row = self._db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone()
-        return row and json.loads(row[0])
+        [data] = self._db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone() or [None]
+        return json.loads(data) if isinstance(data, str) else data
+
+    def note_lost(self, text: str) -> None:
+        """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""
+        assert not self._db.in_transaction, "a notice must not be undone with something else"
+        if all(notice.text != text for notice in self.notices()):
+            self._unsaved_notices.append(Notice(self._now_ms, text))
+            with suppress(StoreError), self.transaction():
+                pass
+
+    def notices(self) -> list[Notice]:
+        """The most recent, oldest first."""
+        return (recent_notices(self._db) + self._unsaved_notices)[-RECENT_NOTICES:]
+
+    def _put(self, insert: str, row: Sequence[object]) -> None:
+        with self.transaction():
+            self._db.execute(f"{insert} VALUES ({', '.join('?' * len(row))})", row)
 
     def _highest(self, column: str, table: str) -> int:
         return self._db.execute(f"SELECT coalesce(max({column}), 0) FROM {table}").fetchone()[0]
+
+
+def _start_notice(now_ms: int, written_ms: int | None) -> str:
+    """A restored backup looks just like a long outage, so this says only what is true of both."""
+    if written_ms is None:
+        return (
+            f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
+            "If it has run before, they are all lost: submit the queries again"
+        )
+    return (
+        f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
+        f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
+        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: repeat the changes, and expect "
+        "those windows to be reported again"
+    )

@@ -7,7 +7,7 @@ from typing import Self
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
-from meshjoin.base.archive import Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import QueryRecord, Report
 from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import Deployment

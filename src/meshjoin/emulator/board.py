@@ -32,7 +32,7 @@ class Software:
     node: str = "meshjoin.node.program:Node"
     saved_times: str = "meshjoin.node.log:saved_times"
     base: str = "meshjoin.base.program:Base"
-    archive: str = "meshjoin.base.archive:Archive"
+    archive: str = "meshjoin.base.results.archive:Archive"
 
 
 MESHJOIN = Software()

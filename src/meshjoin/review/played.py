@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
-from meshjoin.base.archive import Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import QueryRecord
 from meshjoin.emulator.run_folder import STORE_NAME
 from meshjoin.scenario.model import Fault, Scenario, ScenarioError, ScheduledQuery

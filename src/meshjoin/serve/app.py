@@ -13,7 +13,7 @@ from fastapi.staticfiles import StaticFiles
 from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
-from meshjoin.base.desk import NoSuchQuery
+from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.logs import Audit

@@ -9,9 +9,9 @@ import time
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
 
-from meshjoin.base.archive import Archive
 from meshjoin.base.desk import Unfinished
 from meshjoin.base.program import Base
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import QueryRecord
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
@@ -80,6 +80,10 @@ class Backend:
 
     def status(self) -> schemas.Status:
         return self._statuses.get("base", self._ask_status)
+
+    def may_have_lost(self, report: int) -> bool:
+        """Whether the number may be from before a wipe or a restored backup."""
+        return report < self.host.call(lambda base, _: base.store.first_number)
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)

@@ -9,7 +9,7 @@ from functools import lru_cache
 import pyarrow as pa
 
 from meshjoin.base import store
-from meshjoin.base.archive import Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Deployment
 from meshjoin.query.model import Query, Static, Time
 from meshjoin.query.parse import parse
@@ -71,7 +71,7 @@ class Results:
         return round(longitude, 6), round(latitude, 6)
 
     def _parse(self, query_id: int) -> Query:
-        return parse(self.archive.queries()[query_id - 1].sql, self._deployment)
+        return parse(self.archive.query(query_id).sql, self._deployment)
 
     def _stored(self, number: int) -> store.Report:
         report = self.archive.report(number)

@@ -128,7 +128,8 @@ class Missing(BaseModel):
 
 class Report(BaseModel):
     id: str = Field(description="Unique across runs. Drop a report whose id you have seen.")
-    report: int = Field(description="Counts from 1 in order of publication, without gaps.")
+    report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
+    follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
     query: str
     query_id: int = Field(description="Changes when the query is replaced or resumed.")
     window_start_ms: int

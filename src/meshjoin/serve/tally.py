@@ -6,9 +6,8 @@ a restart takes no longer at the end of a season than at its start.
 
 import threading
 from collections import Counter, deque
-from itertools import takewhile
 
-from meshjoin.base.archive import Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Report
 from meshjoin.serve.schemas import Delay
 
@@ -21,10 +20,10 @@ class Tally:
         self._archive = archive
         self._lock = threading.Lock()
         self._newest: dict[str, Report] = {}
-        self._recent: dict[int, Report] = {}
+        self._recent: dict[int, Report] = {}  # by the number of the report before it
         self._delays_ms = deque[int](maxlen=RECENT_WINDOWS)
-        published = max((report.report for report in archive.latest_reports(limit=1)), default=0)
-        self.last_report = max(0, published - RECENT_WINDOWS)
+        recent = archive.latest_reports(limit=RECENT_WINDOWS)
+        self.last_report = recent[0].follows if recent else 0
         for record in archive.queries():
             if report := archive.newest(record.id):
                 self._note_newest(report)
@@ -37,8 +36,11 @@ class Tally:
 
     def following(self, after: int, most: int) -> list[Report]:
         """The reports that come next, as far as they are still held. It never waits."""
-        held = (self._recent.get(number) for number in range(after + 1, after + 1 + most))
-        return [report for report in takewhile(bool, held) if report]
+        held: list[Report] = []
+        while len(held) < most and (report := self._recent.get(after)):
+            held.append(report)
+            after = report.report
+        return held
 
     def newest(self, query: str) -> Report | None:
         """The last word on the query's newest window."""
@@ -73,8 +75,9 @@ class Tally:
         if report.revision == 0:
             self._delays_ms.append(report.reported_at - report.window_end)
         self._note_newest(report)
-        self._recent[report.report] = report
-        self._recent.pop(report.report - RECENT_REPORTS, None)
+        self._recent[report.follows] = report
+        if len(self._recent) > RECENT_REPORTS:
+            del self._recent[next(iter(self._recent))]
         self.last_report = report.report
 
     def _note_newest(self, report: Report) -> None:

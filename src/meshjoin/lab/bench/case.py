@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.desk import Decision
+from meshjoin.base.catalog import Decision
 from meshjoin.base.program import Base
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.virtual import Simulation

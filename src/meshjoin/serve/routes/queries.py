@@ -4,7 +4,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path
 
-from meshjoin.base import explanation
+from meshjoin.base import catalog
 from meshjoin.query.statements import NAME, statement_name
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.schemas import Decision, Explanation, Query, Sql
@@ -78,7 +78,7 @@ def drop_query(backend: Served, query: Named) -> Query:
 def pause_query(backend: Served, query: Named) -> Query:
     """A paused query costs no energy, and the windows that it misses are never reported."""
     _require(query, "running", "paused")
-    backend.change(lambda base, now_ms: base.desk.drop(now_ms, query.name, paused=True))
+    backend.change(lambda base, now_ms: base.desk.pause(now_ms, query.name))
     return _named(backend, query.name)
 
 
@@ -94,7 +94,7 @@ def _require(query: Query, *states: str) -> None:
         raise HTTPException(409, f"{query.name} was {query.state}")
 
 
-def _admitted(decision: explanation.Decision) -> Decision:
+def _admitted(decision: catalog.Decision) -> Decision:
     if not decision.admitted:
         raise HTTPException(409, decision.reason)
     return Decision(**decision._asdict())

@@ -15,7 +15,7 @@ from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
 from meshjoin.base import store
-from meshjoin.base.archive import PAGE_REPORTS
+from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
@@ -82,7 +82,7 @@ def stream_reports(
     after = last_event_id or after
     if not follow:
         backend.tally.catch_up()
-    if after and not backend.archive.report(after):
+    if after and not backend.archive.report(after) and not backend.may_have_lost(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
     return StreamingResponse(_events(backend, after, query or None, follow), media_type="text/event-stream")
 

@@ -16,7 +16,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from meshjoin.base.store import QueryRecord, Report, Total, query_records, unpack_readings
+from meshjoin.base.store import (
+    Notice,
+    QueryRecord,
+    Report,
+    Total,
+    has_schema,
+    query_records,
+    recent_notices,
+    unpack_readings,
+)
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
@@ -35,6 +44,8 @@ REPORT_COLUMNS = pa.schema(
         ("revision", pa.int32()),
         ("status", pa.string()),
         ("missing", pa.list_(pa.int32())),
+        ("excluded", pa.list_(pa.int32())),
+        ("no_reading", pa.list_(pa.int32())),
         ("causes", pa.list_(pa.string())),
         ("rows", pa.int64()),
         ("query_id", pa.int64()),
@@ -56,6 +67,13 @@ class Archive:
         db = self._db()
         return query_records(db) if db else []
 
+    def query(self, query_id: int) -> QueryRecord:
+        return next(record for record in self.queries() if record.id == query_id)
+
+    def notices(self) -> list[Notice]:
+        db = self._db()
+        return recent_notices(db) if db else []
+
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
         return self._reports(
@@ -65,6 +83,9 @@ class Archive:
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """The most recent ones, oldest first."""
         return self._reports(f"true {_of(query)} ORDER BY report DESC LIMIT ?", [*_given(query), limit])[::-1]
+
+    def count_after(self, number: int) -> int:
+        return sum(n for (n,) in self._select("SELECT count(*) FROM reports WHERE report > ?", [number]))
 
     def report(self, number: int) -> Report | None:
         return next(iter(self._reports("report = ?", [number])), None)
@@ -108,6 +129,7 @@ class Archive:
         }
         decisions = [
             {"query": r.name, "admitted": r.admitted, "reason": r.reason, "warning": r.warning}
+            | {"overridden": r.overridden, "suspended": r.suspended}
             for r in sorted(latest.values())
         ]
         (run_folder / "admission.json").write_text(json.dumps(decisions, indent=1) + "\n")
@@ -145,7 +167,9 @@ class Archive:
             rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms)]
             parts.append(np.column_stack([rows, np.full(len(rows), number)]))
         rows = np.concatenate(parts)
-        rows = rows[np.lexsort((rows[:, 1], rows[:, 0]))]
+        rows = rows[np.lexsort((rows[:, -1], rows[:, 1], rows[:, 0]))]
+        # A reading that was saved twice counts once, from the first chunk that has it.
+        rows = rows[np.diff(rows[:, :2], axis=0, prepend=-1).any(axis=1)]
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
 
     def _load_chunk(self, number: int) -> np.ndarray:
@@ -166,21 +190,20 @@ class Archive:
         return db.execute(sql, parameters).fetchall() if db else []
 
     def _db(self) -> sqlite3.Connection | None:
-        """This thread's connection, once the base has made its store. A restored store is opened anew."""
+        """This thread's connection, once the base has made its store. Raises UnreadableStore.
+
+        Another file may take the store's place. No number is used twice, so the caches stay true."""
         try:
-            file = self._path.stat().st_ino
+            inode = self._path.stat().st_ino
         except FileNotFoundError:
             return None
-        if hasattr(self._local, "db") and self._local.file != file:
-            del self._local.db
-            for cached in (self._join, self._chunk, self._window):
-                cached.cache_clear()
-        if not hasattr(self._local, "db"):
+        if getattr(self._local, "inode", None) != inode:
             db = sqlite3.connect(self._path, isolation_level=None)
             db.execute("PRAGMA query_only = true")
-            if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'reports'").fetchall():
-                self._local.db, self._local.file = db, file
-        return getattr(self._local, "db", None)
+            if not has_schema(db, self._path):
+                return None
+            self._local.db, self._local.inode = db, inode
+        return self._local.db
 
 
 class _RowFiles:

@@ -1,0 +1,21 @@
+"""The queries that have been submitted, the windows that each owes, and what an operator may do to them.
+
+Nothing here knows of the mesh or its plan. What a query would cost comes in as a callable.
+"""
+
+from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
+from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery, decision_on
+from meshjoin.base.catalog.queries import INSTALL_MS, Catalog, Entry
+
+__all__ = [
+    "INSTALL_MS",
+    "Admit",
+    "Catalog",
+    "CatalogApi",
+    "Decision",
+    "Entry",
+    "NoSuchQuery",
+    "Objection",
+    "decide",
+    "decision_on",
+]

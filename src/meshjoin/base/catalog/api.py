@@ -1,0 +1,124 @@
+"""What an operator can do to queries: submit, replace, drop, pause and resume them.
+
+Each change is one commit, made before it is confirmed. If that raises StoreError, nothing has changed.
+
+One name may have had many texts. Whenever a new one is admitted, *every* earlier one gives up the windows
+that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
+"""
+
+from string import whitespace
+
+from meshjoin.base.catalog.admission import Admit, Decision, decide
+from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
+from meshjoin.base.store import QueryRecord
+from meshjoin.query.model import QueryError
+from meshjoin.query.statements import statement_name
+
+AROUND_A_STATEMENT = whitespace + ";"
+
+
+class NoSuchQuery(LookupError):
+    """No query of that name is in a state that allows what was asked."""
+
+
+class CatalogApi:
+    def __init__(self, catalog: Catalog, admit: Admit, enforces_season: bool) -> None:
+        self.catalog = catalog
+        self.enforces_season = enforces_season
+        self._admit = admit
+
+    def submit(
+        self,
+        now_ms: int,
+        sql: str,
+        submitted_ms: int | None = None,
+        replace: bool = False,
+        override_energy: bool = False,
+    ) -> Decision:
+        """Submitting a running query again changes nothing. With `replace`, a running query of the same
+        name owes every window that starts before the new one's first, or goes on if that is refused."""
+        record = self.record_of(sql, now_ms if submitted_ms is None else submitted_ms)
+        known = self.catalog.latest(record.name)
+        if known and known.state == "running":
+            if known.sql.strip(AROUND_A_STATEMENT) == sql.strip(AROUND_A_STATEMENT):
+                return decision_on(known)
+            if not replace:
+                reason = f"a query named {known.name} is already running: drop or replace it"
+                return Decision(record.name, False, reason)
+        entry, decision = self._judge(record, override_energy)
+        record = record._replace(
+            admitted=decision.admitted,
+            reason=decision.reason,
+            warning=decision.warning,
+            overridden=decision.overridden,
+        )
+        self.catalog.commit(now_ms, [*(self._making_way_for(entry) if entry else ()), record], entry)
+        return decision
+
+    def replace(self, now_ms: int, sql: str, override_energy: bool = False) -> Decision:
+        return self.submit(now_ms, sql, replace=True, override_energy=override_energy)
+
+    def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
+        """Windows that have already ended are still reported and revised."""
+        self._end(now_ms, self.admitted(name), now_ms if dropped_ms is None else dropped_ms, paused=False)
+
+    def pause(self, now_ms: int, name: str) -> None:
+        """A drop that can be undone by `resume`."""
+        self._end(now_ms, self._not_dropped(name), now_ms, paused=True)
+
+    def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
+        """A paused or suspended query has freed its budget, so it must be admitted again. An earlier
+        override was of an earlier objection, and does not carry over."""
+        return self.submit(now_ms, self._not_dropped(name).sql, override_energy=override_energy)
+
+    def suspend(self, now_ms: int, name: str, reason: str) -> None:
+        self.catalog.suspend(now_ms, self.admitted(name).id, reason)
+
+    def admitted(self, name: str) -> QueryRecord:
+        """The last query that was admitted under this name."""
+        record = self.catalog.latest(name)
+        if record is None or not record.admitted:
+            raise NoSuchQuery(f"there is no query named {name}")
+        return record
+
+    def record_of(self, sql: str, submitted_ms: int) -> QueryRecord:
+        """The record that this text would get, before it is judged."""
+        name = statement_name(sql) or f"statement_{len(self.catalog.records) + 1}"
+        return QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
+
+    def beside(self, name: str) -> list[Entry]:
+        """The running queries that one of this name would share the mesh with."""
+        return [entry for entry in self.catalog.running if entry.record.name.lower() != name.lower()]
+
+    def _judge(self, record: QueryRecord, override_energy: bool) -> tuple[Entry | None, Decision]:
+        try:
+            entry = self.catalog.draft(record)
+        except QueryError as error:
+            return None, Decision(record.name, False, str(error))
+        objections = self._admit(entry.query, [other.query for other in self.beside(record.name)])
+        decision = decide(record.name, objections, self.enforces_season, override_energy)
+        return entry if decision.admitted else None, decision
+
+    def _making_way_for(self, new: Entry) -> list[QueryRecord]:
+        """The earlier texts of its name, each ending with its last window that starts before the new one's
+        first. One that was replaced a moment ago may still owe windows well beyond that."""
+        ended = []
+        for old in self.catalog.owing:
+            if old.record.name.lower() == new.record.name.lower():
+                last_start_ms = (new.next_start_ms - 1) // old.query.advance_ms * old.query.advance_ms
+                ended.append(ended_by(old.record, last_start_ms + old.query.size_ms))
+        return ended
+
+    def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
+        texts = [record for record in self.catalog.named(latest.name) if record.admitted]
+        ended = [ended_by(text, end_ms)._replace(paused=paused and text.id == latest.id) for text in texts]
+        self.catalog.commit(now_ms, [new for new, old in zip(ended, texts, strict=True) if new != old])
+
+    def _not_dropped(self, name: str) -> QueryRecord:
+        if (record := self.admitted(name)).state == "dropped":
+            raise NoSuchQuery(f"{name} was dropped, not paused")
+        return record
+
+
+def decision_on(record: QueryRecord) -> Decision:
+    return Decision(record.name, record.admitted, record.reason, record.warning, record.overridden)

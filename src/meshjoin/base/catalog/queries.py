@@ -1,0 +1,123 @@
+"""The queries that have been submitted, and the windows that each one owes.
+
+This is the store's table of queries, held in memory. It changes only after the store has committed,
+so a write that fails leaves both as they were.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from weakref import WeakValueDictionary
+
+from meshjoin.base.store import QueryRecord, Store
+from meshjoin.deployment import Deployment
+from meshjoin.query.join import Join
+from meshjoin.query.model import Query
+from meshjoin.query.parse import parse
+
+INSTALL_MS = 120_000
+"""A query owes no window that starts sooner than this after it was submitted."""
+
+
+@dataclass(eq=False)
+class Entry:
+    """An admitted query. The catalog keeps its record fresh, and the publisher its `next_start_ms`."""
+
+    record: QueryRecord
+    query: Query
+    next_start_ms: int  # of the first window that has no report yet
+    deployment: Deployment = field(repr=False)
+
+    @cached_property
+    def join(self) -> Join:
+        return Join(self.query, self.deployment)
+
+
+class Catalog:
+    def __init__(self, deployment: Deployment, store: Store) -> None:
+        self._deployment = deployment
+        self._store = store
+        self._records = {record.id: record for record in store.queries()}
+        self._entries = WeakValueDictionary[int, Entry]()
+        admitted = (record for record in self.records if record.admitted and not record.suspended)
+        self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
+        """The queries that have windows still to report, in the order of their admission."""
+
+    @property
+    def records(self) -> list[QueryRecord]:
+        """Every submission, oldest first."""
+        return list(self._records.values())
+
+    @property
+    def running(self) -> list[Entry]:
+        return [entry for entry in self.owing if entry.record.dropped_ms is None]
+
+    @property
+    def next_id(self) -> int:
+        return self._store.next_query_id
+
+    def entry(self, query_id: int) -> Entry:
+        """The same object, for as long as anybody holds it."""
+        entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
+        return entry
+
+    def draft(self, record: QueryRecord) -> Entry:
+        """An entry that the catalog does not hold. Raises QueryError."""
+        query = parse(record.sql, self._deployment)
+        reported_ms = self._store.last_window_start(record.id)
+        start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
+        start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
+        return Entry(record, query, start_ms, self._deployment)
+
+    def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
+        return (
+            -(-max(self._deployment.settings.warmup_ms, submitted_ms + INSTALL_MS) // advance_ms) * advance_ms
+        )
+
+    def named(self, name: str) -> list[QueryRecord]:
+        """All that were ever submitted under this name, oldest first. Names differ by more than case."""
+        return [record for record in self._records.values() if record.name.lower() == name.lower()]
+
+    def latest(self, name: str) -> QueryRecord | None:
+        """The query that has this name now, or had it last."""
+        return max(self.named(name), key=lambda record: (record.admitted, record.id), default=None)
+
+    def owes(self, entry: Entry, start_ms: int) -> bool:
+        record, end_ms = entry.record, start_ms + entry.query.size_ms
+        is_dropped = record.dropped_ms is not None and record.dropped_ms < end_ms
+        return end_ms <= self._deployment.settings.duration_ms and not is_dropped and not record.suspended
+
+    def retire(self, now_ms: int) -> None:
+        """Forgets queries that have been dropped and owe nothing more."""
+        self.owing = [
+            entry for entry in self.owing if self._may_owe(entry) or now_ms < (entry.record.dropped_ms or 0)
+        ]
+
+    def commit(self, now_ms: int, records: Sequence[QueryRecord], admitted: Entry | None = None) -> None:
+        """Adds or changes all the records, or raises StoreError and changes nothing."""
+        with self._store.transaction(now_ms):
+            for record in records:
+                self._store.put_query(record)
+        if admitted:
+            self._entries[admitted.record.id] = admitted
+            self.owing = [*self.owing, admitted]
+        for record in records:
+            self._records[record.id] = record
+            if entry := self._entries.get(record.id):
+                entry.record = record
+
+    def suspend(self, now_ms: int, query_id: int, reason: str) -> None:
+        """Stops a query that the base cannot answer. Unlike a paused one it reports nothing more, not even
+        of windows that have ended. Like a paused one, it can be resumed. Raises StoreError."""
+        record = self._records[query_id]
+        if not record.suspended:
+            paused = record.paused or record.dropped_ms is None
+            self.commit(now_ms, [ended_by(record, now_ms)._replace(paused=paused, suspended=reason)])
+
+    def _may_owe(self, entry: Entry) -> bool:
+        return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)
+
+
+def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:
+    """A query's end can only come nearer, so a window that has ceased to be owed is never owed again."""
+    return record._replace(dropped_ms=end_ms if record.dropped_ms is None else min(record.dropped_ms, end_ms))

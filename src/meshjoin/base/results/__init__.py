@@ -1,0 +1,1 @@
+"""Publishing the reports on windows, and reading back what has been published."""
