@@ -125,5 +125,5 @@ def test_a_viewer_cannot_act_and_never_takes_a_dead_base_for_a_dry_night(live, p
         expect(tile(page, "Matches")).to_have_text("Unknown")
         expect(tile(page, "Matches")).to_have_text("None")
         page.locator("button.query").click()
-        expect(page.locator("#panel .window").nth(client.latest()[0].report)).to_be_visible()
+        expect(page.locator("#panel .window").nth(len(list(client.reports())))).to_be_visible()
         expect(page.locator("#panel .window.nodata")).to_have_count(0)

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 from contextlib import closing
+from itertools import islice
 
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
@@ -74,8 +75,9 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
     ):
 
         def wait_for_more_reports():
-            last = client.latest()[0].report
-            return next(r for r in client.watch(after=last) if r.report >= last + 3)
+            """Returns how many there then are."""
+            so_far = list(client.reports())
+            return len([*so_far, *islice(client.watch(after=so_far[-1].report), 3)])
 
         eventually(lambda: consumer.messages and (mesh.run / CURSOR_NAME).exists())
         for kill_base in (False, True):
@@ -85,9 +87,9 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
             if kill_base:
                 last = client.latest()[0].report
                 os.kill(pid_of(mesh.run, 0), signal.SIGKILL)
-                next(r for r in client.watch(after=last) if r.report > last + 3)
+                assert len(list(islice(client.watch(after=last), 4))) == 4
             broker.start()
-            newest = wait_for_more_reports().report
+            newest = wait_for_more_reports()
             eventually(lambda newest=newest: len(consumer.reports()) >= newest)
 
         published = [report.model_dump(mode="json") for report in client.reports()]
