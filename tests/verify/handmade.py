@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from meshjoin.deployment import Column, Deployment, Radio, Settings, Station, Table
+from meshjoin.deployment import Column, Deployment, Lookup, Radio, Settings, Station, Table
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
 from meshjoin.verify.record import Report
 from meshjoin.verify.verdict import Verdict, verify
@@ -34,6 +34,22 @@ def times_of(node: int, from_ms: int = 0, to_ms: int = FINISH_MS) -> list[int]:
     return [ts for ts in range(PHASE_MS[node], FINISH_MS, 10_000) if from_ms <= ts < to_ms]
 
 
+def square(west: int, south: int, east: int, north: int) -> list[list[int]]:
+    return [[west, south], [east, south], [east, north], [west, north], [west, south]]
+
+
+BANKS = {GAUGE: Decimal("9.250"), PROBE: Decimal("96.500")}  # a static column that is NULL elsewhere
+LOOKUPS = {
+    "reports": Lookup(
+        ("kind", "alarm", "note"), (("rain", Decimal("9.500"), None), ("soil", Decimal(99), "wet"))
+    ),
+    "zones": Lookup(
+        ("zone", "geometry"),
+        (("near", json.dumps({"type": "Polygon", "coordinates": [square(100, -50, 600, 50)]})),),
+    ),
+}
+
+
 def scenario_asking(select: str) -> Scenario:
     tables = {
         "rain": Table("rain", 10_000, 1, (Column("mm", 5, 1),)),
@@ -41,7 +57,9 @@ def scenario_asking(select: str) -> Scenario:
     }
     settings = Settings("line", tables, WINDOWS.start, WINDOWS.stop, radio=Radio(loss=0))
     places = [(0, "base"), (GAUGE, "rain"), (PROBE, "soil"), (FAR_PROBE, "soil")]
-    stations = tuple(Station(node, kind, 200 * i, 0) for i, (node, kind) in enumerate(places))
+    stations = tuple(
+        Station(node, kind, 200 * i, 0, {"bank": BANKS.get(node)}) for i, (node, kind) in enumerate(places)
+    )
     readings = {
         node: Trace(np.array(times_of(node)), np.full((len(times_of(node)), 1), value, np.int16))
         for node, value in ((GAUGE, 95), (PROBE, 970), (FAR_PROBE, 970))
@@ -49,7 +67,8 @@ def scenario_asking(select: str) -> Scenario:
     sql = f"""CREATE QUERY flood AS SELECT {select} FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)
         WHERE r.mm > 8 AND s.saturation >= 95 WINDOW TUMBLING (SIZE 30 SECONDS)"""
     queries = (ScheduledQuery("flood", sql),)
-    return Scenario(Path(), Deployment(settings, stations), 1, frozenset(), queries, (), None, readings)
+    deployment = Deployment(settings, stations, lookups=LOOKUPS)
+    return Scenario(Path(), deployment, 1, frozenset(), queries, (), None, readings)
 
 
 @dataclass
@@ -94,6 +113,18 @@ class Handmade:
         self.admissions = [{"query": "flood", "admitted": True, "reason": ""}]
         self.memory = dict.fromkeys(PHASE_MS, (1000, 1000))
         self.speed: float | None = None
+        self.history: list[dict] | None = None
+        self.is_summary = False
+
+    def asking(self, select: str, rows: list[tuple], is_summary: bool = False) -> "Handmade":
+        """Another query, with the same rows in every window. Word comes from the far probe too."""
+        sql = f"CREATE QUERY flood AS {select} WINDOW TUMBLING (SIZE 30 SECONDS)"
+        self.scenario = replace(self.scenario, queries=(ScheduledQuery("flood", sql),))
+        self.is_summary = is_summary
+        for entry in self.entries:
+            entry.rows = list(rows)
+            self.frames += hop((entry.start_ms + WINDOW_MS + 4000) * 1000, FAR_PROBE, PROBE)
+        return self
 
     @staticmethod
     def _pairs(start_ms: int) -> list[tuple]:
@@ -123,7 +154,7 @@ class Handmade:
         ]
         if kind not in ("sleep", "partition"):
             self.saved = [(n, ts) for n, ts in self.saved if n != node or not start_ms <= ts < end_ms]
-            for entry in self.entries:
+            for entry in self.entries if EVERY_PAIR in self.scenario.queries[0].sql else ():
                 entry.rows = [row for row in entry.rows if {row[:2], row[2:4]} <= set(self.saved)]
 
     def hold_back(self, start_ms: int, missing: list[int], until_ms: int | None) -> Entry:
@@ -144,6 +175,8 @@ class Handmade:
             json.dumps({"strategy": "auto", "seed": 1, "speed": self.speed})
         )
         (self.folder / "admission.json").write_text(json.dumps(self.admissions))
+        if self.history is not None:
+            (self.folder / "queries.json").write_text(json.dumps(self.history))
         peaks = "".join(f"{node},{ram},{flash}\n" for node, (ram, flash) in self.memory.items())
         (self.folder / "memory.csv").write_text("node,peak_ram_bytes,peak_flash_bytes\n" + peaks)
         self._write_table("saved", [{"node": node, "ts": ts} for node, ts in self.saved])
@@ -151,18 +184,23 @@ class Handmade:
         reports: list[Report] = []
         rows = []
         for number, entry in enumerate(sorted(self.entries, key=lambda entry: entry.at_ms)):
-            revision = sum(report.window_start == entry.start_ms for report in reports)
+            window = entry.start_ms, entry.overrides.get("query_id")
+            revision = sum((report.window_start, report.query_id) == window for report in reports)
             span, status = (
                 (entry.start_ms, entry.start_ms + WINDOW_MS),
                 "in" * bool(entry.missing) + "complete",
             )
             report = Report(number, "flood", *span, entry.at_ms, revision, status, entry.missing)
             reports.append(report._replace(**entry.overrides))
-            rows += [
-                {"report": number} | {f"v{i}": value for i, value in enumerate(row)} for row in entry.rows
-            ]
+            for row in entry.rows:
+                names = [f"v{i}" for i in range(len(row) - self.is_summary)] + [
+                    "provisional"
+                ] * self.is_summary
+                rows.append({"report": number} | dict(zip(names, row, strict=True)))
         self._write_table("reports", [report._asdict() for report in reports])
         self._write_table("rows/flood", rows)
+        if not rows:
+            (self.folder / "rows" / "flood.parquet").unlink()
 
     def _write_table(self, name: str, rows: list[dict]) -> None:
         pq.write_table(pa.Table.from_pylist(rows), self.folder / f"{name}.parquet")

@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.scenario.model import Trace
 from meshjoin.verify.violation import Promise
 from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE
 
@@ -75,4 +76,46 @@ def test_a_revision_may_newly_name_only_a_source_that_has_failed_since(run):
     run.entries.append(replace(run.window(150_000), at_ms=300_000, missing=[GAUGE, PROBE]))
     assert run.breaks(Promise.NOT_LOST, f"names {GAUGE}, reachable")
     run.suffer("sleep", GAUGE, 290_000, 295_000)
+    assert run.holds()
+
+
+@pytest.fixture
+def idle(run):
+    """The probe takes no reading in the window from 150 s, and its report says so."""
+    trace = run.scenario.readings[PROBE]
+    taken = (trace.ts < 150_000) | (trace.ts >= 180_000)
+    readings = {**run.scenario.readings, PROBE: Trace(trace.ts[taken], trace.values[taken])}
+    run.scenario = replace(run.scenario, readings=readings)
+    run.saved = [(node, ts) for node, ts in run.saved if ts in readings[node].ts]
+    run.window(150_000).rows, run.window(150_000).overrides = [], {"no_reading": [PROBE]}
+    return run
+
+
+def test_a_source_that_took_no_reading_is_listed_in_a_complete_report(idle):
+    assert idle.holds()
+
+
+def test_a_source_that_saved_a_reading_is_not(idle):
+    idle.window(180_000).overrides = {"no_reading": [PROBE]}
+    assert idle.breaks(
+        Promise.EXACT, f"window to 210 s, revision 0: has no reading of {PROBE}, which saved one"
+    )
+
+
+def test_a_source_is_not_both_missing_and_known_to_have_no_reading(idle):
+    idle.suffer("sleep", PROBE, 200_000, 205_000)
+    idle.hold_back(150_000, [PROBE], until_ms=230_000)
+    assert idle.breaks(Promise.NEVER_PARTIAL, "also named as missing")
+
+
+def test_only_word_from_a_source_can_show_that_it_took_no_reading(idle):
+    idle.frames = [f for f in idle.frames if PROBE not in (f.src, f.dst) or f.start_us // 10**6 != 185]
+    assert idle.breaks(Promise.OVER_THE_AIR, "had sent no word")
+
+
+def test_a_hole_is_measured_by_the_longest_period_of_any_table(run):
+    tables = run.scenario.deployment.settings.tables
+    run.set(tables={**tables, "rain": replace(tables["rain"], period_ms=40_000)})
+    run.suffer("crash", PROBE, 137_000, 141_000)
+    run.window(180_000).missing = [PROBE]
     assert run.holds()

@@ -12,7 +12,9 @@ HALF_MINUTES = "WINDOW TUMBLING (SIZE 30 SECONDS)"
 
 def answer(sql: str, saved: list[tuple[int, int]]):
     truth = Truth(SCENARIO, pa.Table.from_pylist([{"node": node, "ts": ts} for node, ts in saved]), threads=1)
-    one, other = truth.answer(understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings))
+    meaning = truth.meaning_of(understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings))
+    truth.list_rows(meaning, meaning.question.owed_starts_ms)
+    one, other = meaning.pairs
     ids = [station.node for station in SCENARIO.deployment.stations]
     pairs = sorted((ids[a], ids[b]) for a, b in zip(one, other, strict=True))
     return pairs, truth.db.execute("SELECT window_start, c0 FROM truth ORDER BY ALL").fetchall()
@@ -49,8 +51,9 @@ def test_comments_and_case_do_not_matter():
 @pytest.mark.parametrize(
     "select",
     [
-        "SELECT r.mm FROM rain r",
-        "SELECT r.mm FROM rain r LEFT JOIN soil s ON true",
+        "SELECT node FROM nodes",
+        "SELECT r.mm FROM rain r, read_csv('nodes.csv')",
+        "DELETE FROM rain",
         "SELECT r.mm FROM rain r JOIN snow s ON true",
         "SELECT FROM WHERE ((",
     ],

@@ -49,8 +49,9 @@ def check_memory(scenario: Scenario, record: Record) -> Iterator[Violation]:
 
 def check_admission(scenario: Scenario, record: Record, outages: Outages) -> Iterator[Violation]:
     settings = scenario.deployment.settings
+    expected = {query.name for query in scenario.queries} - scenario.may_refuse
     for query, admitted, reason in record.admissions:
-        if not admitted and query not in scenario.may_refuse:
+        if not admitted and query in expected:
             yield Violation(Promise.WITHIN_BUDGET, f"{query} was refused: {reason}")
         elif not admitted and not reason:
             yield Violation(Promise.WITHIN_BUDGET, f"{query} was refused with no reason given")

@@ -1,4 +1,4 @@
-"""Does every node in a report's `missing` have an excuse, for as long as it is named?
+"""Does every node in a report's `missing`, `excluded` or `no_reading` belong there, for as long as it stays?
 
 Without this, an engine could keep every other promise by naming everyone.
 """
@@ -7,28 +7,29 @@ from collections.abc import Collection, Iterator, Sequence
 
 from meshjoin.deployment import Deployment
 from meshjoin.verify.outages import Outages
-from meshjoin.verify.record import Report
-from meshjoin.verify.violation import Promise, Violation, seconds
+from meshjoin.verify.record import Record, Report
+from meshjoin.verify.submissions import Version
+from meshjoin.verify.violation import Promise, Violation, listed, seconds
 from meshjoin.verify.windows import with_expiry
+from meshjoin.verify.word import Word
 
 CATCH_UP_MS = 600_000
-MOST_LISTED = 8
 
 
 def check_naming(
-    reports: Sequence[Report], sources: Collection[int], deployment: Deployment, outages: Outages
+    version: Version, sources: Collection[int], deployment: Deployment, outages: Outages
 ) -> Iterator[Violation]:
     named: dict[int, set[int]] = {}
-    for report, until_ms in with_expiry(reports, deployment.settings.finish_ms):
+    for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
         first = report.window_start not in named
         promise = Promise.ON_TIME if first else Promise.NOT_LOST
         missing = {node for node in report.missing if node in sources}
         if strangers := set(report.missing) - missing:
-            yield Violation(promise, f"{report.title}: names {_listed(strangers)}, not among its sources")
+            yield Violation(promise, f"{report.title}: names {listed(strangers)}, not among its sources")
         if newly := missing - named.get(report.window_start, set()):
             from_ms, to_ms = _excusable_span(report, first, deployment.settings.deadline_ms)
             if innocent := _unexcused(newly, report, from_ms, to_ms, deployment, outages):
-                yield Violation(promise, f"{report.title}: names {_listed(innocent)}, reachable and whole")
+                yield Violation(promise, f"{report.title}: names {listed(innocent)}, reachable and whole")
         if missing:
             yield from _check_still_named(missing, report, until_ms, deployment, outages)
         named[report.window_start] = missing
@@ -43,20 +44,37 @@ def _excusable_span(report: Report, first: bool, deadline_ms: int) -> tuple[int,
 def _check_still_named(
     missing: set[int], report: Report, until_ms: int, deployment: Deployment, outages: Outages
 ) -> Iterator[Violation]:
-    """A spell of being reachable is longest just before a fault, so those are the moments to look."""
-    earliest_ms = max(report.window_end + CATCH_UP_MS, report.reported_at)
-    if until_ms <= earliest_ms:
+    if not (moments_ms := _moments_to_look(report, until_ms, outages)):
         return
-    whole = {
-        n for n in missing if not outages.has_hole(n, report.window_start, report.window_end, earliest_ms)
-    }
-    for at_ms in [*outages.changes_ms(earliest_ms, until_ms), until_ms - 1] if whole else ():
+    start_ms, end_ms = report.window_start, report.window_end
+    whole = {node for node in missing if not outages.has_hole(node, start_ms, end_ms, moments_ms[0])}
+    for at_ms in moments_ms if whole else ():
         if overdue := _unexcused(whole, report, at_ms - CATCH_UP_MS, at_ms, deployment, outages):
-            detail = (
-                f"still names {_listed(overdue)} at {seconds(at_ms)}, reachable for {seconds(CATCH_UP_MS)}"
-            )
-            yield Violation(Promise.NOT_LOST, f"{report.title}: {detail}")
+            yield _overdue(report, "names", overdue, at_ms)
             return
+
+
+def check_excluded(version: Version, deployment: Deployment, outages: Outages) -> Iterator[Violation]:
+    """A hole keeps a node named, but what it did save must be in a summary, unless its log was lost."""
+    for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
+        excluded = set(report.excluded).intersection(deployment.index_of)
+        for at_ms in _moments_to_look(report, until_ms, outages) if excluded else ():
+            cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, at_ms)
+            back = (node for node in excluded if not cut_off[deployment.index_of[node]])
+            if overdue := {n for n in back if not outages.may_have_lost_log(n, report.window_start, at_ms)}:
+                yield _overdue(report, "excludes", overdue, at_ms)
+                break
+
+
+def _moments_to_look(report: Report, until_ms: int, outages: Outages) -> list[int]:
+    """A spell of being reachable is longest just before a fault, or before the report is replaced."""
+    earliest_ms = max(report.window_end + CATCH_UP_MS, report.reported_at)
+    return [*outages.changes_ms(earliest_ms, until_ms), until_ms - 1] if until_ms > earliest_ms else []
+
+
+def _overdue(report: Report, verb: str, nodes: set[int], at_ms: int) -> Violation:
+    detail = f"still {verb} {listed(nodes)} at {seconds(at_ms)}, reachable for {seconds(CATCH_UP_MS)}"
+    return Violation(Promise.NOT_LOST, f"{report.title}: {detail}")
 
 
 def _unexcused(
@@ -71,6 +89,21 @@ def _unexcused(
     }
 
 
-def _listed(nodes: Collection[int]) -> str:
-    more = f" and {len(nodes) - MOST_LISTED} more" if len(nodes) > MOST_LISTED else ""
-    return ", ".join(map(str, sorted(nodes)[:MOST_LISTED])) + more
+def check_no_reading(
+    reports: Sequence[Report], sources: Collection[int], record: Record, word: Word, deployment: Deployment
+) -> Iterator[Violation]:
+    """A source is listed as having taken no reading only if that is so, and the base can know it."""
+    for report in (report for report in reports if report.no_reading):
+        idle, word_ms = set(report.no_reading), word[report.reported_at]
+        known = idle.intersection(sources)
+        unheard = {node for node in known if word_ms[deployment.index_of[node]] < report.window_end}
+        for promise, nodes, complaint in (
+            (Promise.EXACT, idle & record.sampled(report.window_start, report.window_end), "saved one"),
+            (Promise.EXACT, idle - known, "is not among its sources"),
+            (Promise.NEVER_PARTIAL, idle & set(report.missing), "is also named as missing"),
+            (Promise.OVER_THE_AIR, unheard, "had sent no word since the window ended"),
+        ):
+            if nodes:
+                yield Violation(
+                    promise, f"{report.title}: has no reading of {listed(nodes)}, which {complaint}"
+                )

@@ -37,7 +37,8 @@ class Outages:
 
     def __init__(self, scenario: Scenario, faults: Iterable[Fault], slack_ms: int) -> None:
         self.slack_ms = slack_ms
-        self._deployment = deployment = scenario.deployment
+        deployment = scenario.deployment
+        self._longest_period_ms = max(table.period_ms for table in deployment.settings.tables.values())
         self._spells: dict[int, list[Spell]] = defaultdict(list)
         self._partitions: list[tuple[Spell, Mask]] = []
         for fault in sorted(faults, key=lambda fault: fault.start_ms):
@@ -113,15 +114,20 @@ class Outages:
         return moments[(moments >= from_ms) & (moments < to_ms)].tolist()
 
     def has_hole(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
-        station = self._deployment.stations[self._deployment.index_of[node]]
-        margin_ms = self._deployment.settings.tables[station.kind].period_ms + self.slack_ms
-        return any(
+        margin_ms = self._longest_period_ms + self.slack_ms
+        return self.may_have_lost_log(node, window_start_ms, by_ms) or any(
             spell.kind in NOT_SAMPLING
-            and spell.end_ms >= window_start_ms - margin_ms
-            and (
-                spell.start_ms <= window_end_ms + margin_ms
-                or (spell.kind in LOSES_LOG and spell.start_ms <= by_ms + self.slack_ms)
-            )
+            and window_start_ms - margin_ms <= spell.end_ms
+            and spell.start_ms <= window_end_ms + margin_ms
+            for spell in self._spells.get(node, ())
+        )
+
+    def may_have_lost_log(self, node: int, window_start_ms: int, by_ms: int) -> bool:
+        """A node cannot tell how much it has lost, so it may doubt any window up to its return."""
+        return any(
+            spell.kind in LOSES_LOG
+            and window_start_ms - self._longest_period_ms - self.slack_ms <= spell.end_ms
+            and spell.start_ms <= by_ms + self.slack_ms
             for spell in self._spells.get(node, ())
         )
 

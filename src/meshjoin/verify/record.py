@@ -6,6 +6,7 @@ Frames refer to nodes by their position in `Deployment.stations`; everything els
 import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -35,6 +36,9 @@ class Report(NamedTuple):
     revision: int
     status: str
     missing: Sequence[int]
+    excluded: Sequence[int] = ()
+    no_reading: Sequence[int] = ()
+    query_id: int | None = None  # the submission that it answers
 
     @property
     def title(self) -> str:
@@ -45,6 +49,19 @@ class Admission(NamedTuple):
     query: str
     admitted: bool
     reason: str | None
+
+
+class Submission(NamedTuple):
+    """An entry of queries.json. It was dropped, paused, replaced or suspended at `dropped_ms`."""
+
+    id: int | None
+    name: str
+    sql: str
+    admitted: bool
+    submitted_ms: int
+    dropped_ms: int | None
+    suspended: str | None = None  # the reason
+    overridden: str | None = None  # the objection over which an operator had it admitted
 
 
 @dataclass(frozen=True, eq=False)
@@ -68,16 +85,34 @@ class Record:
     strategy: str
     speed: float | None
     admissions: list[Admission]
+    history: list[Submission] | None  # oldest first; None if the run folder has none
     reports: list[Report]  # in order of publication
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
 
-    def rows(self, query: str) -> pa.Table | None:
-        path = self.folder / "rows" / f"{query}.parquet"
-        return _read_parquet(path, ["report"]) if path.exists() else None
+    def rows(self, query: str) -> list[pa.Table]:
+        """A replacement with another select list has a file of its own, such as q.2.parquet."""
+        return [_read_parquet(path, ["report"]) for path in self._row_files(query)]
+
+    def reports_with_rows(self, query: str) -> set[int]:
+        columns = (_read_parquet(path, ["report"], only=True)[0] for path in self._row_files(query))
+        return {report for column in columns for report in column.unique().to_pylist()}
 
     def queries_with_rows(self) -> list[str]:
-        return sorted(path.stem for path in self.folder.glob("rows/*.parquet"))
+        return sorted({path.name.split(".")[0] for path in self.folder.glob("rows/*.parquet")})
+
+    def sampled(self, from_ms: int, to_ms: int) -> set[int]:
+        """The nodes that saved a reading from `from_ms` until just before `to_ms`."""
+        nodes, times_ms = self._saved_by_time
+        return set(nodes[slice(*np.searchsorted(times_ms, [from_ms, to_ms]))].tolist())
+
+    @cached_property
+    def _saved_by_time(self) -> tuple[Integers, Integers]:
+        saved = self.saved.sort_by("ts")
+        return integers(saved["node"]), integers(saved["ts"])
+
+    def _row_files(self, query: str) -> list[Path]:
+        return sorted(p for p in self.folder.glob("rows/*.parquet") if p.name.split(".")[0] == query)
 
 
 def read_record(folder: Path) -> Record:
@@ -90,22 +125,40 @@ def read_record(folder: Path) -> Record:
             Admission(entry["query"], entry["admitted"], entry.get("reason"))
             for entry in _read_json(folder / "admission.json")
         ]
+        history = _read_history(folder / "queries.json")
     except (KeyError, TypeError) as error:
-        raise ScenarioError.at(folder, None, f"run.json or admission.json is malformed: {error}") from None
-    reports = _read_parquet(folder / "reports.parquet", Report._fields).sort_by("report")
+        raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
     memory = read_rows(folder / "memory.csv", ["node", "peak_ram_bytes", "peak_flash_bytes"])
     return Record(
         folder=folder,
         strategy=strategy,
         speed=speed,
         admissions=admissions,
-        reports=[Report(*row) for row in zip(*(reports[f].to_pylist() for f in Report._fields), strict=True)],
+        history=history,
+        reports=_read_reports(folder / "reports.parquet"),
         saved=_read_parquet(folder / "saved.parquet", ["node", "ts"]),
         peaks_bytes={
             row.integer("node"): (row.integer("peak_ram_bytes"), row.integer("peak_flash_bytes"))
             for row in memory
         },
     )
+
+
+def _read_history(path: Path) -> list[Submission] | None:
+    if not path.exists():
+        return None
+    entries = _read_json(path)
+    return [
+        Submission(**{key: entry[key] for key in Submission._fields if key in entry}) for entry in entries
+    ]
+
+
+def _read_reports(path: Path) -> list[Report]:
+    table = _read_parquet(path, [name for name in Report._fields if name not in Report._field_defaults])
+    rows = table.select([name for name in Report._fields if name in table.column_names]).sort_by("report")
+    return [
+        Report(**{key: value for key, value in row.items() if value is not None}) for row in rows.to_pylist()
+    ]
 
 
 def read_frames(folder: Path, deployment: Deployment) -> Frames:
@@ -146,10 +199,10 @@ def _read_json(path: Path) -> Any:
         raise ScenarioError.at(path, error.lineno, error.msg) from None
 
 
-def _read_parquet(path: Path, required: Sequence[str]) -> pa.Table:
+def _read_parquet(path: Path, required: Sequence[str], only: bool = False) -> pa.Table:
     try:
         with pq.ParquetFile(path) as file:
-            table = file.read()
+            table = file.read(list(required) if only else None)
     except (OSError, pa.ArrowException):
         problem = "is not a readable Parquet file" if path.exists() else "is missing"
         raise ScenarioError.at(path, None, problem) from None

@@ -1,24 +1,38 @@
-"""Were the right rows delivered: none false, none twice, and none held back without saying so?
+"""Were a listing's rows delivered: none false, none twice, and none held back without saying so?
 
-Results are bags. Without DISTINCT a row is owed once for each pair of readings that gives it; with
-DISTINCT it is owed once if any pair does. So every check compares two counts for each distinct row.
-In the SQL, {row} stands for the select list's columns and {owed} for how often a row is owed.
+Results are bags. Without DISTINCT a row is owed once for each combination of readings that gives it;
+with DISTINCT it is owed once if any does. So every check compares two counts for each distinct row.
+In the SQL, {row} stands for the select list's columns and {owed} for how often a row is owed. A line
+with {k} in it is repeated for each side: see `Truth.list_rows`.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from meshjoin.deployment import Deployment
 from meshjoin.verify.naming import CATCH_UP_MS
 from meshjoin.verify.outages import Outages
-from meshjoin.verify.question import Question
 from meshjoin.verify.record import Report
-from meshjoin.verify.truth import Truth
+from meshjoin.verify.submissions import Version
+from meshjoin.verify.truth import Meaning, Truth
+from meshjoin.verify.values import DIGITS, is_float
 from meshjoin.verify.violation import Promise, Violation
 from meshjoin.verify.windows import with_expiry
 from meshjoin.verify.word import Word
+
+
+class _Comparison(NamedTuple):
+    """`wrong` is worked out for each row of `left`, beside the same row of `right` if there is one."""
+
+    promise: Promise
+    complaint: str
+    left: str
+    right: str
+    key: str
+    wrong: str
+
 
 _SO_FAR = """
     SELECT later.report, {row}, count(*) AS delivered
@@ -26,122 +40,125 @@ _SO_FAR = """
     JOIN reports later ON later.window_start = own.window_start AND later.report >= own.report
     GROUP BY ALL"""
 
-_SURPLUS = """
-    SELECT report, {row}, delivered - coalesce(owed, 0) AS wrong
-    FROM (
-        SELECT window_start, {row}, count(*) AS delivered, max(report) AS report
-        FROM given JOIN reports USING (report) GROUP BY ALL
-    ) LEFT JOIN (
-        SELECT window_start, {row}, {owed} AS owed FROM truth GROUP BY window_start, {row}
-    ) USING (window_start, {row})"""
+_DELIVERED = """
+    SELECT window_start, {row}, count(*) AS delivered, max(report) AS report
+    FROM given JOIN reports USING (report) GROUP BY ALL"""
 
-_LACKING = """
-    SELECT report, {row}, owed - coalesce(delivered, 0) AS wrong
-    FROM (
-        SELECT reports.report, {row}, {owed} AS owed
-        FROM truth JOIN reports USING (window_start)
-        ANTI JOIN named n1 ON n1.report = reports.report AND n1.node = one
-        ANTI JOIN named n2 ON n2.report = reports.report AND n2.node = other
-        GROUP BY reports.report, {row}
-    ) LEFT JOIN so_far USING (report, {row})"""
+_TRUE = "SELECT window_start, {row}, {owed} AS owed FROM truth GROUP BY window_start, {row}"
 
-# When the report was last current, both nodes had long been reachable and both readings still existed.
-_ABANDONED = """
-    SELECT report, {row}, owed - coalesce(delivered, 0) AS wrong
-    FROM (
-        SELECT overdue.report, {row}, {owed} AS owed
-        FROM truth JOIN overdue USING (window_start)
-        SEMI JOIN steady s1 ON s1.at_ms = until_ms AND s1.node = one
-        SEMI JOIN steady s2 ON s2.at_ms = until_ms AND s2.node = other
-        ANTI JOIN losses l1 ON l1.node = one AND one_ts BETWEEN l1.from_ms AND l1.to_ms
-            AND l1.at_ms <= until_ms
-        ANTI JOIN losses l2 ON l2.node = other AND other_ts BETWEEN l2.from_ms AND l2.to_ms
-            AND l2.at_ms <= until_ms
-        GROUP BY overdue.report, {row}
-    ) LEFT JOIN so_far USING (report, {row})"""
+_OF_UNNAMED_NODES = """
+    SELECT reports.report, {row}, {owed} AS owed
+    FROM truth JOIN reports USING (window_start)
+    ANTI JOIN named n{k} ON n{k}.report = reports.report AND n{k}.node = node{k}
+    GROUP BY reports.report, {row}"""
 
-# True, but delivered before word of both readings could have reached the base.
-_DIVINED = """
-    SELECT report, {row}, least(delivered, pairs) - knowable AS wrong
-    FROM (
-        SELECT reports.report, {row}, count(*) AS pairs,
-            count(*) FILTER (NOT coalesce(one_ts > u1.word_ms OR other_ts > u2.word_ms, false)) AS knowable
-        FROM truth JOIN reports USING (window_start)
-        LEFT JOIN unheard u1 ON u1.report = reports.report AND u1.node = one
-        LEFT JOIN unheard u2 ON u2.report = reports.report AND u2.node = other
-        GROUP BY reports.report, {row} HAVING knowable < pairs
-    ) JOIN so_far USING (report, {row})"""
+# When the report was last current, each node had long been reachable and each reading still existed.
+_OF_RETURNED_NODES = """
+    SELECT overdue.report, {row}, {owed} AS owed
+    FROM truth JOIN overdue USING (window_start)
+    SEMI JOIN steady s{k} ON s{k}.at_ms = until_ms AND s{k}.node = node{k}
+    ANTI JOIN losses l{k} ON lost_by = node{k} AND ts{k} BETWEEN from_ms AND to_ms AND lost_ms <= until_ms
+    GROUP BY overdue.report, {row}"""
 
-_CHECKS = (
-    (Promise.EXACT, _SURPLUS, "false or repeated"),
-    (Promise.NEVER_PARTIAL, _LACKING, "lacking, of nodes that are not named"),
-    (Promise.NOT_LOST, _ABANDONED, "never caught up, of nodes that returned"),
-    (Promise.OVER_THE_AIR, _DIVINED, "from readings that the base cannot have heard of"),
-)
+# True, but with a reading of which no word could have reached the base.
+_UNHEARD_OF = """
+    SELECT reports.report, {row}, count(*) AS combinations, count(*) FILTER (true
+        AND coalesce(ts{k} <= u{k}.word_ms, true)
+    ) AS knowable
+    FROM truth JOIN reports USING (window_start)
+    LEFT JOIN unheard u{k} ON u{k}.report = reports.report AND u{k}.node = node{k}
+    GROUP BY reports.report, {row} HAVING knowable < combinations"""
+
+_SURPLUS, _SHORTFALL = "delivered - coalesce(owed, 0)", "owed - coalesce(delivered, 0)"
+_COMPARISONS = (
+    _Comparison(Promise.EXACT, "false or repeated", _DELIVERED, _TRUE, "window_start", _SURPLUS),
+    _Comparison(
+        Promise.NEVER_PARTIAL, "lacking, of nodes that are not named",
+        _OF_UNNAMED_NODES, "FROM so_far", "report", _SHORTFALL,
+    ),
+    _Comparison(
+        Promise.NOT_LOST, "never caught up, of nodes that returned",
+        _OF_RETURNED_NODES, "FROM so_far", "report", _SHORTFALL,
+    ),
+    _Comparison(
+        Promise.OVER_THE_AIR, "from readings that the base cannot have heard of",
+        _UNHEARD_OF, "FROM so_far", "report", "least(coalesce(delivered, 0), combinations) - knowable",
+    ),
+)  # fmt: skip
 
 
 class RowCheck:
-    """Compares a query's delivered rows with the `truth` table, which must already hold its answer."""
+    """Compares a listing's delivered rows with the table `truth`, which must already hold its answer."""
 
-    def __init__(self, truth: Truth, deployment: Deployment, outages: Outages, word: Word) -> None:
+    def __init__(self, truth: Truth, outages: Outages, word: Word) -> None:
         self._truth, self._outages, self._word = truth, outages, word
-        self._finish_ms = deployment.settings.finish_ms
-        self._ids = np.array([station.node for station in deployment.stations])
         slack_ms = outages.slack_ms
         losses = ((node, from_ms, at + slack_ms, at - slack_ms) for node, from_ms, at in outages.log_losses())
-        self._load("losses", "node from_ms to_ms at_ms", losses)
+        self._load("losses", "lost_by from_ms to_ms lost_ms", losses)
 
-    def check(
-        self, question: Question, reports: Sequence[Report], rows: pa.Table | None
-    ) -> Iterator[Violation]:
-        columns = [f"c{number}" for number in range(len(question.select))]
-        blank = self._truth.db.sql(f"SELECT 0 AS report, {', '.join(columns)} FROM truth LIMIT 0")
-        if rows and (problem := _shape_problem(rows.schema, blank.to_arrow_table().schema)):
-            yield Violation(Promise.EXACT, f"{question.name}: {problem}")
-            return
-        self._truth.load(
-            "given", rows.rename_columns(["report", *columns]) if rows else blank.to_arrow_table()
-        )
-        self._load_reports(reports)
-        blanks = {"row": ", ".join(columns), "owed": "1" if question.distinct else "count(*)"}
+    def check(self, meaning: Meaning, version: Version, rows: pa.Table | None) -> Iterator[Violation]:
+        columns = [f"c{number}" for number in range(len(meaning.types))]
+        row, sides = ", ".join(columns), len(meaning.sides)
+        if rows:
+            self._truth.load("given", rows.rename_columns(["report", *columns]))
+        else:
+            self._fetch(f"CREATE OR REPLACE TABLE given AS SELECT 0 AS report, {row} FROM truth LIMIT 0")
+        distinct_rows = self._round_floats(columns, meaning.types)
+        blanks = {"row": row, "owed": distinct_rows if meaning.distinct else "count(*)"}
+        self._load_reports(version, sides)
         self._fetch(f"CREATE OR REPLACE TABLE so_far AS {_SO_FAR}".format(**blanks))
-        for (stray,) in self._fetch("SELECT DISTINCT report FROM given ANTI JOIN reports USING (report)"):
-            yield Violation(Promise.EXACT, f"{question.name}: has rows under report {stray}, not its own")
-        titles = {report.report: report.title for report in reports}
-        for promise, sql, complaint in _CHECKS:
-            summary = f"SELECT report, sum(wrong), min(row({{row}})) FROM ({sql}) WHERE wrong > 0 GROUP BY 1"
-            for report, count, example in sorted(self._fetch(summary.format(**blanks))):
-                row = ", ".join(map(str, example))
-                yield Violation(promise, f"{titles[report]}: {count} rows {complaint}, such as ({row})")
+        titles = {report.report: report.title for report in version.reports}
+        same_row = " AND ".join(f"a.{column} IS NOT DISTINCT FROM b.{column}" for column in columns)
+        for promise, complaint, left, right, key, wrong in _COMPARISONS:
+            sql = f"""
+                SELECT a.report, sum({wrong}), min(row({", ".join(f"a.{column}" for column in columns)}))
+                FROM ({_filled(left, sides, blanks)}) a
+                LEFT JOIN ({_filled(right, sides, blanks)}) b ON a.{key} = b.{key} AND {same_row}
+                WHERE {wrong} > 0 GROUP BY 1 ORDER BY 1"""
+            for report, count, example in self._fetch(sql):
+                shown = ", ".join(map(str, example))
+                yield Violation(promise, f"{titles[report]}: {count} rows {complaint}, such as ({shown})")
+
+    def _round_floats(self, columns: Sequence[str], types: Sequence[str]) -> str:
+        """Returns SQL for how many distinct rows a group has, since rounding can make two look alike."""
+        floats = [column for column, kind in zip(columns, types, strict=True) if is_float(kind)]
+        if not floats:
+            return "1"
+        rounded = ", ".join(f"printf('%.{DIGITS}g', {column} + 0.0) AS {column}" for column in floats)
+        for table in ("truth", "given"):
+            select = f"SELECT * REPLACE ({rounded}), [{', '.join(floats)}] AS unrounded FROM {table}"
+            self._fetch(f"CREATE OR REPLACE TABLE {table} AS {select}")
+        return "count(DISTINCT unrounded)"
 
     def _fetch(self, sql: str) -> list[tuple]:
         return self._truth.db.execute(sql).fetchall()
 
-    def _load_reports(self, reports: Sequence[Report]) -> None:
+    def _load_reports(self, version: Version, sides: int) -> None:
+        reports = version.reports
         overdue = [
             (report.report, report.window_start, until_ms)
-            for report, until_ms in with_expiry(reports, self._finish_ms)
+            for report, until_ms in with_expiry(reports, version.revised_until_ms)
             if report.missing and until_ms > report.window_end + CATCH_UP_MS
         ]
         self._load("reports", "report window_start", ((r.report, r.window_start) for r in reports))
         self._load("named", "report node", ((r.report, node) for r in reports for node in r.missing))
         self._load("overdue", "report window_start until_ms", overdue)
         self._load("steady", "at_ms node", self._steady({until_ms for _, _, until_ms in overdue}))
-        self._load("unheard", "report node word_ms", self._unheard(reports))
+        self._load("unheard", "report node word_ms", self._unheard(reports, sides))
 
     def _steady(self, moments_ms: Iterable[int]) -> Iterator[tuple[int, int]]:
         for at_ms in moments_ms:
             shaky = self._outages.maybe_cut_off(at_ms - CATCH_UP_MS - 1, at_ms)
-            yield from ((at_ms, node) for node in self._ids[~shaky].tolist())
+            yield from ((at_ms, node) for node in self._truth.ids[~shaky].tolist())
 
-    def _unheard(self, reports: Sequence[Report]) -> Iterator[tuple[int, int, int]]:
+    def _unheard(self, reports: Sequence[Report], sides: int) -> Iterator[tuple[int, int, int]]:
         """Nodes with true rows, of which the base had no word as recent as the window's end."""
-        matching = [node for (node,) in self._fetch("SELECT one FROM truth UNION SELECT other FROM truth")]
-        indices = np.searchsorted(self._ids, matching)
+        matching = self._fetch(" UNION ".join(f"SELECT DISTINCT node{k} FROM truth" for k in range(sides)))
+        indices = np.searchsorted(self._truth.ids, [node for (node,) in matching])
         for report in reports:
             word_ms = self._word[report.reported_at]
             for index in indices[word_ms[indices] < report.window_end].tolist():
-                yield report.report, self._ids[index], word_ms[index]
+                yield report.report, self._truth.ids[index], word_ms[index]
 
     def _load(self, table: str, columns: str, rows: Iterable[tuple[int, ...]]) -> None:
         names = columns.split()
@@ -149,14 +166,9 @@ class RowCheck:
         self._truth.load(table, pa.table(list(values.T), names=names))
 
 
-def _shape_problem(given: pa.Schema, true: pa.Schema) -> str | None:
-    if len(given) != len(true):
-        return f"its rows have {len(given) - 1} columns, for a select list of {len(true) - 1}"
-    for field, true_type in zip(given, true.types, strict=True):
-        if pa.types.is_floating(field.type) or _is_text(field.type) != _is_text(true_type):
-            return f"column {field.name} is {field.type}, where the truth is {true_type}"
-    return None
-
-
-def _is_text(kind: pa.DataType) -> bool:
-    return pa.types.is_string(kind) or pa.types.is_large_string(kind)
+def _filled(template: str, sides: int, blanks: dict[str, str]) -> str:
+    return "\n".join(
+        line.format(k=k, **blanks)
+        for line in template.splitlines()
+        for k in range(sides if "{k}" in line else 1)
+    )

@@ -1,47 +1,95 @@
 """The truth: each query's SQL, run by DuckDB over the readings that were saved.
 
-`Truth.answer` leaves a table `truth` in the database, with one row for each pair of readings that
-join in an owed window: the window, both readings' identities, and the select list as c0, c1, ...
+`Truth.window_rows` is the definition: the query's own text, over one window, with no change but that
+its table names stand for that window's readings. A listing can have millions of rows in thousands of
+windows, so `Truth.list_rows` gives the same rows for all windows at once, and leaves them in DuckDB.
 """
+
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any, NamedTuple
 
 import duckdb
 import numpy as np
 import pyarrow as pa
+from sqlglot import exp
 
-from meshjoin.scenario.measurements import as_arrow, gathered
+from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table
+from meshjoin.scenario.measurements import as_arrow, gathered, value_range
 from meshjoin.scenario.model import Scenario
+from meshjoin.verify import shape
+from meshjoin.verify.geometry import lies_within
 from meshjoin.verify.question import NotAQuestion, Question
-from meshjoin.verify.record import Integers, integers
+from meshjoin.verify.record import Integers, Mask, integers
+from meshjoin.verify.shape import HIDDEN, hidden, quoted
 
-# A name that no scenario's own table or column can have, since those are plain identifiers.
-_WINDOW = '"window start"'
+Row = tuple[Any, ...]
+Pairs = tuple[Integers, Integers]
+LOWEST, HIGHEST = -1, 1
+
+# Squares of whole metres are exact, where a square root would not be.
+_SPATIAL = """
+    CREATE MACRO st_dwithin(a, b, m) AS
+        m >= 0 AND (a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y) <= m::DOUBLE * m::DOUBLE;
+    CREATE MACRO st_within(a, geometry) AS lies_within(a.x, a.y, geometry)"""
 
 
-def quoted(name: str) -> str:
-    return '"' + name.replace('"', '""') + '"'
+@dataclass(frozen=True, eq=False)
+class Meaning:
+    """A question that DuckDB has accepted. Stations are given by their position in the deployment."""
+
+    question: Question
+    sql: str
+    tree: exp.Query
+    sides: tuple[str, ...]  # the sensor tables, once for each mention
+    columns: tuple[str, ...]
+    types: tuple[str, ...]
+    is_summary: bool
+    pairs: Pairs | None  # of a listing over two sensor tables: those that pass its static predicates
+    sources: Mask
+
+    @property
+    def distinct(self) -> bool:
+        return bool(self.tree.args.get("distinct"))
+
+
+class Variant(NamedTuple):
+    """A window's readings as they might have been. Each array has an entry for every station."""
+
+    until_ms: Integers  # its later readings are left out
+    extra: Integers | None = None  # LOWEST or HIGHEST adds such a reading at the window's last moment
 
 
 class Truth:
-    def __init__(self, scenario: Scenario, saved: pa.Table, threads: int) -> None:
-        # The joins below are written in their best order: pairs first, so that no window is crossed with
-        # itself. Left to its estimates, the optimiser sometimes does just that.
-        self.db = duckdb.connect(config={"threads": threads})
-        self.db.execute("SET enable_external_access = false; SET disabled_optimizers = 'join_order'")
-        deployment = scenario.deployment
-        self._ids = np.array([station.node for station in deployment.stations])
-        stations = [
-            {"node": s.node, "kind": s.kind, "x": s.x, "y": s.y, "pos": {"x": s.x, "y": s.y}, **s.static}
-            for s in deployment.stations
-        ]
-        self.load("stations", pa.Table.from_pylist(stations))
-        self.load("saved", saved)
-        for name, table in deployment.settings.tables.items():
+    def __init__(self, scenario: Scenario, saved: pa.Table | None, threads: int = 1) -> None:
+        """With no list of `saved` readings, all of the scenario's count."""
+        self.deployment = deployment = scenario.deployment
+        self.ids = np.array([station.node for station in deployment.stations])
+        self.db = duckdb.connect(config={"threads": threads, "autoload_known_extensions": False})
+        self.db.execute("SET enable_external_access = false; SET enable_progress_bar = false")
+        self.db.create_function("lies_within", lies_within)
+        self.db.execute(_SPATIAL)
+        self._tables = deployment.settings.tables
+        nodes = _nodes(deployment)
+        self._static = {name.lower() for name in nodes.column_names}
+        self.load("stations", nodes.append_column(HIDDEN + "index", pa.array(range(1, len(nodes) + 1))))
+        self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) FROM main.stations"}
+        for name, lookup in deployment.lookups.items():
+            cells = {column: [row[n] for row in lookup.rows] for n, column in enumerate(lookup.columns)}
+            self.load(hidden(name), pa.table({column: _typed(values) for column, values in cells.items()}))
+            self._lookups[name] = f"FROM {hidden(name)}"
+        if saved is not None:
+            self.load("saved", saved)
+        for name, table in self._tables.items():
             traces = [(s.node, scenario.readings[s.node]) for s in deployment.stations if s.kind == name]
             self.load("measured", as_arrow(table, gathered(table, traces)))
             self.db.execute(
-                f"CREATE TABLE {quoted('sources ' + name)} AS FROM stations WHERE kind = '{name}';"
-                f"CREATE TABLE {quoted('readings ' + name)} AS SELECT stations.*, measured.* EXCLUDE (node) "
-                "FROM measured SEMI JOIN saved USING (node, ts) JOIN stations USING (node)"
+                f"CREATE TABLE {hidden(name)} AS "
+                "SELECT stations.node, measured.* EXCLUDE (node), stations.* EXCLUDE (node) FROM measured "
+                f"{'' if saved is None else 'SEMI JOIN saved USING (node, ts)'} "
+                "JOIN stations USING (node) ORDER BY ts, node"
             )
 
     def load(self, name: str, table: pa.Table) -> None:
@@ -49,43 +97,131 @@ class Truth:
         self.db.execute(f"CREATE OR REPLACE TABLE {name} AS FROM incoming")
         self.db.unregister("incoming")
 
-    def answer(self, question: Question) -> tuple[Integers, Integers]:
-        """Fills `truth`. Returns the pairs that pass the static predicates, as positions of stations."""
-        try:
-            self.db.execute(f"CREATE OR REPLACE TABLE pairs AS {_pairs_sql(question)}")
-            self.db.execute(f"CREATE OR REPLACE TABLE truth AS {_truth_sql(question)}")
-        except duckdb.Error as error:
-            raise NotAQuestion(str(error).splitlines()[0]) from None
-        pairs = self.db.table("pairs").to_arrow_table()
-        one, other = (np.searchsorted(self._ids, integers(column)) for column in pairs.columns)
+    def readings(self, table: str, condition: str = "true") -> str:
+        """As SQL: a sensor table as a query sees it."""
+        return f"SELECT * EXCLUDE ({hidden('index')}) FROM {hidden(table)} WHERE {condition}"
+
+    def meaning_of(self, question: Question) -> Meaning:
+        sql, tree = question.select, shape.parse(question.select)
+        if not (sides := shape.tables_in(tree, self._tables)):
+            raise NotAQuestion("it reads no sensor table")
+        views = {name: self.readings(name, "false") for name in sides}
+        with _errors_as_no_answer():
+            if tree.find(exp.Interval):
+                with suppress(duckdb.BinderException):  # then they stand beside real timestamps, and stay
+                    self.db.sql(self._over(views, in_ms := shape.with_intervals_in_ms(tree), tree))
+                    sql, tree = in_ms, shape.parse(in_ms)
+            bound = self.db.sql(self._over(views, sql, tree))
+            columns, types = tuple(bound.columns), tuple(map(str, bound.types))
+            is_summary = shape.has_summarising_clause(tree) or bool(
+                self.db.execute(self._over(views, shape.over_no_rows(tree), tree)).fetchall()
+            )
+            paired = not is_summary and shape.joins_two_sensor_tables(tree, self._tables)
+            pairs = self._pairs(tree, sides) if paired else None
+        sources = np.array([station.kind in sides for station in self.deployment.stations])
+        if pairs is not None:
+            sources = np.isin(np.arange(len(self.ids)), np.concatenate(pairs))
+        return Meaning(question, sql, tree, tuple(sides), columns, types, is_summary, pairs, sources)
+
+    def window_rows(self, meaning: Meaning, start_ms: int, variant: Variant | None = None) -> list[Row]:
+        """Any thread may call this."""
+        end_ms = start_ms + meaning.question.size_ms
+        condition = f"ts >= {start_ms} AND ts < {end_ms}"
+        if variant is not None:
+            condition += f" AND ts <= {_by_station(variant.until_ms)}"
+        views = {name: self.readings(name, condition) for name in meaning.sides}
+        if variant is not None and variant.extra is not None:
+            for name in views:
+                views[name] += (
+                    f" UNION ALL {_extreme_readings(self._tables[name], end_ms - 1, variant.extra)}"
+                )
+        with _errors_as_no_answer(), self.db.cursor() as cursor:
+            return cursor.execute(self._over(views, meaning.sql, meaning.tree)).fetchall()
+
+    def list_rows(self, meaning: Meaning, starts_ms: range, sides: Sequence[str] = ()) -> None:
+        """Fills the table `truth` with a listing's rows in those windows, as they are before DISTINCT.
+
+        Its columns are window_start; node0, ts0, node1, ts1, ... for the reading of each side; and
+        c0, c1, ... for the select list. `sides` may give SQL for other readings than the saved ones.
+        """
+        views = {
+            f"{HIDDEN}side {k}": _windowed(side, hidden(f"window {k}"), meaning.question, starts_ms)
+            for k, side in enumerate(sides or map(self.readings, meaning.sides))
+        }
+        if meaning.pairs is not None:
+            names = [HIDDEN + "node", HIDDEN + "partner"]
+            self.load(hidden("static pairs"), pa.table([self.ids[end] for end in meaning.pairs], names=names))
+            views[HIDDEN + "side 0"] = (
+                f"FROM ({views[HIDDEN + 'side 0']}) JOIN {hidden('static pairs')} ON node = {hidden('node')}"
+            )
+        listing = shape.traced(meaning.tree, self._tables, paired=meaning.pairs is not None)
+        sql = self._over(views, listing, meaning.tree)
+        origins = ["window_start", *(f"{c}{k}" for k in range(len(meaning.sides)) for c in ("node", "ts"))]
+        # The joins are written in their best order: pairs first, so that no window is crossed with itself.
+        # Left to its estimates, the optimiser sometimes does just that.
+        self.db.execute("SET disabled_optimizers = 'join_order'")
+        with _errors_as_no_answer():
+            own = [n for n, name in enumerate(self.db.sql(sql).columns, 1) if not name.startswith(HIDDEN)]
+            items = [f"#{n} AS {name}" for n, name in enumerate(origins, 1)]
+            items += [f"#{n} AS c{number}" for number, n in enumerate(own)]
+            self.db.execute(f"CREATE OR REPLACE TABLE truth AS SELECT {', '.join(items)} FROM ({sql})")
+        self.db.execute("RESET disabled_optimizers")
+
+    def _pairs(self, tree: exp.Query, sides: Sequence[str]) -> Pairs:
+        views = {f"{HIDDEN}side {k}": f"FROM stations WHERE kind = '{name}'" for k, name in enumerate(sides)}
+        sql = self._over(views, shape.static_pairs(tree, self._tables, self._static), tree)
+        one, other = (np.searchsorted(self.ids, integers(end)) for end in self.db.sql(sql).to_arrow_table())
         return one, other
 
+    def _over(self, views: Mapping[str, str], sql: str, tree: exp.Query) -> str:
+        """`sql`, in which these names stand for these views, and the others in `tree` for lookup tables."""
+        views = {name: self._lookups[name] for name in shape.tables_in(tree, self._lookups)} | dict(views)
+        return f"WITH {', '.join(f'{quoted(name)} AS ({view})' for name, view in views.items())} FROM ({sql})"
 
-def _pairs_sql(question: Question) -> str:
-    (one, other), (one_table, other_table) = map(quoted, question.aliases), question.tables
+
+@contextmanager
+def _errors_as_no_answer() -> Iterator[None]:
+    try:
+        yield
+    except duckdb.Error as error:
+        raise NotAQuestion(str(error).splitlines()[0]) from None
+
+
+def _nodes(deployment: Deployment) -> pa.Table:
+    rows = [{"node": s.node, "kind": s.kind, "x": s.x, "y": s.y, **s.static} for s in deployment.stations]
+    names = dict.fromkeys(name for row in rows for name in row)
+    columns = {name: _typed([row.get(name) for row in rows]) for name in names}
+    return pa.table(columns | {"pos": pa.array([{"x": s.x, "y": s.y} for s in deployment.stations])})
+
+
+def _typed(values: Sequence[StaticValue]) -> pa.Array:
+    if any(isinstance(value, Decimal) for value in values):
+        return pa.array(values, pa.decimal128(STATIC_PRECISION, STATIC_SCALE))
+    return pa.array(values, pa.int64() if any(isinstance(value, int) for value in values) else pa.string())
+
+
+def _by_station(values: Integers) -> str:
+    """As SQL: the entry for the row's station. DuckDB reads a long list much faster from a string."""
+    return f"('{values.tolist()}'::BIGINT[])[{hidden('index')}]"
+
+
+def _extreme_readings(table: Table, ts: int, extra: Integers) -> str:
+    values = []
+    for column in table.columns:
+        least, most = (Decimal(value).scaleb(-column.scale) for value in value_range(column))
+        kind = f"DECIMAL({column.precision}, {column.scale})"
+        values.append(f"if({hidden('extra')} = {HIGHEST}, {most}, {least})::{kind}")
+    return (
+        f"SELECT node, {ts}, {', '.join(values)}, * EXCLUDE (node, {hidden('index')}, {hidden('extra')}) "
+        f"FROM (SELECT *, {_by_station(extra)} AS {hidden('extra')} FROM main.stations) "
+        f"WHERE kind = '{table.name}' AND {hidden('extra')} <> 0"
+    )
+
+
+def _windowed(readings: str, window: str, question: Question, starts_ms: range) -> str:
+    """Each reading, once for every one of these windows that holds it, whose start is the column `window`."""
+    size_ms, advance_ms, back = question.size_ms, question.advance_ms, hidden("back")
     return f"""
-        SELECT {one}.node AS "one node", {other}.node AS "other node"
-        FROM {quoted("sources " + one_table)} {one}, {quoted("sources " + other_table)} {other}
-        WHERE {" AND ".join(question.static_conditions) or "true"}"""
-
-
-def _truth_sql(question: Question) -> str:
-    one, other = map(quoted, question.aliases)
-    select = ", ".join(f"{item} AS c{number}" for number, item in enumerate(question.select))
-    return f"""
-        SELECT {one}.{_WINDOW} AS window_start, {one}.node AS one, {one}.ts AS one_ts,
-            {other}.node AS other, {other}.ts AS other_ts, {select}
-        FROM ({_windowed_sql(question, question.tables[0])}) {one}
-        JOIN pairs "the pairs" ON {one}.node = "one node"
-        JOIN ({_windowed_sql(question, question.tables[1])}) {other}
-            ON {other}.node = "other node" AND {other}.{_WINDOW} = {one}.{_WINDOW}
-        WHERE {" AND ".join(question.other_conditions) or "true"}"""
-
-
-def _windowed_sql(question: Question, table: str) -> str:
-    """Each reading, once for every owed window that holds it."""
-    owed, advance_ms = question.owed_starts_ms, question.advance_ms
-    return f"""
-        SELECT *, ts - ts % {advance_ms} - "windows back" AS {_WINDOW}
-        FROM {quoted("readings " + table)}, range(0, {question.size_ms}, {advance_ms}) steps("windows back")
-        WHERE ts < {_WINDOW} + {question.size_ms} AND {_WINDOW} >= {owed.start} AND {_WINDOW} < {owed.stop}"""
+        SELECT * EXCLUDE ({back}), ts - ts % {advance_ms} - {back} AS {window}
+        FROM ({readings}), range(0, {size_ms}, {advance_ms}) steps({back})
+        WHERE ts < {window} + {size_ms} AND {window} >= {starts_ms.start} AND {window} < {starts_ms.stop}"""

@@ -1,24 +1,21 @@
 """Runs every checker over one run, and gathers the figures."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
-from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery
+from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.scenario.topology import delivery_ratios
-from meshjoin.verify import budgets, windows
+from meshjoin.verify import budgets
 from meshjoin.verify.air import AirCheck
 from meshjoin.verify.energy import Energy, charges_for, energy_of, flat_batteries
-from meshjoin.verify.naming import check_naming
 from meshjoin.verify.outages import SLACK_MS, Outages
-from meshjoin.verify.question import NotAQuestion, understand
-from meshjoin.verify.record import Frames, Record, Report, read_frames, read_record
-from meshjoin.verify.rows import RowCheck
-from meshjoin.verify.truth import Truth
+from meshjoin.verify.record import Record, Report, read_frames, read_record
+from meshjoin.verify.results import ResultCheck
+from meshjoin.verify.submissions import History
 from meshjoin.verify.violation import Promise, Violation
-from meshjoin.verify.word import check_word, word_at_base
 
 
 @dataclass(frozen=True)
@@ -41,6 +38,7 @@ class Verdict:
     delivery: Delivery
     frames: int
     peak_ram_bytes: int
+    live_changes: int  # queries that were added, or ended early, on the word of the base's history alone
 
     @property
     def ok(self) -> bool:
@@ -52,8 +50,14 @@ class Verdict:
         return {promise: details for promise, details in found.items() if details}
 
 
-def verify(scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), threads: int = 1) -> Verdict:
-    """`also_faults` are those injected from outside, which the scenario does not list."""
+def verify(
+    scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), threads: int = 1, operated: bool = False
+) -> Verdict:
+    """`also_faults` are those injected from outside, which the scenario does not list.
+
+    A run in real time has an API, through which operators may have changed its queries. One in virtual
+    time is held to the scenario's queries and no others, unless the caller says that it was `operated`.
+    """
     deployment, ratios = scenario.deployment, delivery_ratios(scenario)
     record, frames = read_record(run), read_frames(run, deployment)
     faults = [*scenario.faults, *also_faults]
@@ -65,16 +69,18 @@ def verify(scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), thr
         charges = charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
     scenario = _with_repeated_submissions(scenario, record, outages.base_remembers_from_ms)
+    history = History(scenario, record, operated or record.speed is not None)
     violations = (
-        *_check_results(scenario, record, frames, outages, threads),
+        *ResultCheck(scenario, record, frames, outages, threads).check(history),
         *budgets.check_saved(scenario, record, outages),
         *budgets.check_memory(scenario, record),
         *budgets.check_admission(scenario, record, outages),
-        *budgets.check_season(scenario, record, energy),
+        *(() if history.budget_overridden else budgets.check_season(scenario, record, energy)),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
     )
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
-    return Verdict(violations, energy, delivery_of(record.reports), len(frames.src), peak_ram_bytes)
+    delivery = delivery_of(record.reports)
+    return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, history.live_changes)
 
 
 def delivery_of(reports: Sequence[Report]) -> Delivery:
@@ -98,40 +104,3 @@ def _with_repeated_submissions(scenario: Scenario, record: Record, wiped_until_m
         if query.drop_ms is None or query.drop_ms > wiped_until_ms or query.name in decided
     )
     return replace(scenario, queries=queries)
-
-
-def _admitted(scenario: Scenario, record: Record) -> dict[str, ScheduledQuery]:
-    """Where statements share a name, decisions are matched with them in order of submission."""
-    waiting = sorted(scenario.queries, key=lambda query: query.submit_ms)
-    admitted: dict[str, ScheduledQuery] = {}
-    for admission in record.admissions:
-        if query := next((query for query in waiting if query.name == admission.query), None):
-            waiting.remove(query)
-            if admission.admitted:
-                admitted.setdefault(query.name, query)
-    return admitted
-
-
-def _check_results(
-    scenario: Scenario, record: Record, frames: Frames, outages: Outages, threads: int
-) -> Iterator[Violation]:
-    deployment, admitted = scenario.deployment, _admitted(scenario, record)
-    yield from windows.check_publication(record, admitted, deployment.settings.finish_ms, outages)
-    truth = Truth(scenario, record.saved, threads)
-    word = word_at_base(frames, len(deployment.stations), {report.reported_at for report in record.reports})
-    rows = RowCheck(truth, deployment, outages, word)
-    for name, query in admitted.items():
-        try:
-            question = understand(query, deployment.settings)
-            pairs = truth.answer(question)
-        except NotAQuestion as error:
-            yield Violation(Promise.EXACT, f"{name} was admitted, but has no true answer: {error}")
-            continue
-        reports = [report for report in record.reports if report.query == name]
-        sources = {deployment.stations[index].node for index in np.union1d(*pairs)}
-        yield from windows.check_order(question, reports)
-        yield from windows.check_revisions(reports)
-        yield from windows.check_deadlines(question, reports, deployment.settings, outages)
-        yield from check_naming(reports, sources, deployment, outages)
-        yield from rows.check(question, reports, record.rows(name))
-        yield from check_word(reports, pairs, word, deployment)

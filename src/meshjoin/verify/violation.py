@@ -1,7 +1,10 @@
 """The eight promises, and what a checker says when one is broken."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from enum import StrEnum
+
+MOST_LISTED = 8
 
 
 class Promise(StrEnum):
@@ -26,3 +29,8 @@ class Violation:
 
 def seconds(time_ms: float) -> str:
     return f"{time_ms / 1000:.3f}".rstrip("0").removesuffix(".") + " s"
+
+
+def listed(nodes: Collection[int]) -> str:
+    more = f" and {len(nodes) - MOST_LISTED} more" if len(nodes) > MOST_LISTED else ""
+    return ", ".join(map(str, sorted(nodes)[:MOST_LISTED])) + more

@@ -1,16 +1,18 @@
 """Is every owed window reported once, in order and on time, and revised by the rules?
 
-These checks need only the reports. Who may be named is in `naming`, and the rows are in `rows`.
+These checks need only the reports. Who may be named is in `naming`, and the rows are in `rows` and
+`summaries`.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from meshjoin.deployment import Settings
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import Question
 from meshjoin.verify.record import Record, Report
+from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, seconds
 
 
@@ -29,8 +31,9 @@ def with_expiry(reports: Sequence[Report], finish_ms: int) -> Iterator[tuple[Rep
 
 
 def check_publication(
-    record: Record, admitted: Collection[str], finish_ms: int, outages: Outages
+    record: Record, admitted: Sequence[Report], finish_ms: int, outages: Outages
 ) -> Iterator[Violation]:
+    """`admitted` holds the reports that answer an admitted query."""
     for report in record.reports:
         if outages.base_surely_absent(report.reported_at):
             yield Violation(
@@ -43,18 +46,16 @@ def check_publication(
             yield Violation(Promise.IN_ORDER, f"two reports have the number {later.report}")
         if later.reported_at < earlier.reported_at:
             yield Violation(Promise.IN_ORDER, f"{later.title}: has a higher number than a later report")
-    for query, count in Counter(report.query for report in record.reports).items():
-        if query not in admitted:
-            yield Violation(Promise.IN_ORDER, f"{query}: has {count} reports, but was not admitted")
-    for query in record.queries_with_rows():
-        if query not in admitted and record.rows(query):
-            yield Violation(Promise.EXACT, f"{query}: has rows, but was not admitted")
+    strays = Counter(report.query for report in record.reports) - Counter(report.query for report in admitted)
+    for query, count in strays.items():
+        yield Violation(Promise.IN_ORDER, f"{query}: has {count} reports, but was not admitted")
 
 
-def check_order(question: Question, reports: Sequence[Report]) -> Iterator[Violation]:
+def check_order(version: Version) -> Iterator[Violation]:
+    reports = version.reports
     for report in reports:
         size_ms = report.window_end - report.window_start
-        if report.window_start not in question.owed_starts_ms or size_ms != question.size_ms:
+        if report.window_start not in version.allowed_starts_ms or size_ms != version.question.size_ms:
             yield Violation(Promise.IN_ORDER, f"{report.title}: this window is not owed")
         if report.reported_at < report.window_end:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")

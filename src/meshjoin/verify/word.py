@@ -4,14 +4,19 @@ Frames are encrypted, so this follows only who heard whom. Each station carries 
 every other, the latest moment from which word could have reached it. That is the most that any
 protocol could know. To vouch for a pair of sources, the base needs word, from after the window's
 end, of at least one of the two: one alone can show that the pair has no rows.
+
+For other queries it is not so plain whose word is needed. But the base cannot tell what a node has
+measured since its last word. So its answer must hold whatever that was, and a few cases are tried.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from meshjoin.deployment import Deployment
-from meshjoin.verify.record import Frames, Integers, Report
+from meshjoin.verify.question import NotAQuestion
+from meshjoin.verify.record import Frames, Integers, Mask, Report
+from meshjoin.verify.truth import HIGHEST, LOWEST, Meaning, Row, Truth, Variant
+from meshjoin.verify.values import beyond
 from meshjoin.verify.violation import Promise, Violation
 
 Word = dict[int, Integers]
@@ -37,18 +42,56 @@ def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> Wo
     return known
 
 
-def check_word(
-    reports: Sequence[Report],
-    pairs: tuple[Integers, Integers],
-    word: Word,
-    deployment: Deployment,
+def check_listing_word(
+    truth: Truth, meaning: Meaning, word: Word, revisions: Sequence[Report]
 ) -> Iterator[Violation]:
-    one, other = pairs
-    index_of, stations = deployment.index_of, deployment.stations
-    for report in reports:
-        unheard = word[report.reported_at] < report.window_end
-        unheard[[index_of[node] for node in report.missing if node in index_of]] = False
-        if (blind := unheard[one] & unheard[other]).any():
-            example = f"{stations[one[blind][0]].node} and {stations[other[blind][0]].node}"
-            detail = f"vouches for {blind.sum()} pairs with no word from either node, such as {example}"
-            yield Violation(Promise.OVER_THE_AIR, f"{report.title}: {detail}")
+    """For the reports of one window. The table `truth` must hold the listing's rows."""
+    true = None
+    for report in revisions:
+        if meaning.pairs is not None:
+            one, other = meaning.pairs
+            silent = (word[report.reported_at] < report.window_end) & ~np.isin(truth.ids, report.missing)
+            if not (blind := silent[one] & silent[other]).any():
+                continue
+            if meaning.distinct:  # a node whose row is already known may have nothing more to say
+                matched = _matched(truth, report.window_start)
+                blind &= ~matched[one] & ~matched[other]
+            if blind.any():
+                example = f"{truth.ids[one[blind][0]]} and {truth.ids[other[blind][0]]}"
+                detail = f"vouches for {blind.sum()} pairs with no word from either node, such as {example}"
+                yield Violation(Promise.OVER_THE_AIR, f"{report.title}: {detail}")
+                continue
+        for world, answer in other_worlds(truth, meaning, report, report.missing, word):
+            true = truth.window_rows(meaning, report.window_start) if true is None else true
+            if beyond(answer, true):
+                yield Violation(Promise.OVER_THE_AIR, f"{report.title}: vouches, but lacks rows if {world}")
+                break
+
+
+def other_worlds(
+    truth: Truth, meaning: Meaning, report: Report, left_out: Sequence[int], word: Word
+) -> Iterator[tuple[str, list[Row]]]:
+    """What else may have happened, for all that the base had heard, and the query's answer if it had."""
+    word_ms, counted = word[report.reported_at], ~np.isin(truth.ids, left_out)
+    silent = meaning.sources & counted & (word_ms < report.window_end - 1)
+    if not silent.any():
+        return
+    until_ms, alternating = np.where(counted, word_ms, -1), (np.cumsum(silent) + report.report) % 2
+    worlds: dict[str, Integers] = {
+        "the highest values": np.where(silent, HIGHEST, 0),
+        "the lowest values": np.where(silent, LOWEST, 0),
+        "high and low values": silent * np.where(alternating, HIGHEST, LOWEST),
+    }
+    # Fewer readings can only take rows from a listing, and `rows` checks each of those by itself.
+    for what, extra in ({"nothing": None} | worlds if meaning.is_summary else worlds).items():
+        try:
+            answer = truth.window_rows(meaning, report.window_start, Variant(until_ms, extra))
+        except NotAQuestion:
+            continue  # the query fails on such readings, so there is no answer to compare
+        yield f"the nodes that had not been heard from went on to measure {what}", answer
+
+
+def _matched(truth: Truth, start_ms: int) -> Mask:
+    with truth.db.cursor() as cursor:
+        sql = f"SELECT DISTINCT unnest([node0, node1]) FROM truth WHERE window_start = {start_ms}"
+        return np.isin(truth.ids, [node for (node,) in cursor.execute(sql).fetchall()])

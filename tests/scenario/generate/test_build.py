@@ -28,7 +28,8 @@ def windows_with_rows(scenario, queries):
     ]
     truth = Truth(scenario, pa.Table.from_pylist(saved), threads=1)
     for query in queries:
-        truth.answer(understand(query, scenario.deployment.settings))
+        question = understand(query, scenario.deployment.settings)
+        truth.list_rows(truth.meaning_of(question), question.owed_starts_ms)
         yield {
             start_ms for (start_ms,) in truth.db.execute("SELECT DISTINCT window_start FROM truth").fetchall()
         }

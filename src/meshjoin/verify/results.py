@@ -1,0 +1,88 @@
+"""Holds every version of every query against the promises about its reports and rows."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshjoin.scenario.model import Scenario
+from meshjoin.verify import naming, summaries, windows
+from meshjoin.verify.outages import Outages
+from meshjoin.verify.question import NotAQuestion
+from meshjoin.verify.record import Frames, Record, Report
+from meshjoin.verify.rows import RowCheck
+from meshjoin.verify.submissions import History, Version
+from meshjoin.verify.truth import Meaning, Truth
+from meshjoin.verify.values import shape_problem
+from meshjoin.verify.violation import Promise, Violation
+from meshjoin.verify.word import check_listing_word, word_at_base
+
+
+class ResultCheck:
+    def __init__(
+        self, scenario: Scenario, record: Record, frames: Frames, outages: Outages, threads: int
+    ) -> None:
+        self._record, self._outages, self._threads = record, outages, threads
+        self._deployment = scenario.deployment
+        self._truth = Truth(scenario, record.saved, threads)
+        moments_ms = {report.reported_at for report in record.reports}
+        self._word = word_at_base(frames, len(self._deployment.stations), moments_ms)
+        self._rows = RowCheck(self._truth, outages, self._word)
+
+    def check(self, history: History) -> Iterator[Violation]:
+        record, settings = self._record, self._deployment.settings
+        judged = [report for version in history.versions for report in version.reports]
+        yield from history.violations
+        yield from windows.check_publication(record, judged, settings.finish_ms, self._outages)
+        for name in record.queries_with_rows():
+            own = {report.report for report in judged if report.query == name}
+            if stray := record.reports_with_rows(name) - own:
+                yield Violation(Promise.EXACT, f"{name}: has rows under report {min(stray)}, not its own")
+        for version in history.versions:
+            yield from windows.check_order(version)
+            yield from windows.check_revisions(version.reports)
+            yield from windows.check_deadlines(version.question, version.reports, settings, self._outages)
+            try:
+                yield from self._check_answers(self._truth.meaning_of(version.question), version)
+            except NotAQuestion as error:
+                detail = f"{version.question.name} was admitted, but has no true answer: {error}"
+                yield Violation(Promise.EXACT, detail)
+
+    def _check_answers(self, meaning: Meaning, version: Version) -> Iterator[Violation]:
+        truth, name, reports = self._truth, version.question.name, version.reports
+        if not reports:
+            return
+        sources = set(truth.ids[meaning.sources].tolist())
+        yield from naming.check_naming(version, sources, self._deployment, self._outages)
+        yield from naming.check_no_reading(reports, sources, self._record, self._word, self._deployment)
+        files = self._rows_of(version)
+        problems = [shape_problem(file.schema, meaning) for file in files]
+        if problem := next(filter(None, problems), None):
+            yield Violation(Promise.EXACT, f"{name}: {problem}")
+            return
+        rows = pa.concat_tables(files, promote_options="permissive") if files else None
+        if meaning.is_summary:
+            yield from naming.check_excluded(version, self._deployment, self._outages)
+            given = summaries.rows_by_report(rows)
+            yield from self._each_window(
+                reports, partial(summaries.check_window, truth, meaning, given, self._word)
+            )
+        else:
+            allowed, last_ms = version.allowed_starts_ms, max(report.window_start for report in reports)
+            truth.list_rows(meaning, range(allowed.start, min(allowed.stop, last_ms + 1), allowed.step))
+            yield from self._rows.check(meaning, version, rows)
+            yield from self._each_window(reports, partial(check_listing_word, truth, meaning, self._word))
+
+    def _rows_of(self, version: Version) -> list[pa.Table]:
+        numbers = pa.array([report.report for report in version.reports], pa.int64())
+        files = self._record.rows(version.question.name)
+        return [own for file in files if len(own := file.filter(pc.is_in(file.column(0), numbers)))]
+
+    def _each_window(
+        self, reports: Sequence[Report], check: Callable[[Sequence[Report]], Iterable[Violation]]
+    ) -> Iterator[Violation]:
+        with ThreadPoolExecutor(self._threads) as pool:
+            for found in pool.map(lambda each: list(check(each)), windows.by_window(reports).values()):
+                yield from found

@@ -1,0 +1,141 @@
+"""What kind of query a SELECT is, and the two rewritings that a listing allows.
+
+Each row of a listing comes from one reading of each sensor table that it mentions, which is called a
+side. So a listing can be answered for all its windows at once, by joining the sides on the window as
+well, and each row can say which readings it came from. Nothing here rewrites a summary.
+"""
+
+from collections.abc import Collection, Iterator
+
+import sqlglot
+from sqlglot import exp
+
+from meshjoin.verify.question import NotAQuestion
+
+HIDDEN = "hidden "  # begins our own names. A scenario's names are plain identifiers, so none can clash
+
+_SUMMARISING = (
+    exp.Group, exp.Having, exp.Window, exp.Qualify, exp.Limit, exp.Offset, exp.Fetch, exp.Pivot,
+    exp.Subquery, exp.With, exp.SetOperation,
+)  # fmt: skip
+
+
+def quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def hidden(name: str) -> str:
+    return quoted(HIDDEN + name)
+
+
+def parse(sql: str) -> exp.Query:
+    try:
+        tree = sqlglot.parse_one(sql, dialect="duckdb")
+    except sqlglot.errors.SqlglotError as error:
+        raise NotAQuestion(str(error).splitlines()[0]) from None
+    if not isinstance(tree, exp.Query):
+        raise NotAQuestion("it is not a SELECT")
+    return tree
+
+
+def tables_in(tree: exp.Expr, among: Collection[str]) -> list[str]:
+    """Once for each mention, in the order of the text, and spelt as in `among`."""
+    spelling = {name.lower(): name for name in among}
+    return [spelling[table.name.lower()] for table in _mentions(tree, among)]
+
+
+def has_summarising_clause(tree: exp.Query) -> bool:
+    """An aggregate with no GROUP BY has no clause of its own: see `over_no_rows`."""
+    return (
+        tree.find(*_SUMMARISING) is not None
+        or any(select is not tree for select in tree.find_all(exp.Select))
+        or any(distinct.args.get("on") for distinct in tree.find_all(exp.Distinct))
+        or any(
+            join.side or join.kind in ("SEMI", "ANTI") or join.method in ("ASOF", "POSITIONAL")
+            for join in tree.find_all(exp.Join)
+        )
+    )
+
+
+def over_no_rows(tree: exp.Query) -> str:
+    """Only an aggregate makes a row of nothing, so this finds one without a list of their names."""
+    return tree.where("false", append=False).sql("duckdb")
+
+
+def with_intervals_in_ms(tree: exp.Query) -> str:
+    """`ts` is a number of milliseconds, so an INTERVAL beside it has to be one too."""
+    tree = tree.copy()
+    for interval in list(tree.find_all(exp.Interval)):
+        interval.replace(exp.Anonymous(this="epoch_ms", expressions=[interval.copy()]))
+    return tree.sql("duckdb")
+
+
+def joins_two_sensor_tables(tree: exp.Query, sensor_tables: Collection[str]) -> bool:
+    return len(tables_in(tree, sensor_tables)) == len(tree.args.get("joins") or ()) + 1 == 2
+
+
+def static_pairs(tree: exp.Query, sensor_tables: Collection[str], static: Collection[str]) -> str:
+    """The two sides' nodes, under only those conditions that mention nothing but `static` columns."""
+    select, aliases = _with_numbered_sides(tree, sensor_tables)
+    (join,), where = select.args["joins"], select.args.get("where")
+    conditions = [*_conjuncts(join.args.get("on")), *_conjuncts(where and where.this)]
+    shared = [name.name for name in join.args.get("using") or ()]
+    for name in shared:
+        if name.lower() in static:  # after USING, the column needs no qualifier
+            for column in (c for each in conditions for c in each.find_all(exp.Column) if not c.table):
+                column.set("table", aliases[0] if column.name.lower() == name.lower() else None)
+    one, other = (alias.sql("duckdb") for alias in aliases)
+    kept = [
+        *(f"({each.sql('duckdb')})" for each in conditions if _names_in(each) <= set(static)),
+        *(f"{one}.{quoted(name)} = {other}.{quoted(name)}" for name in shared if name.lower() in static),
+    ]
+    return (
+        f"SELECT {one}.node AS one, {other}.node AS other "
+        f"FROM {hidden('side 0')} {one}, {hidden('side 1')} {other} WHERE {' AND '.join(kept) or 'true'}"
+    )
+
+
+def traced(tree: exp.Query, sensor_tables: Collection[str], paired: bool) -> str:
+    """The listing without DISTINCT, with the window and each side's node and ts before its select list.
+
+    Side k is read from "hidden side k", which has a reading once for each "hidden window k" that holds
+    it. If `paired`, side 0 has it once for each "hidden partner" too.
+    """
+    select, identifiers = _with_numbered_sides(tree, sensor_tables)
+    aliases = [alias.sql("duckdb") for alias in identifiers]
+    origins = [hidden("window 0"), *(f"{alias}.{name}" for alias in aliases for name in ("node", "ts"))]
+    items = [parse(f"SELECT {sql} AS {hidden(str(n))}").expressions[0] for n, sql in enumerate(origins)]
+    select.set("expressions", [*items, *select.expressions])
+    select.set("distinct", None)
+    select.set("order", None)
+    ties = [f"{hidden('window 0')} = {hidden(f'window {k}')}" for k in range(1, len(aliases))]
+    if paired:
+        ties.append(f"{hidden('partner')} = {aliases[1]}.node")
+    return select.where(*ties, dialect="duckdb").sql("duckdb")
+
+
+def _mentions(tree: exp.Expr, names: Collection[str]) -> list[exp.Table]:
+    lowered = {name.lower() for name in names}
+    return [table for table in tree.find_all(exp.Table, bfs=False) if table.name.lower() in lowered]
+
+
+def _with_numbered_sides(tree: exp.Query, tables: Collection[str]) -> tuple[exp.Query, list[exp.Identifier]]:
+    select, aliases = tree.copy(), []
+    for number, table in enumerate(_mentions(select, tables)):
+        if not table.alias:
+            table.set("alias", exp.TableAlias(this=table.this))
+        table.set("this", exp.to_identifier(f"{HIDDEN}side {number}", quoted=True))
+        aliases.append(table.args["alias"].this)
+    return select, aliases
+
+
+def _conjuncts(condition: exp.Expr | None) -> Iterator[exp.Expr]:
+    if isinstance(condition, exp.And | exp.Paren):
+        for part in condition.iter_expressions():
+            yield from _conjuncts(part)
+    elif condition is not None:
+        yield condition
+
+
+def _names_in(condition: exp.Expr) -> set[str]:
+    return {column.name.lower() for column in condition.find_all(exp.Column)}

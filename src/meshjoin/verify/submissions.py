@@ -1,0 +1,158 @@
+"""Which texts ran under each name, and which windows each one owes.
+
+The base's history of submissions says what operators sent, and when. What is owed is worked out here,
+from those times and the contract's rules, and never read from the base. A query of the scenario is held
+to the scenario's own text and times. Only where an operator could reach the base is the history believed
+about anything else, and even then a replacement must leave no moment unanswered, nor answer one twice.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise, takewhile
+from string import whitespace
+
+from meshjoin.scenario.model import Scenario, ScheduledQuery
+from meshjoin.verify.question import NotAQuestion, Question, understand
+from meshjoin.verify.record import Record, Report, Submission
+from meshjoin.verify.violation import Promise, Violation, seconds
+
+
+@dataclass(frozen=True)
+class Version:
+    """One admitted text of a query. Replacing or resuming the query begins another.
+
+    It must report `question.owed_starts_ms`. Around a second replacement in quick succession, either of
+    two versions may take a window, so each may report a little more than it must.
+    """
+
+    question: Question
+    allowed_starts_ms: range
+    reports: Sequence[Report]
+    revised_until_ms: int
+
+
+class History:
+    def __init__(self, scenario: Scenario, record: Record, operated: bool) -> None:
+        self.violations: list[Violation] = []
+        self.versions: list[Version] = []
+        self.live_changes = 0  # submissions and stops that only the base's history vouches for
+        self._scenario, self._operated = scenario, operated
+        submissions = _as_scheduled(scenario, record) if record.history is None else record.history
+        self.budget_overridden = operated and any(submission.overridden for submission in submissions)
+        by_name = defaultdict(list)
+        for submission in self._held_to_the_scenario(submissions, record):
+            by_name[submission.name.lower()].append(submission)
+        for named in by_name.values():
+            self._add_versions(named, record.reports)
+
+    def _held_to_the_scenario(self, submissions: Sequence[Submission], record: Record) -> list[Submission]:
+        """The admitted submissions."""
+        waiting, admitted = sorted(self._scenario.queries, key=lambda query: query.submit_ms), []
+        for submission in submissions:
+            scheduled = next((query for query in waiting if _same_text(query.sql, submission.sql)), None)
+            if scheduled:
+                waiting.remove(scheduled)
+            if submission.admitted and scheduled:
+                admitted.append(self._with_times_of(scheduled, submission))
+            elif submission.admitted and self._operated:
+                admitted.append(submission)
+                self.live_changes += 1
+            elif submission.admitted:
+                self._complain(Promise.IN_ORDER, f"{submission.name}: runs a text that nobody submitted")
+        recorded = {query.name for query in self._scenario.queries if query not in waiting}
+        recorded |= {submission.name for submission in submissions if self._operated}
+        for name in sorted({query.name for query in waiting} - recorded):
+            if any(admission.admitted and admission.query == name for admission in record.admissions):
+                self._complain(Promise.IN_ORDER, f"{name}: was admitted, but is not in queries.json")
+        return admitted
+
+    def _with_times_of(self, query: ScheduledQuery, submission: Submission) -> Submission:
+        if submission.suspended is not None and query.name not in self._scenario.may_refuse:
+            self._complain(Promise.WITHIN_BUDGET, f"{query.name} was suspended: {submission.suspended}")
+        believed = self._operated or submission.suspended is not None
+        ends_ms = [
+            ms for ms in (query.drop_ms, submission.dropped_ms if believed else None) if ms is not None
+        ]
+        self.live_changes += min(ends_ms, default=None) != query.drop_ms
+        return submission._replace(submitted_ms=query.submit_ms, dropped_ms=min(ends_ms, default=None))
+
+    def _add_versions(self, submissions: Sequence[Submission], reports: Sequence[Report]) -> None:
+        """`submissions` are those of one name, oldest first."""
+        answered_ms = -1  # the last start that an earlier version reported
+        for number, submission in enumerate(submissions):
+            mine = [report for report in reports if _answers(report, submission)]
+            try:
+                version = self._version(submission, _replacements(submissions[number:]), mine)
+            except NotAQuestion as error:
+                detail = f"{submission.name} was admitted, but has no true answer: {error}"
+                self._complain(Promise.EXACT, detail)
+                continue
+            if again := [report for report in mine if report.window_start <= answered_ms]:
+                detail = f"an earlier version had reported the window from {seconds(answered_ms)}"
+                self._complain(Promise.IN_ORDER, f"{again[0].title}: {detail}")
+            owed = version.question.owed_starts_ms
+            unanswered = owed[len(_before(owed, answered_ms + 1)) :]
+            self.versions.append(
+                replace(version, question=replace(version.question, owed_starts_ms=unanswered))
+            )
+            answered_ms = max([answered_ms, *(report.window_start for report in mine)])
+
+    def _version(self, submission: Submission, later: Sequence[Submission], reports: list[Report]) -> Version:
+        question = self._asked(submission, submission.dropped_ms)
+        owed = allowed = question.owed_starts_ms
+        if later:
+            # It stands in until a replacement takes over, unless the name is stopped before that.
+            firsts_ms = [self._asked(each, None).owed_starts_ms.start for each in later]
+            owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
+            allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
+        until_ms = self._scenario.deployment.settings.finish_ms
+        if submission.suspended is not None:
+            if not submission.suspended:
+                self._complain(Promise.WITHIN_BUDGET, f"{submission.name} was suspended with no reason given")
+            # The window that it failed on, and those that were waiting behind it, are no longer owed.
+            owed = _before(owed, max((report.window_start for report in reports), default=-1) + 1)
+            until_ms = max((report.reported_at for report in reports), default=0)
+        return Version(replace(question, owed_starts_ms=owed), allowed, reports, until_ms)
+
+    def _asked(self, submission: Submission, until_ms: int | None) -> Question:
+        query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)
+        return understand(query, self._scenario.deployment.settings)
+
+    def _complain(self, promise: Promise, detail: str) -> None:
+        self.violations.append(Violation(promise, detail))
+
+
+def _as_scheduled(scenario: Scenario, record: Record) -> list[Submission]:
+    """For a run with no history. Where statements share a name, decisions go by order of submission."""
+    waiting = sorted(scenario.queries, key=lambda query: query.submit_ms)
+    admitted: dict[str, Submission] = {}
+    for admission in record.admissions:
+        if query := next((query for query in waiting if query.name == admission.query), None):
+            waiting.remove(query)
+            if admission.admitted:
+                submission = Submission(None, query.name, query.sql, True, query.submit_ms, query.drop_ms)
+                admitted.setdefault(query.name, submission)
+    return list(admitted.values())
+
+
+def _replacements(submissions: Sequence[Submission]) -> list[Submission]:
+    """Those that follow the first without a break: each came while the one before it was still running."""
+    unbroken = takewhile(
+        lambda pair: pair[0].dropped_ms is None or pair[1].submitted_ms < pair[0].dropped_ms,
+        pairwise(submissions),
+    )
+    return [later for _, later in unbroken]
+
+
+def _answers(report: Report, submission: Submission) -> bool:
+    unnumbered = submission.id is None or report.query_id is None
+    return report.query == submission.name and (unnumbered or report.query_id == submission.id)
+
+
+def _same_text(one: str, other: str) -> bool:
+    return one.strip(whitespace + ";") == other.strip(whitespace + ";")
+
+
+def _before(starts_ms: range, limit_ms: int) -> range:
+    return range(starts_ms.start, min(starts_ms.stop, limit_ms), starts_ms.step)

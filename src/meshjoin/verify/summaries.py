@@ -1,0 +1,58 @@
+"""Does each report of a summary state the window's whole answer, and say how far it can be trusted?
+
+More readings can change or remove a summary's rows, so no row can be traced to its readings. Each
+report is instead compared with the query's own text, run again without the nodes that it excludes.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.verify.record import Report
+from meshjoin.verify.truth import Meaning, Row, Truth, Variant
+from meshjoin.verify.values import beyond, shown
+from meshjoin.verify.violation import Promise, Violation, listed
+from meshjoin.verify.word import Word, other_worlds
+
+
+def rows_by_report(rows: pa.Table | None) -> dict[int, list[Row]]:
+    found = defaultdict(list)
+    for report, *row in zip(*(column.to_pylist() for column in rows.columns), strict=True) if rows else ():
+        found[report].append(tuple(row))
+    return dict(found)
+
+
+def check_window(
+    truth: Truth, meaning: Meaning, given: Mapping[int, list[Row]], word: Word, revisions: Sequence[Report]
+) -> Iterator[Violation]:
+    """Each row of `given` ends with whether it is provisional."""
+    start_ms, end_ms = revisions[0].window_start, revisions[0].window_end
+    whole = truth.window_rows(meaning, start_ms)
+    for report in revisions:
+        rows, title, exact = given.get(report.report, []), report.title, whole
+        if report.excluded:
+            until_ms = np.where(np.isin(truth.ids, report.excluded), -1, end_ms)
+            exact = truth.window_rows(meaning, start_ms, Variant(until_ms))
+        stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
+        if false := beyond(stated, exact):
+            yield Violation(Promise.EXACT, f"{title}: {_some(false, 'false or repeated')}")
+        elif lacking := beyond(exact, stated):
+            yield Violation(Promise.NEVER_PARTIAL, f"{title}: {_some(lacking, 'lacking')}")
+        elif rash := beyond(firm, whole):
+            yield Violation(Promise.EXACT, f"{title}: {_some(rash, 'not provisional, and not true')}")
+        if len(firm) < len(stated) and not report.missing:
+            yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")
+        if unnamed := set(report.excluded) - set(report.missing):
+            yield Violation(Promise.NEVER_PARTIAL, f"{title}: excludes {listed(unnamed)} without naming them")
+        for world, answer in other_worlds(truth, meaning, report, report.excluded, word):
+            if beyond(answer, exact) or beyond(exact, answer):
+                yield Violation(
+                    Promise.OVER_THE_AIR, f"{title}: vouches for an answer that changes if {world}"
+                )
+                break
+
+
+def _some(rows: Sequence[Row], complaint: str) -> str:
+    return f"{len(rows)} rows {complaint}, such as {shown(rows[0])}"
