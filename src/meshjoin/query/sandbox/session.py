@@ -1,0 +1,142 @@
+"""One deployment's tables in the sandbox: checks a SELECT once, and then answers it for any window.
+
+Only a `Prepared` can be run, and only `prepare` makes one, so nothing reaches DuckDB unscreened.
+"""
+
+import json
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import count
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.deployment import Deployment
+from meshjoin.query.boxes import Readings
+from meshjoin.query.model import QueryError, suggestion
+from meshjoin.query.sandbox.ordering import Columns, check_ordering
+from meshjoin.query.sandbox.process import QueryFailed, ask
+from meshjoin.query.sandbox.screening import screen
+from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
+from meshjoin.query.sandbox.tree import Node, Refusal
+
+RESERVED_COLUMNS = ("report", "provisional")  # exported rows carry these around the select list
+LONGEST_PROBLEM = 300
+
+
+@dataclass(frozen=True)
+class Prepared:
+    """A SELECT that has passed, the lower-case names of the tables that it reads, and its columns."""
+
+    select: str
+    tables: frozenset[str]
+    schema: pa.Schema
+
+
+class Sandbox:
+    def __init__(self, deployment: Deployment) -> None:
+        self.nodes = nodes = nodes_table(deployment)
+        self._sensors = {name.lower(): table for name, table in deployment.settings.tables.items()}
+        self._static = {name.lower(): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
+        self._static[NODES_TABLE] = nodes
+        nothing = np.empty(0, np.int64)
+        self.no_readings = Readings(nothing, nothing, np.empty((0, deployment.width), np.int64))
+        static = {name.lower() for table in self._static.values() for name in table.column_names}
+        identifying = {"node"} | {name.lower() for name in nodes.column_names if _identifies(nodes[name])}
+        self._columns = Columns(self._sensors.keys(), static, identifying)
+        measured = {column.name.lower() for table in self._sensors.values() for column in table.columns}
+        self._column_names = static | measured | {"ts"}
+
+    def prepare(
+        self, select: str, statement: str | None = None, more: Mapping[str, pa.Table] | None = None
+    ) -> Prepared:
+        """Raises QueryError, whatever is wrong with the text. Its place is within `statement`, of which
+        the SELECT is a part. The query may also read tables like those in `more`."""
+        try:
+            query = _parse(select)
+            tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
+            check_ordering(query, self._columns)
+            empty = ask("run", select, self._tables(tables, self.no_readings, more))
+        except Refusal as refusal:
+            raise _placed(select, statement, refusal.offset_bytes, refusal.problem) from None
+        except QueryFailed as failure:
+            offset_bytes = int(failure.details.get("position", 0))
+            raise _placed(
+                select, statement, offset_bytes, _mistake(failure, sorted(self._column_names))
+            ) from None
+        except RecursionError:
+            raise _placed(select, statement, 0, "the query is nested too deeply") from None
+        named = empty.rename_columns(list(_distinct_names(empty.column_names)))
+        return Prepared(select, frozenset(tables), named.schema)
+
+    def run(
+        self, prepared: Prepared, readings: Readings, more: Mapping[str, pa.Table] | None = None
+    ) -> pa.Table:
+        """The answer over one window's readings. Raises QueryFailed."""
+        answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more))
+        return answer.rename_columns(prepared.schema.names)
+
+    def _tables(
+        self, names: Iterable[str], readings: Readings, more: Mapping[str, pa.Table] | None
+    ) -> dict[str, pa.Table]:
+        given = {**self._static, **(more or {})}
+        return {
+            name: given[name] if name in given else sensor_table(self._sensors[name], self.nodes, readings)
+            for name in names
+        }
+
+
+def _parse(select: str) -> Node:
+    if odd := re.search("[\0\ud800-\udfff]", select):
+        raise Refusal({"query_location": len(select[: odd.start()].encode())}, "this character is not text")
+    tree = json.loads(ask("parse", select))
+    if tree.get("error_type") == "parser":
+        raise Refusal({"query_location": int(tree.get("position", 0))}, tree["error_message"])
+    statements = tree.get("statements", [])
+    if len(statements) != 1:
+        raise Refusal(
+            statements[1] if statements else {}, "a query must be a single SELECT, and change nothing"
+        )
+    return statements[0]["node"]
+
+
+def _mistake(failure: QueryFailed, columns: list[str]) -> str:
+    """DuckDB's complaint, as one sentence."""
+    details = failure.details
+    if lacking := re.match(r'Table "(.*)" does not have a column named "(.*)"', failure.reason):
+        table, name = lacking.groups()
+        others = [column for column in columns if column != name.lower()]
+        return f"there is no column {name} in {table}{suggestion(name, others)}"
+    if (name := details.get("name")) and details.get("error_subtype") == "COLUMN_NOT_FOUND":
+        return f"there is no column {name}{suggestion(name, [c for c in columns if c != name.lower()])}"
+    if name and details.get("error_subtype") == "MISSING_ENTRY":
+        hint = suggestion(name, details["candidates"].split(",")) if details.get("candidates") else ""
+        return f"there is no {details.get('type', 'name').split()[-1].lower()} {name}{hint}"
+    return failure.reason.rstrip("!.")
+
+
+def _placed(select: str, statement: str | None, offset_bytes: int, problem: str) -> QueryError:
+    """DuckDB counts bytes within the SELECT. People count characters within the statement."""
+    before = select.encode(errors="replace")[:offset_bytes].decode(errors="ignore")
+    statement = select if statement is None else statement
+    start = statement.find(select)
+    problem = problem.partition("\n")[0][:LONGEST_PROBLEM]
+    return QueryError.at(statement, start + len(before) if start >= 0 else 0, problem)
+
+
+def _identifies(column: pa.ChunkedArray) -> bool:
+    """A name can. A number such as x that happens to have no value twice is not meant to."""
+    values = column.drop_null().to_pylist()
+    return pa.types.is_string(column.type) and len(set(values)) == len(values) > 0
+
+
+def _distinct_names(names: list[str]) -> Iterator[str]:
+    """A name that is taken gets _1, _2, ... after it."""
+    taken = set(RESERVED_COLUMNS)
+    for position, wanted in enumerate(names, start=1):
+        wanted = wanted if wanted.isprintable() else f"column_{position}"
+        tries = (f"{wanted}_{n}" if n else wanted for n in count())
+        name = next(name for name in tries if name.lower() not in taken)
+        taken.add(name.lower())
+        yield name

@@ -1,0 +1,71 @@
+"""The tables that a query may read, in Arrow's form: `nodes`, the lookup tables and a window's readings.
+
+A sensor table is its readings joined to `nodes`, so its columns come in that order: node, ts, what it
+measures, the columns of nodes.csv, and pos. Its rows are sorted by node and time, so that not even a
+tie in an ORDER BY depends on the order in which readings arrived.
+"""
+
+from collections.abc import Sequence
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, Lookup, StaticValue, Table
+from meshjoin.query.boxes import Readings
+from meshjoin.query.logical import Flags, Partials, Totals, partials_columns
+
+NODES_TABLE = "nodes"
+WIDE_INTEGER = pa.decimal128(38, 0)  # Arrow has no integer of 128 bits
+
+
+def nodes_table(deployment: Deployment) -> pa.Table:
+    """A row for each station, in their order."""
+    rows = [{"node": s.node, "kind": s.kind, "x": s.x, "y": s.y, **s.static} for s in deployment.stations]
+    names = dict.fromkeys(name for row in rows for name in row)
+    columns = {name: _static_column([row.get(name) for row in rows]) for name in names}
+    return pa.table(columns | {"pos": pa.StructArray.from_arrays([columns["x"], columns["y"]], ["x", "y"])})
+
+
+def lookup_table(lookup: Lookup) -> pa.Table:
+    columns = [_static_column([row[k] for row in lookup.rows]) for k in range(len(lookup.columns))]
+    return pa.table(columns, names=list(lookup.columns))
+
+
+def sensor_table(table: Table, nodes: pa.Table, readings: Readings) -> pa.Table:
+    """Those of the readings that belong to this table."""
+    measures = np.array(nodes["kind"].to_pylist()) == table.name
+    rows = np.flatnonzero(measures[readings.station])
+    rows = rows[np.lexsort((readings.ts[rows], readings.station[rows]))]
+    static = nodes.take(readings.station[rows])
+    own = {
+        column.name: decimal_column(readings.values[rows, position], column.precision, column.scale)
+        for position, column in enumerate(table.columns)
+    }
+    columns = {"node": static["node"], "ts": pa.array(readings.ts[rows], pa.int64()), **own}
+    return pa.table(columns | {name: static[name] for name in static.column_names if name not in columns})
+
+
+def partials_table(result: Flags | Totals, nodes: pa.Table, partials: Partials) -> pa.Table:
+    stations = sorted(partials)
+    node, *folded = partials_columns(result)
+    columns = {node: nodes[node].take(pa.array(stations, pa.int64()))}
+    for position, name in enumerate(folded):
+        values = [int(partials[station][position]) for station in stations]
+        fits = all(value.bit_length() < 64 for value in values)
+        columns[name] = pa.array(values, pa.int64() if fits else WIDE_INTEGER)
+    return pa.table(columns)
+
+
+def decimal_column(scaled: np.ndarray, precision: int, scale: int) -> pa.Array:
+    """From integers in units of the last decimal place."""
+    scaled = scaled.astype(np.int64, copy=False)
+    words = np.column_stack((scaled, scaled >> 63))  # little-endian 128-bit two's complement
+    return pa.Array.from_buffers(pa.decimal128(precision, scale), len(scaled), [None, pa.py_buffer(words)])
+
+
+def _static_column(cells: Sequence[StaticValue]) -> pa.Array:
+    kinds = {type(cell) for cell in cells if cell is not None}
+    if str in kinds or not kinds:
+        return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
+    return pa.array(cells, pa.decimal128(STATIC_PRECISION, STATIC_SCALE) if Decimal in kinds else pa.int64())

@@ -1,0 +1,48 @@
+"""Reading DuckDB's own parse tree, which comes as JSON.
+
+Refusals rest on this tree and not on sqlglot's, so no text can mean one thing to the check and another
+to the engine. Keys whose values are null or empty are absent.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+Node = dict[str, Any]
+
+_NOWHERE = 2**64 - 1
+
+
+class Refusal(Exception):
+    """What may not be done, and the offset in bytes within the SELECT at which it is written."""
+
+    def __init__(self, node: Node, problem: str) -> None:
+        super().__init__(problem)
+        self.problem = problem
+        places = (part.get("query_location", _NOWHERE) for part in walk(node))
+        self.offset_bytes: int = next((place for place in places if place != _NOWHERE), 0)
+
+
+def children(node: Node) -> Iterator[Node]:
+    pending = list(node.values())[::-1]
+    while pending:
+        value = pending.pop()
+        if isinstance(value, dict):
+            yield value
+        elif isinstance(value, list):
+            pending += value[::-1]
+
+
+def walk(node: Node) -> Iterator[Node]:
+    yield node
+    for child in children(node):
+        yield from walk(child)
+
+
+def function_name(node: Node) -> str:
+    """Empty for anything but a call."""
+    return str(node.get("function_name", "")).lower()
+
+
+def column_name(node: Node) -> str:
+    """Without its table. Empty for anything but a column."""
+    return str(node["column_names"][-1]).lower() if node.get("class") == "COLUMN_REF" else ""

@@ -1,0 +1,144 @@
+"""The child process in which DuckDB runs. It answers requests from `process`, one at a time.
+
+DuckDB's own limits do not hold for work inside a single expression: `range(50000000)` takes 3.5 GB and
+12 s under limits of 200 MB and 2 s. So the kernel sets the limits, and it is this process that dies of
+a query, never the base. Time is processor time, so a machine that is busy or frozen fails no query.
+
+Nothing is kept between requests: each brings the tables that it reads.
+"""
+
+import json
+import pickle
+import resource
+import signal
+import sys
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+
+from meshjoin.query.sandbox.polygons import Polygons
+
+PROCESS_BYTES = 1 << 30
+ENGINE_BYTES = PROCESS_BYTES // 2  # the rest is for the libraries, the request and the answer
+ANSWER_BYTES = 64 << 20
+
+# One thread, so that even a sum of doubles is the same each time. The comparisons on x are implied by
+# the distance, and let DuckDB use a range join instead of trying every pair.
+SETUP = """
+CREATE MACRO ST_DWithin(a, b, metres) AS
+    b.x >= a.x - metres::DOUBLE AND b.x <= a.x + metres::DOUBLE
+    AND (a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y) <= metres::DOUBLE * metres::DOUBLE;
+SET TimeZone = 'UTC';
+SET errors_as_json = true;
+SET python_enable_replacements = false;
+SET autoinstall_known_extensions = false;
+SET autoload_known_extensions = false;
+SET enable_external_access = false;
+SET lock_configuration = true;
+"""
+
+
+class Engine:
+    def __init__(self) -> None:
+        self._db = duckdb.connect(
+            config={
+                "threads": 1,
+                "async_threads": 0,
+                "memory_limit": f"{ENGINE_BYTES}B",
+                "temp_directory": "",
+            }
+        )
+        self._polygons = Polygons(self._db)
+        self._db.execute(SETUP)
+
+    def parse(self, select: str) -> str:
+        sql = "SELECT json_serialize_sql(?, skip_null := true, skip_empty := true)"
+        [(tree,)] = self._db.execute(sql, [select]).fetchall()
+        return str(tree)
+
+    def run(self, select: str, tables: dict[str, pa.Table]) -> pa.Table:
+        db = self._db
+        if [statement.type for statement in db.extract_statements(select)] != [duckdb.StatementType.SELECT]:
+            raise duckdb.PermissionException("a query must be a single SELECT")
+        try:
+            self._polygons.offer(tables.values())
+            for name, table in tables.items():
+                db.from_arrow(table).create(_quoted(name))  # joins run up to four times faster on a copy
+            db.execute("BEGIN TRANSACTION READ ONLY")
+            try:
+                answer = self._answer(select)
+            finally:
+                db.execute("ROLLBACK")
+        finally:
+            for name in tables:
+                db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
+        if answer.nbytes > ANSWER_BYTES:
+            raise OverflowError(f"its answer for one window is larger than {ANSWER_BYTES >> 20} MB")
+        return answer
+
+    def _answer(self, select: str) -> pa.Table:
+        """A column that Parquet or JSON might not hold, such as an interval or a date, comes as text."""
+        answer: pa.Table = self._db.execute(select).to_arrow_table()
+        plain = [_is_plain(kind) for kind in answer.schema.types]
+        if all(plain):
+            return answer
+        items = (f"#{n}" if is_plain else f"#{n}::VARCHAR" for n, is_plain in enumerate(plain, start=1))
+        as_text = self._db.sql(select).project(", ".join(items)).to_arrow_table()
+        return as_text.rename_columns(answer.column_names)
+
+
+def serve() -> None:
+    """Ends when the parent closes the pipe, or dies."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPROF, signal.SIG_DFL)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    engine = Engine()
+    for limit, most in [(resource.RLIMIT_DATA, PROCESS_BYTES), (resource.RLIMIT_CORE, 0)]:
+        resource.setrlimit(limit, (most, most))
+    _reply(None, None)
+    while True:
+        try:
+            limit_s, verb, arguments = pickle.load(sys.stdin.buffer)
+        except (EOFError, pickle.UnpicklingError):
+            return
+        signal.setitimer(signal.ITIMER_PROF, limit_s)
+        try:
+            result, failure = getattr(engine, verb)(*arguments), None
+        except Exception as error:
+            result, failure = None, _describe(error)
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        _reply(result, failure)
+
+
+def _is_plain(kind: pa.DataType) -> bool:
+    if pa.types.is_list(kind) or pa.types.is_struct(kind):
+        parts = [kind.field(k) for k in range(kind.num_fields)]
+        return bool(parts) and all(part.name and _is_plain(part.type) for part in parts)
+    numbers = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean)
+    return any(test(kind) for test in numbers) or pa.types.is_string(kind)
+
+
+def _describe(error: Exception) -> dict[str, Any]:
+    """DuckDB's own fields, where it gave them. After a `fatal` error this process is not used again."""
+    text = str(error)
+    if isinstance(error, MemoryError | duckdb.OutOfMemoryException) or "bad_alloc" in text:
+        return {"exception_message": f"it needs more than {ENGINE_BYTES >> 20} MB of memory", "fatal": True}
+    fatal = isinstance(error, duckdb.FatalException | duckdb.InternalException)
+    try:
+        return {**json.loads(text[text.index("{") :]), "fatal": fatal}
+    except ValueError:
+        return {"exception_message": text, "fatal": fatal}
+
+
+def _reply(result: object, failure: dict[str, Any] | None) -> None:
+    pickle.dump((result, failure), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
+    sys.stdout.buffer.flush()
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+if __name__ == "__main__":
+    serve()
