@@ -1,4 +1,4 @@
-"""Predicates as bytes: the form in which they cross the air and run on a node.
+"""Predicates and integer expressions as bytes: the form in which they cross the air and run on a node.
 
 Code is a postfix program for a stack machine with no jumps. Each instruction is one base-128 varint,
 whose low two bits are a `Tag` and whose other bits are its operand, so `mm > 8` takes four bytes.
@@ -12,7 +12,7 @@ other than arithmetic on its two rows.
 from collections.abc import Callable, Iterator
 from enum import IntEnum
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 Row = tuple[int, ...]
 
@@ -74,7 +74,17 @@ class Predicate:
 
     def __init__(self, code: bytes) -> None:
         self.code = bytes(code)
-        self.holds: Callable[[Row, Row], bool] = _translate(self.code)
+        self.holds: Callable[[Row, Row], bool] = _translate(self.code, bool)
+
+
+class Program:
+    """`run(left, right)` gives the code's integer. Malformed code raises ValueError here, never later."""
+
+    __slots__ = ("code", "run")
+
+    def __init__(self, code: bytes) -> None:
+        self.code = bytes(code)
+        self.run: Callable[[Row, Row], int] = _translate(self.code, int)
 
 
 class _Entry(NamedTuple):
@@ -87,7 +97,7 @@ class _Entry(NamedTuple):
 
 
 @lru_cache(maxsize=1024)
-def _translate(code: bytes) -> Callable[[Row, Row], bool]:
+def _translate(code: bytes, gives: type) -> Callable[[Row, Row], Any]:
     stack: list[_Entry] = []
     for tag, operand in _instructions(code):
         if tag is Tag.OPERATOR:
@@ -98,8 +108,8 @@ def _translate(code: bytes) -> Callable[[Row, Row], bool]:
             stack.append(_Entry(f"{tag.name.lower()}[{operand}]"))
         if max(len(stack), stack[-1].depth) > MAX_DEPTH:
             raise ValueError("predicate code is nested too deeply")
-    if [entry.kind for entry in stack] != [bool]:
-        raise ValueError("predicate code must leave exactly one truth value")
+    if [entry.kind for entry in stack] != [gives]:
+        raise ValueError(f"this code must leave exactly one {gives.__name__}")
     return eval(f"lambda left, right: {stack[0].source}", {"__builtins__": {}, "abs": abs})
 
 

@@ -1,4 +1,4 @@
-"""Turns a predicate into the bytes that `query.code` runs on a node."""
+"""Turns a predicate, or an integer expression, into the bytes that `query.code` runs on a node."""
 
 from collections.abc import Iterator
 
@@ -13,7 +13,12 @@ def static_columns_of(*exprs: Expr) -> tuple[str, ...]:
 
 
 def compile_predicate(expr: Expr, static_columns: tuple[str, ...]) -> bytes:
-    """Code for rows laid out as `(ts, *static_columns, *measured values)`."""
+    """Code for a `Predicate` over rows laid out as `(ts, *static_columns, *measured values)`."""
+    return compile_program(expr, static_columns)
+
+
+def compile_program(expr: Expr, static_columns: tuple[str, ...]) -> bytes:
+    """Code for a `Program` over the same rows. Only the type of the result sets the two apart."""
     code = bytearray()
     for tag, operand in _instructions(expr, static_columns):
         word = operand << TAG_BITS | tag

@@ -1,8 +1,9 @@
-"""One query bound to one deployment: which stations pair up, which readings join, and what rows result.
+"""One block bound to one deployment: which stations pair up, which readings match, and what they add up to.
 
-This is the base's last word on a query. The mesh may send it too many readings, or send one twice, and
-`matches` applies the whole predicate again. `may_match` answers from bounds alone, and errs only toward
-"maybe", so a pair that it rules out needs no readings to be proved empty.
+The mesh may send the base too many readings, so `matches` and `partials` apply the whole predicate
+again. `may_match` answers from bounds alone, and errs only toward "maybe", so a pair that it rules out
+needs no readings to be proved empty. In a block of one table, each station is paired with itself, and
+each reading that passes matches itself.
 """
 
 from collections.abc import Iterator
@@ -13,8 +14,11 @@ import pyarrow as pa
 from meshjoin.deployment import Deployment
 from meshjoin.query.algebra import conjunction
 from meshjoin.query.boxes import Boxes, Readings
-from meshjoin.query.kernels import box_kernel, exact_kernel
-from meshjoin.query.model import TRUE, TS_LIMIT_MS, Query
+from meshjoin.query.folding import Accumulator
+from meshjoin.query.kernels import Rows, box_kernel, exact_kernel
+from meshjoin.query.logical import Block, Flags, Matches, Partials, Totals
+from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured, Query
+from meshjoin.query.monotone import direction_of
 from meshjoin.query.pairs import static_pairs
 from meshjoin.query.rows import arrow_table, unique_rows
 from meshjoin.query.statics import statics_of
@@ -29,23 +33,47 @@ _NONE = np.empty(0, np.int64)
 class Join:
     """`left[k]` and `right[k]` are the station indices of the k-th pair that passes the static predicate."""
 
-    def __init__(self, query: Query, deployment: Deployment) -> None:
-        self.query = query
-        self._statics = statics = statics_of(deployment)
-        self.left, self.right = static_pairs(statics, query.tables, query.static)
+    def __init__(self, block: Block | Query, deployment: Deployment) -> None:
+        if isinstance(block, Query):  # from `query.parse`: only this has `query`, `project` and `to_arrow`
+            self.query = block
+            self._outputs = [exact_kernel(output.expr, statics_of(deployment)) for output in block.outputs]
+            block = Block(block.tables, block.static, block.own, block.joint, Matches())
+        self.block = block
+        self._statics = statics = statics_of(deployment).with_derived(block.derived)
+        self._tables = [deployment.settings.tables[name] for name in block.tables]
+        self._is_single = len(block.tables) == 1
+        self.left, self.right = static_pairs(statics, block.tables, block.static)
         stations = len(deployment.stations)
         self._paired = [np.bincount(side, minlength=stations) > 0 for side in (self.left, self.right)]
         self.sources: np.ndarray = self._paired[0] | self._paired[1]
-        self._members = [statics.members(table) for table in query.tables]
-        self._may_match = box_kernel(conjunction(*query.own, query.joint), statics, sides=(0, 1))
-        self._may_pass = [box_kernel(own, statics, sides=(side,)) for side, own in enumerate(query.own)]
-        self._own = [exact_kernel(own, statics) for own in query.own]
-        self._joint = exact_kernel(query.joint, statics)
-        self._outputs = [exact_kernel(output.expr, statics) for output in query.outputs]
+        self._members = [statics.members(table) for table in block.tables]
+        sides = tuple(range(len(block.tables)))
+        self._may_match = box_kernel(conjunction(*block.own, block.joint), statics, sides)
+        self._may_pass = [box_kernel(own, statics, sides=(side,)) for side, own in enumerate(block.own)]
+        self._own = [exact_kernel(own, statics) for own in block.own]
+        self._joint = exact_kernel(block.joint, statics)
+        self._terms = block.result.terms if isinstance(block.result, Totals) else ()
+        self._term_values = [exact_kernel(term.expr, statics) for term in self._terms]
+
+    def static_array(self, name: str) -> np.ndarray:
+        """By station index, the values of a `Static` of this block, or of one of its keys."""
+        return self._statics.array(name)
 
     def static_row(self, station_index: int, static_columns: tuple[str, ...]) -> tuple[int, ...]:
-        """A station's static values as predicate code expects them. They are the same for every query."""
-        return tuple(int(self._statics.array(name)[station_index]) for name in static_columns)
+        """A station's static values as predicate code expects them. A name means the same in every query."""
+        return tuple(int(self.static_array(name)[station_index]) for name in static_columns)
+
+    def direction(self, side: int) -> int:
+        """+1 if one side's largest value in a window decides its part in every flag, -1 if its smallest does.
+
+        It is 0 if neither is proved to, if the table has several columns, or if the result is not `Flags`.
+        """
+        block = self.block
+        if not isinstance(block.result, Flags) or side >= len(self._tables):
+            return 0
+        if len(self._tables[side].columns) != 1:
+            return 0
+        return direction_of(conjunction(*block.own, block.joint), Measured(side, 0))
 
     def may_match(
         self, left: Boxes, right: Boxes, pairs: np.ndarray | None = None, span: tuple[int, int] | None = None
@@ -57,21 +85,31 @@ class Join:
 
     def may_pass(self, side: int, boxes: Boxes) -> np.ndarray:
         """Over stations: False for other tables, and where no reading in the box can pass `own[side]`."""
+        side = 0 if self._is_single else side
         passes = self._may_pass[side](boxes, _ALL, _ALL, boxes, _ALL, _ALL, 0, TS_LIMIT_MS - 1)
         return passes & self._members[side]
 
     def matches(self, left: Readings, right: Readings) -> tuple[np.ndarray, np.ndarray]:
-        """Indices into `left` and `right` of all pairs of readings that join, taken to share a window."""
-        if not len(lefts := self._passing(0, left)) or not len(rights := self._passing(1, right)):
-            return _NONE, _NONE
-        found_i, found_j = [_NONE], [_NONE]
-        for i, j in self._candidates(left, lefts, right, rights):
-            if self.query.joint != TRUE:
-                holds = np.flatnonzero(np.broadcast_to(self._joint(left, i, right, j), i.shape))
-                i, j = i[holds], j[holds]
-            found_i.append(i)
-            found_j.append(j)
+        """Indices into `left` and `right` of all pairs of readings that join, taken to share a window.
+
+        With one table `right` is ignored, and both arrays are indices into `left`.
+        """
+        found_i, found_j = zip((_NONE, _NONE), *self._match_chunks(left, right, _ALL), strict=True)
         return np.concatenate(found_i), np.concatenate(found_j)
+
+    def partials(self, readings: Readings, pairs: np.ndarray | None = None) -> Partials:
+        """What one window's readings add to `Flags` or `Totals`, over all pairs or over the chosen ones.
+
+        Each station stands for itself alone, even where it shares a group with others.
+        """
+        result = self.block.result
+        if isinstance(result, Matches):
+            raise ValueError("a block that needs its matches has no partials")
+        totals = Accumulator(len(self.sources), [term.fold for term in self._terms])
+        for i, j in self._match_chunks(readings, readings, _ALL if pairs is None else pairs):
+            values = [np.broadcast_to(term(readings, i, readings, j), i.shape) for term in self._term_values]
+            totals.add(readings.station[j if result.side else i], values)
+        return dict.fromkeys(totals.partials(), (1,)) if isinstance(result, Flags) else totals.partials()
 
     def project(self, left: Readings, right: Readings, i: np.ndarray, j: np.ndarray) -> np.ndarray:
         """The select list as int64 [rows, outputs], without repeats if the query is DISTINCT."""
@@ -83,21 +121,36 @@ class Join:
     def to_arrow(self, rows: np.ndarray) -> pa.Table:
         return arrow_table(self.query.outputs, rows)
 
+    def _match_chunks(
+        self, left: Readings, right: Readings, pairs: Rows
+    ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        if not len(lefts := self._passing(0, left)):
+            return
+        if self._is_single:
+            chosen = lefts[np.isin(left.station[lefts], self.left[pairs])]
+            yield chosen, chosen
+        elif len(rights := self._passing(1, right)):
+            for i, j in self._candidates(left, lefts, right, rights, pairs):
+                if self.block.joint != TRUE:
+                    holds = np.flatnonzero(np.broadcast_to(self._joint(left, i, right, j), i.shape))
+                    i, j = i[holds], j[holds]
+                yield i, j
+
     def _passing(self, side: int, readings: Readings) -> np.ndarray:
         passes = self._own[side](readings, _ALL, readings, _ALL)
         return (self._paired[side][readings.station] & passes).nonzero()[0]
 
     def _candidates(
-        self, left: Readings, lefts: np.ndarray, right: Readings, rights: np.ndarray
+        self, left: Readings, lefts: np.ndarray, right: Readings, rights: np.ndarray, pairs: Rows
     ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
         """Chunks of the pairs of passing readings whose stations pair up, less some that cannot join."""
         left_starts, left_counts = self._runs(left.station[lefts])
         right_starts, right_counts = self._runs(right.station[rights])
-        sizes = left_counts[self.left] * right_counts[self.right]
-        live = sizes.nonzero()[0]
-        a, b = self.left[live], self.right[live]
+        a, b = self.left[pairs], self.right[pairs]
+        sizes = left_counts[a] * right_counts[b]
+        a, b = a[sizes > 0], b[sizes > 0]
         # In a large join it pays to try each left reading against a right station's bounds first.
-        is_large = self.query.joint != TRUE and sizes.sum() > CHUNK_PAIRS
+        is_large = self.block.joint != TRUE and sizes.sum() > CHUNK_PAIRS
         bounds = _bounds(right.values[rights], right_starts, right_counts) if is_large else None
         for pair, position in _expand(left_starts[a], left_counts[a]):
             i, partner = lefts[position], b[pair]

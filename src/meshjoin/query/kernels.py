@@ -87,7 +87,7 @@ class _ExactWriter:
             case Measured(side, index):
                 return self.step(f"side{side}.values[:, {index}][rows{side}]")
             case Static(side, name):
-                column = f"static{list(self._statics.columns).index(name)}"
+                column = f"static{name.encode().hex()}"
                 self._globals[column] = self._statics.array(name)
                 return self.step(f"{column}[{self.stations(side)}]")
             case Operation(Op.TRUE | Op.FALSE):

@@ -16,7 +16,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum
 
-from meshjoin.query.model import Expr
+from meshjoin.deployment import Deployment
+from meshjoin.query.model import Derived, Expr
 
 PARTIALS_TABLE = "partials"
 
@@ -71,7 +72,8 @@ class Block:
 
     `static` mentions only static columns, and so defines the block's sources. `own[side]` concerns that
     side alone, and `joint` has the rest. With one table, a match is a reading that passes `static` and
-    `own[0]`, and the other predicates are TRUE.
+    `own[0]`, and the other predicates are TRUE. `derived` holds the static columns that the block mentions
+    and that nodes.csv does not have, such as each station's threshold from a lookup table.
     """
 
     tables: tuple[str, ...]
@@ -79,6 +81,7 @@ class Block:
     own: tuple[Expr, Expr]
     joint: Expr
     result: Matches | Flags | Totals
+    derived: tuple[Derived, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -105,3 +108,10 @@ def partials_columns(result: Flags | Totals) -> tuple[str, ...]:
     """The columns of `partials`: a station's node id, then its tuple. All are BIGINT or wider integers."""
     terms = result.terms if isinstance(result, Totals) else ()
     return ("node", "matches", *(f"term_{position}" for position in range(len(terms))))
+
+
+def plan_query(sql: str, deployment: Deployment) -> Query:
+    """Plans one CREATE QUERY statement. Raises QueryError, and nothing else, whatever the text."""
+    from meshjoin.query.pushdown.driver import plan  # the rules import this module's types
+
+    return plan(sql, deployment)

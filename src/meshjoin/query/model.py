@@ -4,7 +4,7 @@ Decimals are scaled to whole numbers and text is replaced by order-preserving co
 means the same on a node, in numpy and in SQL. Side 0 is the FROM table and side 1 the JOIN table.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from difflib import get_close_matches
 from typing import Self
 
@@ -27,7 +27,7 @@ class Time:
 
 @dataclass(frozen=True)
 class Static:
-    """A column of nodes.csv."""
+    """A column of nodes.csv, or a `Derived` one."""
 
     side: int
     name: str
@@ -54,6 +54,17 @@ Expr = Constant | Field | Operation
 
 TRUE = Operation(Op.TRUE)
 FALSE = Operation(Op.FALSE)
+
+
+@dataclass(frozen=True)
+class Derived:
+    """A static column that the base works out once, by station index.
+
+    Its name is a digest of its values, so one name means the same in every query and in every process.
+    """
+
+    name: str
+    values: tuple[int, ...] = field(compare=False, repr=False)
 
 
 @dataclass(frozen=True)

@@ -84,4 +84,5 @@ class Scope:
         bounds = self.statics.bounds(self.tables[side].name, name)
         if bounds is None:
             raise self.error(node, f"some nodes of {self.tables[side].name} have no value for {name}")
-        return Number(Static(side, name), *bounds)
+        scale = self.statics.columns[name].scale
+        return Number(Static(side, name), *bounds, scale, is_decimal=scale > 0)

@@ -2,24 +2,27 @@
 
 Text goes through one sorted dictionary of every string in nodes.csv. Known strings get odd codes, and
 any other gets the even code between its neighbours. So codes compare as the strings do, and depend on
-the deployment alone: a node's static row serves every query.
+the deployment alone: a node's static row serves every query. Decimals are counted in thousandths.
 """
 
 import weakref
 from bisect import bisect_left
+from copy import copy
 from decimal import Decimal
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import Deployment, StaticValue, Station
+from meshjoin.deployment import STATIC_SCALE, Deployment, StaticValue, Station
+from meshjoin.query.model import Derived
 
 
 class StaticColumn(NamedTuple):
-    """`values` has None for a station that lacks the column."""
+    """`values` has None for NULL. A number is its value divided by `10**scale`."""
 
     is_text: bool
     values: tuple[int | None, ...]
+    scale: int = 0
 
 
 class Statics:
@@ -32,6 +35,14 @@ class Statics:
         self._kinds = np.array([station.kind for station in stations])
         self._arrays: dict[str, np.ndarray] = {}
         self._bounds: dict[tuple[str, str], tuple[int, int] | None] = {}
+
+    def with_derived(self, derived: tuple[Derived, ...]) -> "Statics":
+        """The same, but `array` knows these columns too."""
+        if not derived:
+            return self
+        extended = copy(self)
+        extended._arrays = self._arrays | {each.name: np.array(each.values, np.int64) for each in derived}
+        return extended
 
     def code_of(self, text: str) -> int:
         index = bisect_left(self.dictionary, text)
@@ -51,17 +62,19 @@ class Statics:
         return self._bounds[table, name]
 
     def array(self, name: str) -> np.ndarray:
-        """A column as int64. Absent and oversized values become 0: a query that could see one is refused."""
+        """A column as int64. NULL and oversized values become 0, so a predicate must first rule them out."""
         if name not in self._arrays:
             values = [v if v is not None and v.bit_length() < 64 else 0 for v in self.columns[name].values]
             self._arrays[name] = np.array(values, np.int64)
         return self._arrays[name]
 
     def _encode(self, cells: list[StaticValue], is_text: bool) -> StaticColumn:
-        def encode(cell: int | Decimal | str) -> int:
-            return self.code_of(str(cell)) if is_text else int(cell)
+        scale = STATIC_SCALE if any(isinstance(cell, Decimal) for cell in cells) else 0
 
-        return StaticColumn(is_text, tuple(None if cell is None else encode(cell) for cell in cells))
+        def encode(cell: int | Decimal | str) -> int:
+            return self.code_of(str(cell)) if is_text else int(cell * 10**scale)
+
+        return StaticColumn(is_text, tuple(None if cell is None else encode(cell) for cell in cells), scale)
 
 
 _by_deployment: dict[int, Statics] = {}

@@ -1,0 +1,40 @@
+"""Folds the values of many matches into one tuple for each station, exactly, and a chunk at a time.
+
+Every value fits 64 bits, but a sum of them need not, and numpy wraps silently. So the upper and lower
+32 bits are summed apart, which is exact for up to 2**31 matches of one station.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from meshjoin.query.logical import Fold, Partials
+
+_HALF_BITS = 32
+_IDENTITIES = {Fold.SUM: 0, Fold.MIN: np.iinfo(np.int64).max, Fold.MAX: np.iinfo(np.int64).min}
+
+
+class Accumulator:
+    def __init__(self, stations: int, folds: Sequence[Fold]) -> None:
+        self._folds = folds
+        self._counts = np.zeros(stations, np.int64)
+        self._lower = [np.full(stations, _IDENTITIES[fold], np.int64) for fold in folds]
+        self._upper = np.zeros((len(folds), stations), np.int64)  # stays zero but for sums
+
+    def add(self, stations: np.ndarray, values: Sequence[np.ndarray]) -> None:
+        """Match `k` belongs to `stations[k]`, and gives term `t` the value `values[t][k]`."""
+        self._counts += np.bincount(stations, minlength=len(self._counts))
+        for fold, lower, upper, column in zip(self._folds, self._lower, self._upper, values, strict=True):
+            if fold is Fold.SUM:
+                np.add.at(lower, stations, column & (2**_HALF_BITS - 1))
+                np.add.at(upper, stations, column >> _HALF_BITS)
+            else:
+                (np.minimum if fold is Fold.MIN else np.maximum).at(lower, stations, column)
+
+    def partials(self) -> Partials:
+        present = self._counts.nonzero()[0]
+        columns = [self._counts[present].tolist()]
+        for lower, upper in zip(self._lower, self._upper, strict=True):
+            halves = zip(lower[present].tolist(), upper[present].tolist(), strict=True)
+            columns.append([(high << _HALF_BITS) + low for low, high in halves])
+        return dict(zip(present.tolist(), zip(*columns, strict=True), strict=True))

@@ -1,0 +1,1 @@
+"""The rules that prove which readings can stay at home. `driver` lists them. Each says when it is safe."""

@@ -1,0 +1,157 @@
+"""Rule: what depends on static columns alone is worked out once, as a constant for each station.
+
+DuckDB does the work, so LIKE, CASE, ST_Within and NULL mean exactly what they mean in the answer. The
+result reaches the nodes as one more static column, a `Derived`.
+
+It is safe for a scalar expression whose columns are all fixed for a station: its own static columns, and
+those of lookup tables that give it one row. A number must be an integer or a decimal, since a node has
+no floating point. If DuckDB fails for any station, nothing is assumed for any.
+"""
+
+from collections.abc import Mapping
+from decimal import Decimal
+from hashlib import blake2s
+from typing import Any
+
+from sqlglot import exp
+
+from meshjoin.deployment import Deployment
+from meshjoin.query import fixed
+from meshjoin.query.algebra import comparison
+from meshjoin.query.code import Op
+from meshjoin.query.fixed import Number
+from meshjoin.query.model import TRUE, Constant, Derived, Expr, QueryError, Static
+from meshjoin.query.pushdown.lookups import Lookups, attach_lookups, qualified
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.session import Sandbox
+from meshjoin.query.sql.lower import CannotLower, Value
+from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
+from meshjoin.query.sql.statement import printed
+from meshjoin.query.statics import statics_of
+
+
+class Constants:
+    """One statement's constants. `derived` gathers the columns that have been worked out, by name."""
+
+    def __init__(self, deployment: Deployment, sandbox: Sandbox) -> None:
+        self.deployment, self.sandbox = deployment, sandbox
+        self.statics = statics_of(deployment)
+        self.derived: dict[str, Derived] = {}
+        self._tables: dict[Source, TableConstants] = {}
+        self._attached: dict[Scope, Mapping[Source, Lookups]] = {}
+
+    def of(self, scope: Scope, source: Source) -> "TableConstants":
+        if scope not in self._attached:
+            self._attached[scope] = attach_lookups(scope)
+        if source not in self._tables:
+            self._tables[source] = TableConstants(self, scope, self._attached[scope][source])
+        return self._tables[source]
+
+    def rows(self, select: str) -> list[tuple[Any, ...]]:
+        """DuckDB's answer when there are no readings. Raises CannotLower."""
+        try:
+            answer = self.sandbox.run(self.sandbox.prepare(select), self.sandbox.no_readings)
+            return list(zip(*(column.to_pylist() for column in answer.columns), strict=True))
+        except (QueryError, QueryFailed, ValueError, OverflowError):  # a date may be beyond Python's
+            raise CannotLower from None
+
+    def number(self, side: int, by_station: Mapping[int, int], scale: int = 0) -> Number:
+        """It means nothing at any other station."""
+        lo, hi = min(by_station.values(), default=0), max(by_station.values(), default=0)
+        if lo == hi:
+            return fixed.constant(lo, scale)
+        if max(-lo, hi).bit_length() >= 64:
+            raise CannotLower
+        values = tuple(by_station.get(index, lo) for index in range(len(self.deployment.stations)))
+        name = f"derived {blake2s(repr(values).encode(), digest_size=8).hexdigest()}"
+        self.derived[name] = Derived(name, values)
+        return Number(Static(side, name), lo, hi, scale)
+
+    def flag(self, side: int, by_station: Mapping[int, bool]) -> Expr:
+        ones = self.number(side, {index: int(holds) for index, holds in by_station.items()})
+        return comparison(Op.NE, ones.expr, Constant(0))
+
+
+class TableConstants:
+    """What is fixed for the stations of one use of a sensor table, with the lookups that are joined to it."""
+
+    def __init__(self, constants: Constants, scope: Scope, lookups: Lookups) -> None:
+        self._constants, self._scope = constants, scope
+        self.source = source = lookups.source
+        assert source.sensor
+        self._members: list[int] = constants.statics.members(source.sensor.name).nonzero()[0].tolist()
+        self._answers: dict[str, dict[int, Any]] = {}
+        self.lookups = lookups
+        try:
+            self._row_counts = self._ask("count(*)", grouped=True) if lookups.tables else {}
+        except CannotLower:
+            self.lookups, self._row_counts = Lookups(source), {}
+        self.tables = {source, *self.lookups.tables}
+        self.has_one_row_each = all(count == 1 for count in self._row_counts.values())
+
+    def covers(self, reference: Reference) -> bool:
+        if reference.source is self.source:
+            return reference.is_static
+        return self.has_one_row_each and reference.source in self.lookups.tables
+
+    def has_lookup_rows(self, side: int) -> Expr:
+        """Holds for the stations that meet the conditions in `lookups` for some rows of those tables."""
+        if not self.lookups.tables:
+            return TRUE
+        return self._constants.flag(side, {index: index in self._row_counts for index in self._members})
+
+    def code_of(self, text: str) -> int:
+        return self._constants.statics.code_of(text)
+
+    def column(self, side: int, name: str) -> Value:
+        columns = self._constants.statics.columns
+        if not (spelling := next((each for each in columns if each.lower() == name), None)):
+            raise CannotLower
+        column = columns[spelling]
+        present = [value for index in self._members if (value := column.values[index]) is not None]
+        if not any(value is not None for value in column.values):
+            raise CannotLower  # its type is DuckDB's to choose
+        known = self._constants.flag(side, {i: column.values[i] is not None for i in self._members})
+        number = Number(
+            Static(side, spelling), min(present, default=0), max(present, default=0), column.scale
+        )
+        return Value(number, known if self._members else TRUE, column.is_text)
+
+    def value(self, side: int, node: exp.Expr) -> Value:
+        answers = self._ask(self._printed(node))
+        present = {index: value for index, value in answers.items() if value is not None}
+        if not present or any(type(value) not in (int, Decimal) for value in present.values()):
+            raise CannotLower
+        scale = max(_places(Decimal(value)) for value in present.values())
+        scaled = {index: _scaled(value, scale) for index, value in present.items()}
+        known = self._constants.flag(side, {index: index in present for index in answers})
+        return Value(self._constants.number(side, scaled, scale), known)
+
+    def condition(self, side: int, node: exp.Expr, wanted: bool) -> Expr:
+        return self._constants.flag(side, self._ask(f"({self._printed(node)}) IS {str(wanted).upper()}"))
+
+    def _printed(self, node: exp.Expr) -> str:
+        return printed(qualified(node, self._scope))
+
+    def _ask(self, expression: str, grouped: bool = False) -> dict[int, Any]:
+        """By station index, for the stations that the lookups leave."""
+        if expression not in self._answers:
+            assert self.source.sensor
+            kind = printed(exp.Literal.string(self.source.sensor.name))
+            tables = self.lookups.from_clause(f"(SELECT * FROM {NODES} WHERE kind = {kind})", self._scope)
+            node = printed(exp.column("node", self.source.alias, quoted=True))
+            select = f"SELECT {node}, {expression} {tables}" + (f" GROUP BY {node}" if grouped else "")
+            index_of = self._constants.deployment.index_of
+            self._answers[expression] = {
+                index_of[each]: value for each, value in self._constants.rows(select)
+            }
+        return self._answers[expression]
+
+
+def _places(value: Decimal) -> int:
+    return len(f"{value:f}".partition(".")[2].rstrip("0"))
+
+
+def _scaled(value: int | Decimal, scale: int) -> int:
+    numerator, denominator = value.as_integer_ratio()
+    return int(numerator * 10**scale // denominator)

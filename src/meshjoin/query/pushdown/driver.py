@@ -1,0 +1,144 @@
+"""Applies the rules to a statement, and gives its logical plan.
+
+Each SELECT is taken by itself. Its rule proves that the rows which reach its select list are the same
+without the readings that stay at home, provided that the same is true of the SELECTs within it. So it
+is true of the whole statement. A use of a sensor table that no rule covers needs all its readings.
+
+    subqueries, outer_joins, inner_joins    which conditions a reading must meet to be needed
+    filters, constants, lookups             where each of those conditions is tested
+    flags, totals                           with one block, whether a summary can replace its readings
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from sqlglot import exp
+
+from meshjoin.deployment import Deployment
+from meshjoin.query.algebra import fields
+from meshjoin.query.logical import PARTIALS_TABLE, Block, Matches, Query, Totals
+from meshjoin.query.model import TRUE, QueryError, Static
+from meshjoin.query.pushdown.constants import Constants
+from meshjoin.query.pushdown.filters import Cover
+from meshjoin.query.pushdown.flags import flags
+from meshjoin.query.pushdown.grouping import NotApplicable, Summary, read_grouping
+from meshjoin.query.pushdown.inner_joins import inner_joins
+from meshjoin.query.pushdown.notes import describe, left_to_the_base
+from meshjoin.query.pushdown.outer_joins import outer_joins
+from meshjoin.query.pushdown.subqueries import subqueries
+from meshjoin.query.pushdown.totals import totals
+from meshjoin.query.sandbox.session import Prepared, Sandbox
+from meshjoin.query.sandbox.tables import partials_table
+from meshjoin.query.sql.kinds import is_summary
+from meshjoin.query.sql.scalars import prints_faithfully
+from meshjoin.query.sql.scope import Scopes
+from meshjoin.query.sql.statement import Statement, printed, read_statement
+
+
+def plan(sql: str, deployment: Deployment) -> Query:
+    try:
+        return _plan(sql, deployment)
+    except RecursionError:
+        raise QueryError.at(sql, 0, "the query is nested too deeply") from None
+
+
+def _plan(sql: str, deployment: Deployment) -> Query:
+    statement, sandbox = read_statement(sql), Sandbox(deployment)
+    prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
+    scopes, constants = Scopes(statement.tree, deployment), Constants(deployment, sandbox)
+    covers = list(_covers(scopes, constants))
+    unruled = _unruled_tables(scopes, covers, prepared, deployment)
+    blocks = [cover.block for cover in covers]
+    blocks += [Block((table,), TRUE, (TRUE, TRUE), TRUE, Matches()) for table in unruled]
+    reasons = [
+        f"No rule understands one use of {table}, so none of its readings stay at home." for table in unruled
+    ]
+    reasons += left_to_the_base(covers)
+    over_partials = None
+    try:
+        if unruled or len(covers) != 1:
+            raise NotApplicable("the query does not come down to one table or one pair of tables")
+        summary = _summary(covers[0], constants)
+        over_partials = _rewritten(statement, prepared, covers[0], summary, sandbox)
+        blocks = [replace(blocks[0], result=summary.result)]
+    except NotApplicable as why:
+        reasons.append(f"Readings are not summarised in the mesh, because {why}.")
+    blocks = [_with_derived(block, constants) for block in dict.fromkeys(blocks)]
+    return Query(
+        name=statement.name,
+        sql=sql,
+        select=statement.select,
+        size_ms=statement.size_ms,
+        advance_ms=statement.advance_ms,
+        is_summary=is_summary(statement),
+        blocks=tuple(blocks),
+        over_partials=over_partials,
+        notes=tuple(dict.fromkeys([*(note for block in blocks for note in describe(block)), *reasons])),
+    )
+
+
+def _covers(scopes: Scopes, constants: Constants) -> Iterator[Cover]:
+    for scope in scopes:
+        correlated = list(subqueries(scope, scopes.outer(scope), constants))
+        yield from correlated
+        yield from inner_joins(scope, [source for each in correlated for source in each.covers], constants)
+        yield from outer_joins(scope, constants)
+
+
+def _unruled_tables(
+    scopes: Scopes, covers: list[Cover], prepared: Prepared, deployment: Deployment
+) -> list[str]:
+    """DuckDB's own parser has the last word on which tables are read."""
+    covered = {id(source.node) for cover in covers for source in cover.covers}
+    seen = {table.name for _, table in scopes.uses()}
+    uncovered = {table.name for node, table in scopes.uses() if id(node) not in covered}
+    read = (name for name in deployment.settings.tables if name.lower() in prepared.tables)
+    return [name for name in read if name in uncovered or name not in seen]
+
+
+def _summary(cover: Cover, constants: Constants) -> Summary:
+    grouping = read_grouping(cover)
+    try:
+        return flags(grouping)
+    except NotApplicable:
+        return totals(grouping, constants)
+
+
+def _rewritten(
+    statement: Statement, prepared: Prepared, cover: Cover, summary: Summary, sandbox: Sandbox
+) -> str:
+    """The whole SELECT over the partials, once DuckDB has agreed that it has the same columns."""
+    tree, original = statement.tree, cover.scope.select
+    names = {node.name.lower() for node in tree.find_all(exp.Table, exp.TableAlias)}
+    if PARTIALS_TABLE in names or not prints_faithfully(tree):
+        raise NotApplicable("the query cannot be rewritten with certainty")
+    try:
+        columns = (prepared if original is tree else sandbox.prepare(printed(original))).schema.names
+        items = zip(original.expressions, summary.select.expressions, columns, strict=True)
+        summary.select.set("expressions", [_named(before, after, name) for before, after, name in items])
+        copy = tree.copy()
+        twin = next(twin for node, twin in zip(tree.walk(), copy.walk(), strict=True) if node is original)
+        twin.replace(summary.select)
+        select = printed(summary.select if twin is copy else copy)
+        nothing = {PARTIALS_TABLE: partials_table(summary.result, sandbox.nodes, {})}
+        if sandbox.prepare(select, more=nothing).schema == prepared.schema:
+            return select
+    except QueryError:
+        pass
+    raise NotApplicable("the query cannot be rewritten with certainty")
+
+
+def _named(before: exp.Expr, after: exp.Expr, name: str) -> exp.Expr:
+    """DuckDB names an item after its text, which has changed."""
+    return after if isinstance(before, exp.Alias | exp.Column) else exp.alias_(after, name, quoted=True)
+
+
+def _with_derived(block: Block, constants: Constants) -> Block:
+    exprs, names = [block.static, *block.own, block.joint], set()
+    if isinstance(block.result, Totals):
+        exprs += [term.expr for term in block.result.terms]
+        names = set(block.result.keys)
+    names |= {field.name for expr in exprs for field in fields(expr) if isinstance(field, Static)}
+    return replace(
+        block, derived=tuple(constants.derived[name] for name in sorted(names & {*constants.derived}))
+    )

@@ -1,0 +1,97 @@
+"""Rule: each conjunct is tested as early as what it mentions allows.
+
+One that mentions only static columns chooses the pairs of stations, once. One about a single table is
+tested at the source. The rest wait for the place where two readings meet. Conjuncts are called static,
+or not, as they are written and before they are simplified, so the sources can be told from the text.
+
+It is safe for any conditions that a reading, or a pair of readings, must meet in order to affect the
+answer. The other rules say which those are. Whatever cannot be lowered is left out, which only weakens
+the block.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from sqlglot import exp
+
+from meshjoin.query.algebra import conjunction, split_by_side
+from meshjoin.query.logical import Block, Matches
+from meshjoin.query.model import TRUE, Expr
+from meshjoin.query.pushdown.constants import Constants, TableConstants
+from meshjoin.query.sql.lower import Lowering
+from meshjoin.query.sql.scope import Reference, Scope, Source
+
+Resolve = Callable[[exp.Column], Reference | None]
+
+
+@dataclass(frozen=True)
+class Conjunct:
+    node: exp.Expr
+    resolve: Resolve
+
+    def references(self) -> list[Reference | None]:
+        return [self.resolve(column) for column in self.node.find_all(exp.Column)]
+
+    def mentions(self, side: TableConstants) -> bool:
+        return any(reference and reference.source in side.tables for reference in self.references())
+
+
+@dataclass(frozen=True)
+class Cover:
+    """A block, and the uses of sensor tables that it covers. It tests only some conjuncts in full."""
+
+    block: Block
+    scope: Scope
+    sides: Sequence[TableConstants]
+    covers: Sequence[Source]
+    tested: Sequence[Conjunct]
+    weakened: Sequence[Conjunct]
+
+    @property
+    def tables(self) -> set[Source]:
+        return {table for side in self.sides for table in side.tables}
+
+
+def required_of(scope: Scope, outer: Scope | None = None) -> list[Conjunct]:
+    return conjuncts_in(scope, scope.conjuncts, outer)
+
+
+def conjuncts_in(scope: Scope, nodes: Iterable[exp.Expr], outer: Scope | None = None) -> list[Conjunct]:
+    return [Conjunct(node, lambda column: scope.resolve(column, outer)) for node in nodes]
+
+
+def about(conjuncts: Iterable[Conjunct], side: TableConstants) -> list[Conjunct]:
+    """Those that mention nothing but this table and its lookups."""
+    return [each for each in conjuncts if all(r and r.source in side.tables for r in each.references())]
+
+
+def cover(
+    scope: Scope, sides: Sequence[TableConstants], conjuncts: Iterable[Conjunct], covers: Sequence[Source]
+) -> Cover:
+    static = [stations.has_lookup_rows(side) for side, stations in enumerate(sides)]
+    dynamic: list[Expr] = []
+    tested: list[Conjunct] = []
+    weakened: list[Conjunct] = []
+    for conjunct in conjuncts:
+        if not any(stations.lookups.settles(conjunct.node) for stations in sides):
+            lowering = Lowering(sides, conjunct.resolve)
+            is_static = all(reference and reference.is_static for reference in conjunct.references())
+            (static if is_static else dynamic).append(lowering.predicate(conjunct.node))
+            (tested if lowering.is_exact else weakened).append(conjunct)
+    whole = conjunction(*dynamic)
+    left, right, joint = split_by_side(whole) if len(sides) == 2 else (whole, TRUE, TRUE)
+    tables = tuple(stations.source.sensor.name for stations in sides if stations.source.sensor)
+    block = Block(tables, conjunction(*static), (left, right), joint, Matches())
+    return Cover(block, scope, sides, covers, tested, weakened)
+
+
+def partner_among(
+    candidates: Iterable[Source],
+    scope: Scope,
+    side: TableConstants,
+    links: list[Conjunct],
+    constants: Constants,
+) -> TableConstants | None:
+    """The first of the scope's `candidates` that some conjunct mentions together with `side`."""
+    partners = (constants.of(scope, candidate) for candidate in candidates)
+    return next((p for p in partners if any(c.mentions(p) and c.mentions(side) for c in links)), None)

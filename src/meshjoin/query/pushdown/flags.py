@@ -1,0 +1,34 @@
+"""Rule: where only the presence of a source's matches counts, a source sends one bit for each window.
+
+It is safe, on top of what `grouping` asks, when repeating a match cannot change the answer. That is so
+if every aggregate is a min, a max or DISTINCT, and is over the one side's static columns. With no
+aggregate and no GROUP BY, the SELECT must be DISTINCT, or be the whole of an IN or EXISTS, and must
+have no window function, which would count the repeats first.
+"""
+
+from sqlglot import exp
+
+from meshjoin.query.logical import Flags
+from meshjoin.query.pushdown.grouping import Grouping, NotApplicable, Summary, over_partials
+from meshjoin.query.sql.scope import has_only
+
+
+def flags(grouping: Grouping) -> Summary:
+    """Raises NotApplicable."""
+    if not all(aggregate.ignores_repeats for aggregate in grouping.aggregates):
+        raise NotApplicable("the number of matches counts")
+    if not grouping.is_grouped and (grouping.has_windows or not _is_a_set(grouping.cover.scope.select)):
+        raise NotApplicable("the answer has a row for each match")
+    columns = list(grouping.columns)
+    for aggregate in grouping.aggregates:
+        columns += grouping.columns_in(aggregate.argument, aggregate.condition)
+    return over_partials(grouping, Flags(grouping.side_of(columns, counts_rows=False)), columns, {})
+
+
+def _is_a_set(select: exp.Select) -> bool:
+    if select.args.get("distinct"):
+        return True
+    parent = select.parent
+    is_listed = isinstance(parent, exp.Subquery) and has_only(parent, "this") and parent.arg_key == "query"
+    is_cut = select.args.get("limit") or select.args.get("offset")
+    return (is_listed or isinstance(parent, exp.Exists)) and not is_cut

@@ -1,0 +1,1 @@
+"""From a statement's text to names that are resolved and conditions that are integer expressions."""

@@ -1,0 +1,58 @@
+"""Lets an INTERVAL stand beside `ts`, which is a number of milliseconds.
+
+DuckDB can neither add an interval to a number nor compare the two. So where `ts` and an interval meet
+in one sum or comparison, the interval's text is replaced by its milliseconds. That gives a meaning only
+to what had none: an interval beside a timestamp, as in `epoch_ms(ts) + INTERVAL 1 HOUR`, is left alone.
+"""
+
+import re
+from collections.abc import Callable
+from decimal import Decimal
+
+from sqlglot import exp
+from sqlglot.tokens import Token, TokenType
+
+UNITS_MS = {"MILLISECOND": 1, "SECOND": 1000, "MINUTE": 60_000, "HOUR": 3_600_000, "DAY": 86_400_000}
+
+_LITERAL = re.compile(
+    rf"INTERVAL\s*(?:(?P<bare>[0-9]+)|'\s*(?P<quoted>-?[0-9]+)\s*'|'\s*(?P<inner>-?[0-9]+(\.[0-9]+)?))"
+    rf"\s*(?P<unit>{'|'.join(UNITS_MS)})S?(?(inner)\s*'|\b)",
+    re.IGNORECASE,
+)
+# Through these, a number of milliseconds stays one, or is compared with one.
+_TRANSPARENT = (
+    *(exp.Paren, exp.Add, exp.Sub, exp.Neg, exp.Abs, exp.Min, exp.Max, exp.Lag, exp.Lead, exp.Window),
+    *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.Between, exp.WindowSpec, exp.Order, exp.Ordered),
+)
+
+
+def in_milliseconds(sql: str, tokens: list[Token], parse: Callable[[str], exp.Expr]) -> str:
+    """The statement with those intervals replaced. Each is padded to its old length, so no place moves.
+
+    sqlglot records the place of a number but not of an interval, so all are first replaced on trial.
+    """
+    starts = (token.start for token in tokens if token.token_type == TokenType.INTERVAL)
+    literals = [literal for start in starts if (literal := _LITERAL.match(sql, start))]
+    if not literals:
+        return sql
+    numbers = parse(_replaced(sql, literals)).find_all(exp.Literal)
+    places = [number.meta.get("start", -1) for number in numbers if _is_beside_ts(number)]
+    return _replaced(
+        sql, [each for each in literals if any(each.start() <= at < each.end() for at in places)]
+    )
+
+
+def _replaced(sql: str, literals: list[re.Match[str]]) -> str:
+    for literal in reversed(literals):
+        count = Decimal(literal["bare"] or literal["quoted"] or literal["inner"])
+        number = f"({(count * UNITS_MS[literal['unit'].upper()]).normalize():f})"
+        padding = re.sub(r"[^\n]", " ", literal[0][len(number) :])
+        sql = sql[: literal.start()] + number + padding + sql[literal.end() :]
+    return sql
+
+
+def _is_beside_ts(top: exp.Expr) -> bool:
+    while isinstance(top.parent, _TRANSPARENT):
+        top = top.parent
+    reached = top.walk(prune=lambda node: not isinstance(node, _TRANSPARENT))
+    return any(isinstance(node, exp.Column) and node.name.lower() == "ts" for node in reached)

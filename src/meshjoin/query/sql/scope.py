@@ -1,0 +1,197 @@
+"""What the names in one SELECT stand for, and which conditions its rows must meet.
+
+A name is resolved only where its meaning in DuckDB is certain. Otherwise the answer is None, and a rule
+that cannot read a condition leaves it to the base. So doubt costs energy, and never an answer. Names
+are kept in lower case, as case never matters.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from sqlglot import exp
+
+from meshjoin.deployment import Deployment, Table
+from meshjoin.query.statics import statics_of
+
+NODES = "nodes"
+
+_CLAUSES = {
+    *("with_", "distinct", "expressions", "from_", "joins", "where"),
+    *("group", "having", "windows", "qualify", "order", "limit", "offset"),
+}
+
+
+class Role(Enum):
+    """How a table takes part in the rows of its SELECT."""
+
+    REQUIRED = auto()  # joined by an inner join: every row holds one of its rows
+    OPTIONAL = auto()  # the far side of an outer, semi or anti join: only its own ON chooses its rows
+    UNKNOWN = auto()
+
+
+@dataclass(eq=False)
+class Source:
+    """One item of a FROM clause. `columns` is None for a subquery, or whatever else is not a plain table."""
+
+    node: exp.Expr
+    alias: str
+    columns: frozenset[str] | None = None
+    table: str = ""
+    sensor: Table | None = None
+    role: Role = Role.REQUIRED
+    on: list[exp.Expr] = field(default_factory=list)  # the conjuncts that join an optional table
+    merged: frozenset[str] = frozenset()  # by USING, with the same columns of an earlier table
+    filters_only: bool = False  # by a semi or anti join
+
+    @property
+    def is_static(self) -> bool:
+        return self.columns is not None and self.sensor is None
+
+
+@dataclass(frozen=True)
+class Reference:
+    source: Source
+    name: str
+
+    @property
+    def is_static(self) -> bool:
+        sensor = self.source.sensor
+        return not sensor or self.name not in ("ts", *(column.name.lower() for column in sensor.columns))
+
+
+class Scopes:
+    """The scope of each SELECT in a statement."""
+
+    def __init__(self, tree: exp.Expr, deployment: Deployment) -> None:
+        self._sensors = {name.lower(): table for name, table in deployment.settings.tables.items()}
+        static = [*statics_of(deployment).columns, "pos"]
+        columns = {name: list(lookup.columns) for name, lookup in deployment.lookups.items()} | {
+            NODES: static
+        }
+        for name, table in self._sensors.items():
+            columns[name] = [*static, "ts", *(column.name for column in table.columns)]
+        redefined = {common.alias.lower() for common in tree.find_all(exp.CTE)}
+        known = {
+            table.lower(): frozenset(map(str.lower, names))
+            for table, names in columns.items()
+            if redefined.isdisjoint({table.lower(), NODES})
+        }
+        self._tree = tree
+        self._scopes = {
+            id(select): Scope(select, known, self._sensors) for select in tree.find_all(exp.Select)
+        }
+
+    def __iter__(self) -> Iterator["Scope"]:
+        return iter(self._scopes.values())
+
+    def uses(self) -> list[tuple[exp.Table, Table]]:
+        """Every place that may read a sensor table, whether or not a scope understands it."""
+        named = ((node, node.name.lower()) for node in self._tree.find_all(exp.Table))
+        return [(node, self._sensors[name]) for node, name in named if name in self._sensors]
+
+    def outer(self, scope: "Scope") -> "Scope | None":
+        """The scope in whose WHERE this one stands, if any."""
+        clause = scope.select.find_ancestor(exp.Select, exp.Where)
+        return self._scopes.get(id(clause.parent)) if isinstance(clause, exp.Where) else None
+
+
+class Scope:
+    """Every row that reaches the select list meets all the `conjuncts`.
+
+    If `is_plain`, they and each optional table's ON are all that decides which rows do.
+    """
+
+    def __init__(
+        self, select: exp.Select, known: Mapping[str, frozenset[str]], sensors: Mapping[str, Table]
+    ) -> None:
+        self.select = select
+        self.aliases = {item.alias.lower() for item in select.expressions if isinstance(item, exp.Alias)}
+        self._joins: list[exp.Join] = select.args.get("joins") or []
+        first = select.args.get("from_")
+        self.sources = [_source(item.this, known, sensors) for item in [*filter(None, [first]), *self._joins]]
+        self.conjuncts: list[exp.Expr] = []
+        aliases = [source.alias for source in self.sources if source.alias]
+        self.is_plain = bool(first) and has_only(select, *_CLAUSES) and len(set(aliases)) == len(aliases)
+        if not (self.is_plain and all(self._read_join(position) for position in range(len(self._joins)))):
+            self.is_plain = False
+            for source in self.sources:
+                source.role = Role.UNKNOWN
+        if where := select.args.get("where"):
+            self.conjuncts += conjuncts_of(where.this)
+
+    def sensors(self, role: Role) -> list[Source]:
+        return [source for source in self.sources if source.sensor and source.role is role]
+
+    def candidates(self, column: exp.Column) -> list[Source]:
+        """The tables of this SELECT that are known to have such a column."""
+        name, alias = column.name.lower(), column.table.lower()
+        join = column.find_ancestor(exp.Join)
+        visible = next((i + 2 for i, each in enumerate(self._joins) if each is join), len(self.sources))
+        return [
+            source
+            for source in self.sources[:visible]
+            if name in (source.columns or ())
+            and (source.alias == alias if alias else name not in source.merged)
+        ]
+
+    def resolve(self, column: exp.Column, outer: "Scope | None" = None) -> Reference | None:
+        if not has_only(column, "this", "table") or not isinstance(column.this, exp.Identifier):
+            return None
+        if found := self.candidates(column):
+            return Reference(found[0], column.name.lower()) if len(found) == 1 else None
+        head = (column.table or column.name).lower()  # the first name may also be a struct, such as pos
+        may_be_here = (s.columns is None or head == s.alias or head in s.columns for s in self.sources)
+        return outer.resolve(column) if outer and head not in self.aliases and not any(may_be_here) else None
+
+    def _read_join(self, position: int) -> bool:
+        """Returns False for a join that no rule understands, such as FULL, NATURAL or ASOF."""
+        join, source = self._joins[position], self.sources[position + 1]
+        if not has_only(join, "this", "on", "using", "kind", "side"):
+            return False
+        conditions = conjuncts_of(join.args["on"]) if join.args.get("on") else []
+        for name in (identifier.name.lower() for identifier in join.args.get("using") or []):
+            earlier = self.sources[: position + 1]
+            holders = [
+                s for s in earlier if s.columns is None or (name in s.columns and name not in s.merged)
+            ]
+            if len(holders) != 1 or not holders[0].alias or not source.alias or join.side == "RIGHT":
+                return False
+            source.merged |= {name}
+            conditions.append(exp.column(name, holders[0].alias).eq(exp.column(name, source.alias)))
+        match join.side, join.kind:
+            case "", "" | "INNER" | "CROSS":
+                self.conjuncts += conditions
+            case ("LEFT", "" | "OUTER") | ("", "SEMI" | "ANTI"):
+                source.role, source.on, source.filters_only = Role.OPTIONAL, conditions, not join.side
+            case "RIGHT", "" | "OUTER" if len(self.sources) == 2:
+                self.sources[0].role, self.sources[0].on = Role.OPTIONAL, conditions
+            case _:
+                return False
+        return True
+
+
+def conjuncts_of(condition: exp.Expr) -> list[exp.Expr]:
+    found, pending = [], [condition]
+    while pending:
+        match node := pending.pop():
+            case exp.Paren():
+                pending.append(node.this)
+            case exp.And():
+                pending += [node.expression, node.this]
+            case _:
+                found.append(node)
+    return found
+
+
+def has_only(node: exp.Expr, *arguments: str) -> bool:
+    """A rule must overlook no part of a node, so it first asks whether it knows them all."""
+    return all(key in arguments for key, value in node.args.items() if value)
+
+
+def _source(node: exp.Expr, known: Mapping[str, frozenset[str]], sensors: Mapping[str, Table]) -> Source:
+    alias, name = node.args.get("alias"), node.name.lower()
+    is_plain = isinstance(node, exp.Table) and isinstance(node.this, exp.Identifier) and name in known
+    if is_plain and has_only(node, "this", "alias") and not (alias and alias.columns):
+        return Source(node, node.alias_or_name.lower(), known[name], name, sensors.get(name))
+    return Source(node, node.alias_or_name.lower())

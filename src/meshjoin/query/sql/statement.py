@@ -1,0 +1,194 @@
+"""The shape of a statement: CREATE QUERY name AS select WINDOW ..., before any name is looked up.
+
+The header and the window are not standard SQL, so they are read here, token by token. The SELECT
+between them is DuckDB's, and reaches DuckDB as it was written, but for `intervals`. sqlglot's tree of
+it serves only to find what can be pushed down.
+"""
+
+import re
+from dataclasses import dataclass
+
+from sqlglot import Dialect, exp
+from sqlglot.errors import ParseError, SqlglotError, TokenError
+from sqlglot.tokens import Token, TokenType
+
+from meshjoin.query.model import QueryError
+from meshjoin.query.sql.intervals import UNITS_MS, in_milliseconds
+from meshjoin.query.statements import NAME
+
+DIALECT = Dialect.get_or_raise("duckdb")
+MAX_WINDOW_MS = UNITS_MS["DAY"]  # the horizon of a node's log
+
+# Both are far beyond any query that a radio could carry, and keep the parser's time and stack small.
+MAX_TOKENS = 2_000
+MAX_PARENTHESES = 20
+
+_WINDOW_UNITS = ("SECOND", "MINUTE", "HOUR", "DAY")
+
+
+@dataclass(frozen=True)
+class Statement:
+    """`select` is a part of `text`, which is the statement with `intervals` replaced."""
+
+    name: str
+    text: str
+    select: str
+    tree: exp.Query
+    size_ms: int
+    advance_ms: int
+    calls: frozenset[str]  # in lower case, each word that stands before an opening parenthesis
+
+
+def read_statement(sql: str) -> Statement:
+    cursor = _Cursor(sql)
+    for word in ("CREATE", "QUERY"):
+        cursor.expect(word)
+    name = cursor.name()
+    cursor.expect("AS")
+    tokens = cursor.select_tokens()
+    tree = _parse(sql, tokens)
+    size_ms, advance_ms = _read_window(cursor)
+    cursor.expect_end()
+    start, end = tokens[0].start, tokens[-1].end + 1
+
+    def parse_again(text: str) -> exp.Query:
+        return _parse(text, [token for token in _tokenize(text) if start <= token.start < end])
+
+    text = in_milliseconds(sql, tokens, parse_again)
+    tree = tree if text == sql else parse_again(text)
+    openings = (i for i, token in enumerate(tokens) if i and token.token_type == TokenType.L_PAREN)
+    calls = frozenset(tokens[i - 1].text.lower() for i in openings)
+    return Statement(name, text, text[start:end], tree, size_ms, advance_ms, calls)
+
+
+def printed(node: exp.Expr) -> str:
+    return node.sql(DIALECT, comments=False)
+
+
+def _tokenize(sql: str) -> list[Token]:
+    if unfit := re.search("[\0\ud800-\udfff]", sql):
+        raise QueryError.at(sql, unfit.start(), "this character cannot be part of a query")
+    tokenizer = DIALECT.tokenizer()
+    try:
+        tokens = [token for token in tokenizer.tokenize(sql) if token.token_type != TokenType.HINT]
+    except TokenError:
+        rest = sql[tokenizer.tokens[-1].end + 1 if tokenizer.tokens else 0 :]
+        raise QueryError.at(sql, len(sql) - len(rest.lstrip()), "a quote or comment is not closed") from None
+    if len(tokens) > MAX_TOKENS:
+        raise QueryError.at(sql, tokens[MAX_TOKENS].start, f"a query may have at most {MAX_TOKENS} tokens")
+    for token in tokens:
+        token.comments = []  # sqlglot takes directives from comments
+    return tokens
+
+
+def _parse(sql: str, tokens: list[Token]) -> exp.Query:
+    _check_parentheses(sql, tokens)
+    try:
+        tree = DIALECT.parser().parse(tokens, sql)[0]
+    except (SqlglotError, ValueError, TypeError, IndexError, AttributeError) as error:
+        # Given arguments that a function does not take, sqlglot may fail with any of these.
+        places = [(e["line"], e["col"]) for e in error.errors] if isinstance(error, ParseError) else []
+        token = next((token for token in tokens if (token.line, token.col) in places), tokens[0])
+        raise QueryError.at(sql, token.start, f"syntax error near {_written(sql, token)}") from None
+    if not isinstance(tree, exp.Query):
+        raise QueryError.at(sql, tokens[0].start, "a query must be a single SELECT")
+    return tree
+
+
+def _check_parentheses(sql: str, tokens: list[Token]) -> None:
+    opened: list[int] = []
+    for token in tokens:
+        if token.token_type == TokenType.L_PAREN:
+            opened.append(token.start)
+            if len(opened) > MAX_PARENTHESES:
+                raise QueryError.at(sql, token.start, f"parentheses may nest at most {MAX_PARENTHESES} deep")
+        elif token.token_type == TokenType.R_PAREN:
+            if not opened:
+                raise QueryError.at(sql, token.start, "this parenthesis closes nothing")
+            opened.pop()
+    if opened:
+        raise QueryError.at(sql, opened[-1], "this parenthesis is never closed")
+
+
+def _written(sql: str, token: Token) -> str:
+    return sql[token.start : token.end + 1][:80]
+
+
+class _Cursor:
+    def __init__(self, sql: str) -> None:
+        self._sql = sql
+        self._tokens = _tokenize(sql)
+        self._index = 0
+
+    def word(self, ahead: int = 0) -> str:
+        """The next token, or one beyond it, as it is written. At the end it is ""."""
+        index = self._index + ahead
+        return _written(self._sql, self._tokens[index]) if index < len(self._tokens) else ""
+
+    def error(self, problem: str) -> QueryError:
+        start = self._tokens[self._index].start if self.word() else len(self._sql.rstrip())
+        return QueryError.at(self._sql, start, problem)
+
+    def unexpected(self, wanted: str) -> QueryError:
+        return self.error(f"expected {wanted}, but found {self.word() or 'the end of the statement'}")
+
+    def expect(self, *words: str) -> str:
+        word = self.word().upper()
+        if word not in words:
+            raise self.unexpected(" or ".join(words))
+        self._index += 1
+        return word
+
+    def expect_end(self) -> None:
+        while self.word() == ";":
+            self._index += 1
+        if self.word():
+            raise self.unexpected("the end of the statement")
+
+    def name(self) -> str:
+        name = self.word().strip('"')
+        if not NAME.fullmatch(name) or name.upper() == "AS":
+            raise self.unexpected("a query name (up to 64 letters, digits and _, not starting with a digit)")
+        self._index += 1
+        return name
+
+    def select_tokens(self) -> list[Token]:
+        """They end at the statement's own window. SQL's `WINDOW name AS (...)` is part of the SELECT."""
+        if self.word().upper() not in ("SELECT", "WITH", "FROM", "("):
+            raise self.unexpected("SELECT")
+        start = self._index
+        while self.word() not in ("", ";"):
+            if self.word().upper() == "WINDOW" and self.word(2).upper() != "AS":
+                break
+            self._index += 1
+        return self._tokens[start : self._index]
+
+    def duration_ms(self) -> int:
+        count, unit = self.word(), self.word(1).upper().removesuffix("S")
+        if not re.fullmatch("[0-9]{1,12}", count) or int(count) == 0:
+            raise self.unexpected("a whole number above zero")
+        if unit in _WINDOW_UNITS and int(count) * UNITS_MS[unit] > MAX_WINDOW_MS:
+            raise self.error(f"a window may not be longer than {MAX_WINDOW_MS // UNITS_MS['HOUR']} hours")
+        self._index += 1
+        if unit not in _WINDOW_UNITS:
+            raise self.unexpected("SECONDS, MINUTES, HOURS or DAYS")
+        self._index += 1
+        return int(count) * UNITS_MS[unit]
+
+
+def _read_window(cursor: _Cursor) -> tuple[int, int]:
+    if cursor.word().upper() != "WINDOW":
+        raise cursor.error("the query has no window; end it with, say, WINDOW TUMBLING (SIZE 30 SECONDS)")
+    cursor.expect("WINDOW")
+    shape = cursor.expect("TUMBLING", "HOPPING")
+    cursor.expect("(")
+    cursor.expect("SIZE")
+    size_ms = advance_ms = cursor.duration_ms()
+    if shape == "HOPPING":
+        if cursor.word() != ",":
+            raise cursor.unexpected("a comma and ADVANCE BY")
+        for word in (",", "ADVANCE", "BY"):
+            cursor.expect(word)
+        advance_ms = cursor.duration_ms()
+    cursor.expect(")")
+    return size_ms, advance_ms

@@ -1,0 +1,238 @@
+"""What each rule pushes down, and the near misses that it must leave alone. Each case is also run."""
+
+import json
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from meshjoin.deployment import Lookup, Station
+from meshjoin.query.code import Op
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Totals, plan_query
+from meshjoin.query.model import TRUE, Constant, Measured, Operation
+from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, plan
+
+NEAR = "ST_DWithin(r.pos, s.pos, 5)"
+PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"
+
+
+def checked(select: str) -> Query:
+    query, random = plan(select), Random(select)
+    for _ in range(6):
+        check_promise(query, random, in_order=" ORDER BY " in select.rpartition(")")[2])
+    return query
+
+
+def sketch(block: Block) -> str:
+    """Its tables, with * where one has a filter of its own, and ~ where the pair has one."""
+    tables = [table + "*" * (own != TRUE) for table, own in zip(block.tables, block.own, strict=False)]
+    return ("~" if block.joint != TRUE else "-").join(tables)
+
+
+def sources(block: Block, deployment=DEPLOYMENT) -> list[int]:
+    return [deployment.stations[index].node for index in Join(block, deployment).sources.nonzero()[0]]
+
+
+@pytest.mark.parametrize(
+    ("body", "blocks"),
+    [
+        (f"{PAIRS} WHERE r.mm > 1 AND r.mm > s.temp", ["rain*~soil"]),
+        (f"FROM rain r, soil s WHERE {NEAR} AND temp > 1", ["rain-soil*"]),
+        ("FROM rain r JOIN soil s USING (zone) WHERE zone = 1 AND mm > 1", ["rain*-soil"]),
+        (f"{PAIRS} WHERE r.mm / 2 > 1 AND NOT (s.temp / 2 > 1 OR s.temp < 0)", ["rain-soil*"]),
+        (f"{PAIRS} WHERE r.mm > 1 OR r.mm / 2 < 0", ["rain-soil"]),
+        (f"{PAIRS} JOIN river v ON s.zone = v.zone WHERE v.level > v.bank", ["rain-soil", "river*"]),
+        (f"{PAIRS} JOIN river v ON s.temp > v.level", ["rain-soil", "soil~river"]),
+        (f"FROM rain r LEFT JOIN soil s ON {NEAR} AND temp > 1 WHERE mm > 1", ["rain*", "rain*-soil*"]),
+        (f"FROM rain r LEFT JOIN soil s ON {NEAR} AND mm > 1", ["rain", "rain*-soil"]),
+        (f"FROM rain r LEFT JOIN soil s ON {NEAR} WHERE coalesce(temp, 9) > 5", ["rain", "rain-soil"]),
+        (f"FROM rain r LEFT JOIN soil s ON {NEAR} WHERE temp IS NULL OR temp > 5", ["rain", "rain-soil"]),
+        (f"FROM soil s RIGHT JOIN rain r ON {NEAR} AND temp > 1", ["rain", "rain-soil*"]),
+        (f"FROM rain r ANTI JOIN soil s ON {NEAR} AND temp > mm", ["rain", "rain~soil"]),
+        (f"FROM rain r FULL JOIN soil s ON {NEAR} WHERE mm > 1", ["rain", "soil"]),
+        (
+            "FROM rain r ASOF JOIN soil s ON r.ts >= s.ts AND s.node = r.node + 1 WHERE temp > 1",
+            ["rain", "soil"],
+        ),
+        (
+            f"FROM rain r WHERE mm > 1 AND NOT EXISTS (FROM soil s WHERE {NEAR} AND temp > mm)",
+            ["rain*", "rain*~soil"],
+        ),
+        ("FROM rain r WHERE mm > 1 OR EXISTS (FROM soil s WHERE temp > mm)", ["rain", "rain~soil"]),
+        ("FROM rain r WHERE EXISTS (FROM rain s WHERE mm > 1 AND s.x > r.x)", ["rain", "rain-rain*"]),
+        ("FROM rain r WHERE EXISTS (SELECT temp AS mm FROM soil WHERE mm > 1)", ["rain", "soil"]),
+        ("FROM (SELECT node, -mm AS mm FROM rain WHERE mm < 2) r WHERE mm > 0", ["rain*"]),
+        ("FROM rain r(ts, node) WHERE r.ts > 5", ["rain"]),
+        ("FROM nodes r", []),
+    ],
+)
+def test_the_blocks_of_a_listing(body, blocks):
+    query = checked(f"SELECT r.* {body}")
+    assert [sketch(block) for block in query.blocks] == blocks
+    assert all(block.result == Matches() for block in query.blocks)
+
+
+def test_a_table_that_is_redefined_is_not_taken_for_the_sensor_table():
+    query = checked("WITH rain AS (SELECT node, -mm AS mm FROM rain) SELECT node FROM rain WHERE mm > 0")
+    assert [sketch(block) for block in query.blocks] == ["rain"]
+    assert any("No rule understands" in note for note in query.notes)
+
+
+def test_a_threshold_is_compared_in_the_units_of_its_column():
+    (block,) = checked("SELECT node, ts FROM rain WHERE mm > 8").blocks
+    assert block == Block(
+        ("rain",), TRUE, (Operation(Op.LT, (Constant(80), Measured(0, 0))), TRUE), TRUE, Matches()
+    )
+
+
+@pytest.mark.parametrize(
+    ("rest", "nodes"),
+    [
+        ("WHERE name LIKE 'Weir%'", [2]),
+        ("WHERE name NOT LIKE 'Weir%'", [12, 13, 22]),
+        ("WHERE NOT zone IN (1, 2)", [7]),
+        ("WHERE zone IS NULL", [13]),
+        ("WHERE bank > '0.4'", [2, 22]),
+        ("WHERE bank < 0.5", [7, 13]),
+        ("WHERE sqrt(x * x + y * y) > 5", [12, 22]),
+        ("JOIN limits USING (zone)", [2, 7, 12]),
+        ("JOIN limits t ON t.zone = r.zone WHERE district = 'North'", [7]),
+        ("LEFT JOIN limits t ON t.zone = r.zone WHERE district IS NULL", [13, 22]),
+        ("JOIN crews c ON c.zone = r.zone AND c.size > 0", [2, 12]),
+    ],
+)
+def test_static_conditions_and_lookups_choose_the_sources(rest, nodes):
+    (block,) = checked(f"SELECT r.node, r.ts FROM rain r {rest}").blocks
+    assert sources(block) == nodes
+
+
+def test_a_decimal_column_is_compared_as_a_number():
+    stations = (
+        STATIONS[0],
+        *(replace(s, static={"altitude": s.static["bank"] + 99}) for s in STATIONS[1::12]),
+    )
+    deployment = replace(DEPLOYMENT, stations=stations)
+    sql = "CREATE QUERY q AS SELECT node FROM rain WHERE altitude > '100' WINDOW TUMBLING (SIZE 1 MINUTE)"
+    assert sources(plan_query(sql, deployment).blocks[0], deployment) == [22]  # at 101, and not 2 at 99.5
+
+
+def test_a_threshold_from_a_lookup_table_is_a_constant_of_each_station():
+    (block,) = checked("SELECT node, ts FROM rain JOIN limits USING (zone) WHERE mm >= warn").blocks
+    join = Join(block, replace(DEPLOYMENT))  # another object, which took no part in the planning
+    warn = block.own[0].operands[0]
+    assert join.static_array(warn.name)[join.left].tolist() == [100, 15, 100]
+
+
+def test_a_polygon_chooses_the_sources_and_groups_their_totals():
+    square = {"type": "Polygon", "coordinates": [[[-4, 1], [3, 1], [3, 6], [-4, 6], [-4, 1]]]}
+    areas = Lookup(("area", "geometry"), (("west", json.dumps(square)),))
+    deployment = replace(DEPLOYMENT, lookups={"areas": areas})
+    select = "SELECT area, sum(mm) FROM rain JOIN areas ON ST_Within(pos, geometry) GROUP BY area"
+    (block,) = plan_query(f"CREATE QUERY q AS {select} WINDOW TUMBLING (SIZE 1 HOUR)", deployment).blocks
+    assert sources(block, deployment) == [7, 13]  # 22 lies on the boundary
+    assert block.result == Totals(0, ("x", "y"), (Term(Fold.SUM, Measured(0, 0)),))
+
+
+@pytest.mark.parametrize(
+    ("select", "side"),
+    [
+        (f"SELECT DISTINCT s.node {PAIRS} WHERE mm > temp ORDER BY node DESC", 1),
+        (f"SELECT DISTINCT upper(r.name), r.x + r.y {PAIRS}", 0),
+        (f"SELECT s.zone, count(DISTINCT s.node), max(s.name) {PAIRS} GROUP BY s.zone", 1),
+        (f"SELECT count(DISTINCT r.node) {PAIRS} WHERE mm > 9", 0),
+        ("SELECT DISTINCT district, zone FROM rain JOIN limits USING (zone) WHERE mm > warn", 0),
+        ("SELECT node FROM nodes WHERE kind = 'river' AND node NOT IN (SELECT node FROM river)", 0),
+    ],
+)
+def test_flags(select, side):
+    assert [block.result for block in checked(select).blocks] == [Flags(side)]
+
+
+@pytest.mark.parametrize(
+    ("select", "side", "keys", "folds"),
+    [
+        ("SELECT count(*), sum(mm), avg(mm), min(mm) FROM rain WHERE mm > 9", 0, [], "SUM MIN"),
+        (f"SELECT r.x, count(*), sum(mm * saturation) {PAIRS} WHERE mm > 0 GROUP BY 1", 0, ["x"], "SUM"),
+        (f"SELECT s.y, max(mm - temp) AS m {PAIRS} GROUP BY ALL HAVING m > 0 ORDER BY m, 1", 1, ["y"], "MAX"),
+        ("SELECT x, count(DISTINCT node), avg(mm) FROM rain GROUP BY x", 0, ["x", "node"], "SUM"),
+        (
+            "SELECT node, max(mm) AS mm FROM rain GROUP BY node ORDER BY mm DESC, node LIMIT 2",
+            0,
+            ["node"],
+            "MAX",
+        ),
+        (
+            "SELECT y, rank() OVER (ORDER BY sum(mm)), sum(sum(mm)) OVER () FROM rain GROUP BY y",
+            0,
+            ["y"],
+            "SUM",
+        ),
+        (
+            "SELECT count(*) FILTER (WHERE x > 0), round(100 * sum(mm) / count(*), 1) FROM rain",
+            0,
+            ["x"],
+            "SUM",
+        ),
+        ("SELECT median(m) FROM (SELECT node, max(temp) AS m FROM soil GROUP BY node)", 0, ["node"], "MAX"),
+        ("SELECT sum(mm - bank) FROM rain WHERE mm > bank", 0, [], "SUM"),
+        ("SELECT crew, sum(level) FROM river JOIN crews USING (zone) GROUP BY crew", 0, ["zone"], "SUM"),
+    ],
+)
+def test_totals(select, side, keys, folds):
+    (block,) = checked(select).blocks
+    assert (block.result.side, list(block.result.keys)) == (side, keys)
+    assert " ".join(term.fold.name for term in block.result.terms) == folds
+
+
+def test_null_and_zero_are_different_groups():
+    (block,) = checked("SELECT zone, sum(mm) FROM rain GROUP BY zone").blocks
+    join = Join(block, DEPLOYMENT)
+    groups = {tuple(join.static_array(key)[index] for key in block.result.keys) for index in join.left}
+    assert len(groups) == len({STATIONS[index].static["zone"] for index in join.left}) == 4
+
+
+@pytest.mark.parametrize(
+    ("select", "why"),
+    [
+        (f"SELECT DISTINCT r.node, s.node {PAIRS}", "a row for each match"),
+        (f"SELECT r.zone, count(DISTINCT s.node) {PAIRS} GROUP BY r.zone", "static columns of one table"),
+        (f"SELECT count(*) {PAIRS} WHERE r.ts < s.ts", "time of a reading"),
+        (f"SELECT count(*) {PAIRS} WHERE mm / 2 > 1", "cannot test all the conditions"),
+        (f"SELECT s.x, count(*) {PAIRS} JOIN crews c ON c.zone = r.zone GROUP BY s.x", "of one table"),
+        ("SELECT DISTINCT node, count(*) OVER () FROM rain", "a row for each match"),
+        ("SELECT x AS mm, count(*) FROM rain GROUP BY x, mm", "static columns of one table"),
+        ("SELECT max(ts) FROM rain", "MAX(ts)"),
+        ("SELECT sum(mm - bank) FROM rain", "SUM(mm - bank)"),
+        ("SELECT sum(DISTINCT mm) FROM rain", "SUM(DISTINCT mm)"),
+        ("SELECT geomean(y + 1) FROM rain", "GEOMEAN(y + 1)"),
+        ("SELECT max(mm, 2) FROM rain", "MAX(mm, 2)"),
+        ("SELECT count(*) FILTER (WHERE mm > 1) FROM rain", "static columns of one table"),
+        ("SELECT count(*) NOT IN (1) < TRUE FROM rain", "cannot be rewritten"),
+        ("SELECT sum(mm) FROM rain AS partials", "cannot be rewritten"),
+    ],
+)
+def test_what_is_not_summarised_and_why(select, why):
+    query = checked(select)
+    assert query.over_partials is None and [block.result for block in query.blocks] == [Matches()]
+    assert why in query.notes[-1]
+
+
+def test_the_notes_tell_what_was_pushed_down_and_what_was_not():
+    assert plan(f"SELECT r.node {PAIRS} WHERE mm > 1 AND temp / 2 > mm").notes[:4] == (
+        "The conditions on static columns are settled once, "
+        "and choose the pairs of rain and soil stations that take part.",
+        "Each rain source tests its own readings, and keeps at home those that fail.",
+        "The base needs the readings of rain and of soil that match each other.",
+        "The condition temp / 2 > mm is left to the base, "
+        "because a node can test only exact sums, products and comparisons.",
+    )
+
+
+def test_what_could_overflow_on_a_node_is_left_to_the_base():
+    huge = Station(30, "rain", 0, 0, {"zone": 2**62})
+    deployment = replace(DEPLOYMENT, stations=(*STATIONS, huge))
+    sql = (
+        f"CREATE QUERY q AS SELECT 1 {PAIRS} WHERE mm > r.zone AND temp > s.zone WINDOW TUMBLING (SIZE 1 DAY)"
+    )
+    assert [sketch(block) for block in plan_query(sql, deployment).blocks] == ["rain-soil*"]
