@@ -31,5 +31,6 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
+| [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [store.md](store.md) | a store that grows all season |

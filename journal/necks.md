@@ -57,7 +57,7 @@ The 900-node figures say that about one seed in fifty still fails, so twenty in 
 ## Not solved
 
 A reachable source can still be named when the air is really short. The window is reported on time, as incomplete, and is
-completed later. Of the full-size seeds that have ever failed, those in `tests/lab/still_failing.txt` still do, and several
+completed later. Of the full-size seeds that have ever failed, those in `tests/lab/still_failing/` still do, and several
 others pass with only seconds to spare. They are of three kinds.
 
 - **Hundreds of sources behind one poor link.** Its frames get through one time in four, and a round no longer fits. The base

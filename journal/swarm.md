@@ -16,7 +16,8 @@ price is one such fault for each trial. The other aimed faults need only the clo
 **First results.** Seeds 1 to 300 took 122 s on 7 cores, a median of 2.2 s a seed. Nine failed, in two
 ways. Six vouched, with no word from the sources, for windows that a predicate on `ts` made empty.
 Three named reachable nodes under bursty loss of 25 to 30%. All nine are in
-`tests/lab/once_failed.txt`.
+`tests/lab/once_failed/`.
 
 **A weakness.** A seed names a scenario only while the generator stays as it is. After a change there,
-the old seeds still run, but no longer reproduce their failures.
+the old seeds still run, but no longer reproduce their failures. So they are now kept as
+[saved scenarios](saved-seeds.md).

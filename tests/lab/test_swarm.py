@@ -1,46 +1,57 @@
 """A short swarm, and every seed that has ever failed.
 
-A seed means something only while the generator and `lab/draw.py` stay as they are.
+A seed means something only while the generator and `lab/draw.py` stay as they are, so those that have
+failed are kept as archives of their scenarios.
 """
 
 import os
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-from meshjoin.lab.draw import draw_trial
+from meshjoin.cli.swarm import follow
+from meshjoin.deployment import Hardware
+from meshjoin.lab.archive import SUFFIX, unpack
+from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.spread import on_local_cores
-from meshjoin.lab.swarm import run_seed, swarm
+from meshjoin.lab.swarm import run_saved, run_seed, swarm
+from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
+from tests.cli.test_scenario import meshjoin
 
-SHORT_SWARM = range(1, 13)  # of these, 4 and 5 have once failed
+SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 
 
-def listed_in(name):
-    """A line holds a seed, and the word `full` if it has 900 nodes."""
+def saved_in(name):
+    """An archive is named for its seed, with `-full` if it has 900 nodes."""
     few_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < FULL_SIZE_CORES, reason="too few cores")
     return [
-        pytest.param(int(seed), bool(full), marks=[few_cores] * len(full), id="-".join([seed, *full]))
-        for seed, *full in map(str.split, (Path(__file__).parent / name).read_text().splitlines())
+        pytest.param(path, marks=[few_cores] * ("-full" in path.name), id=path.name.removesuffix(SUFFIX))
+        for path in sorted((Path(__file__).parent / name).glob(f"*{SUFFIX}"))
     ]
 
 
-@pytest.mark.parametrize(
-    ("seed", "full_size"), [*((seed, False) for seed in SHORT_SWARM), *listed_in("once_failed.txt")]
-)
-def test_every_promise_holds(seed, full_size):
-    outcome = run_seed(seed, full_size)
-    assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, outcome.replay_command])
+@pytest.mark.parametrize("seed", SHORT_SWARM)
+def test_every_promise_holds(seed):
+    outcome = run_seed(seed)
+    assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --seed {seed}"])
 
 
-@pytest.mark.parametrize(("seed", "full_size"), listed_in("still_failing.txt"))
-def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(seed, full_size):
-    """These are open bugs, described in journal/necks.md. One that is mended moves to once_failed.txt."""
-    outcome = run_seed(seed, full_size)
+@pytest.mark.parametrize("archive", saved_in("first_dozen") + saved_in("once_failed"))
+def test_every_promise_holds_in_a_saved_trial(archive):
+    outcome = run_saved(archive)
+    assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
+
+
+@pytest.mark.parametrize("archive", saved_in("still_failing"))
+def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archive):
+    """These are open bugs, described in journal/necks.md. One that is mended moves to once_failed/."""
+    outcome = run_saved(archive)
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
     if not outcome.ok:
@@ -55,8 +66,33 @@ def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_p
     assert verify(read_scenario(tmp_path / "scenario"), tmp_path / "run").delivery.windows == here.windows > 0
 
 
-def test_a_trial_that_dies_is_a_failure_with_a_way_to_replay_it(tmp_path):
+def test_a_trial_that_dies_is_a_failure_whose_reason_is_the_exception(tmp_path):
     (tmp_path / "scenario").write_text("in the way")
     outcome = run_seed(QUICK_SEEDS[0], keep=tmp_path)
     assert "Traceback" in outcome.problems[0]
-    assert f"meshjoin swarm --seed {QUICK_SEEDS[0]} --keep" in outcome.replay_command
+    assert outcome.reason.endswith("already exists; choose a new folder") and "\n" not in outcome.reason
+
+
+def test_a_failing_seed_is_saved_exactly_and_fails_in_the_same_way_without_the_generator(
+    tmp_path, monkeypatch, capsys
+):
+    """No battery of 20 J lasts a season, so the queries are refused, which the scenario does not allow."""
+    recipe = draw_trial(QUICK_SEEDS[0]).recipe
+    recipe = replace(recipe, must_last_season=True, hardware=Hardware(battery_j=20), jitter_ms=300)
+    monkeypatch.setattr("meshjoin.lab.swarm.draw_trial", lambda *_: Trial(recipe, "auto", aimed_faults=0))
+    outcome = run_seed(recipe.seed)
+    assert not follow([outcome], count=2, as_json=False, failures=tmp_path)
+    archive, printed = tmp_path / f"{recipe.seed}{SUFFIX}", capsys.readouterr().out
+    assert (
+        printed.startswith(f"Seed {recipe.seed} FAILED: within budget") and f"--replay {archive}" in printed
+    )
+
+    replayed = meshjoin("swarm", "--replay", archive)
+    assert (replayed.returncode, replayed.stdout.splitlines()[0]) == (1, printed.splitlines()[0])
+
+    unpack(archive, tmp_path / "saved")
+    drawn, saved = build_scenario(recipe, tmp_path / "saved"), read_scenario(tmp_path / "saved")
+    assert replace(saved, readings={}) == replace(drawn, readings={})
+    for node, trace in drawn.readings.items():
+        assert np.array_equal(saved.readings[node].ts, trace.ts)
+        assert np.array_equal(saved.readings[node].values, trace.values)

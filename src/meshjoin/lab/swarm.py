@@ -1,19 +1,21 @@
 """Many seeds, each a whole scenario that is generated, simulated and verified.
 
-A seed decides everything about its trial, so a failure replays from that one number.
+A seed decides everything about its trial, but only while the generator stays as it is. So a trial
+that fails also gives back its scenario as an archive, which replays for good.
 """
 
 import tempfile
 import time
 import traceback
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from random import Random
 
 from meshjoin.emulator.virtual import Simulation, simulate
 from meshjoin.lab.aim import ROUND_MS, handovers, with_aimed_faults, with_fault_at_handover
+from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.spread import Mapper
 from meshjoin.scenario.generate.build import build_scenario
@@ -28,7 +30,10 @@ REHEARSED_SHARE = 0.5  # of trials with aimed faults; a rehearsal makes a trial 
 
 @dataclass(frozen=True)
 class Outcome:
-    """`problems` holds broken promises, or the traceback if the trial itself died."""
+    """`problems` holds broken promises, or the traceback if the trial itself died.
+
+    A drawn trial that has failed comes with its `archive`, unless it died before it had a scenario.
+    """
 
     seed: int
     full_size: bool
@@ -37,15 +42,20 @@ class Outcome:
     windows: int
     complete_at_first: int
     took_s: float
+    archive: bytes | None = field(default=None, repr=False)
 
     @property
     def ok(self) -> bool:
         return not self.problems
 
     @property
-    def replay_command(self) -> str:
-        return (
-            f"meshjoin swarm --seed {self.seed}{' --full-size' * self.full_size} --keep runs/seed-{self.seed}"
+    def reason(self) -> str:
+        """One line: the first broken promise, or the exception that ends a traceback."""
+        if self.ok:
+            return ""
+        lines, more = self.problems[0].strip().splitlines(), len(self.problems) - 1
+        return (lines[-1] if lines[0].startswith("Traceback") else lines[0]) + f" (and {more} more)" * bool(
+            more
         )
 
 
@@ -55,30 +65,74 @@ def swarm(seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False) -
 
 def run_seed(seed: int, full_size: bool = False, keep: Path | None = None) -> Outcome:
     """With `keep`, the trial leaves `scenario/` and `run/` in that folder."""
-    began_s, trial = time.monotonic(), draw_trial(seed, full_size)
-    windows = complete_at_first = 0
+    trial = draw_trial(seed, full_size)
+    notes = Notes(trial.strategy, _summary(trial), full_size)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
-        try:
-            write_scenario(prepare(trial, folder / "scenario", rehearsal=Path(scratch) / "rehearsal"))
-            scenario = read_scenario(folder / "scenario")
-            simulate(scenario, folder / "run", trial.strategy, seed)
-            verdict = verify(scenario, folder / "run")
-        except Exception:
-            problems = [traceback.format_exc()]
-        else:
-            problems = [str(violation) for violation in verdict.violations]
-            windows, complete_at_first = verdict.delivery.windows, verdict.delivery.complete_at_first
+        prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
+        outcome = _judge(seed, notes, prepare, folder / "run")
+        if outcome.ok or not (folder / "scenario").is_dir():
+            return outcome
+        return replace(outcome, archive=pack(folder / "scenario", notes))
+
+
+def run_saved(archive: Path, keep: Path | None = None) -> Outcome:
+    """Replays a trial from its archive. `keep` is as for `run_seed`."""
+    with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
+        folder = keep or Path(scratch)
+        notes = unpack(archive, Path(scratch, "saved"))
+        scenario = replace(read_scenario(Path(scratch, "saved")), folder=folder / "scenario")
+        scenario = _with_bursts_announced(scenario) if notes.bursts_announced else scenario
+        dice = None
+        if notes.rehearsal_draws is not None:
+            dice = _aiming_dice(scenario.seed)
+            dice.getrandbits(32 * notes.rehearsal_draws)
+        prepare = partial(_write_rehearsed, scenario, notes.strategy, Path(scratch, "rehearsal"), dice)
+        return _judge(scenario.seed, notes, prepare, folder / "run")
+
+
+def _with_bursts_announced(scenario: Scenario) -> Scenario:
+    """For as long as the protocol has to be told how long a link's bad spells are."""
+    settings = scenario.deployment.settings
+    settings = replace(settings, radio=replace(settings.radio, loss_burst_ms=scenario.air.burst_ms))
+    return replace(scenario, deployment=replace(scenario.deployment, settings=settings))
+
+
+def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> Outcome:
+    """`prepare` writes the scenario, and returns its folder."""
+    began_s, windows, complete_at_first = time.monotonic(), 0, 0
+    try:
+        scenario = read_scenario(prepare())
+        simulate(scenario, run, notes.strategy, seed)
+        verdict = verify(scenario, run)
+    except Exception:
+        problems = [traceback.format_exc()]
+    else:
+        problems = [str(violation) for violation in verdict.violations]
+        windows, complete_at_first = verdict.delivery.windows, verdict.delivery.complete_at_first
     took_s = time.monotonic() - began_s
-    return Outcome(seed, full_size, _summary(trial), tuple(problems), windows, complete_at_first, took_s)
+    return Outcome(seed, notes.full_size, notes.summary, tuple(problems), windows, complete_at_first, took_s)
 
 
-def prepare(trial: Trial, folder: Path, rehearsal: Path) -> Scenario:
-    dice = Random(f"aim {trial.recipe.seed}")
+def _aiming_dice(seed: int) -> Random:
+    return Random(f"aim {seed}")
+
+
+def _write_trial(trial: Trial, folder: Path, rehearsal: Path) -> Path:
+    dice = _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
-    if trial.aimed_faults and dice.random() < REHEARSED_SHARE:
-        return _with_rehearsed_fault(scenario, trial.strategy, rehearsal, dice)
-    return scenario
+    is_rehearsed = trial.aimed_faults and dice.random() < REHEARSED_SHARE
+    return _write_rehearsed(scenario, trial.strategy, rehearsal, dice if is_rehearsed else None)
+
+
+def _write_rehearsed(scenario: Scenario, strategy: str, rehearsal: Path, dice: Random | None) -> Path:
+    """With no `dice` there is no rehearsal. If the rehearsal dies, the scenario that killed it is written."""
+    try:
+        if dice:
+            scenario = _with_rehearsed_fault(scenario, strategy, rehearsal, dice)
+    finally:
+        write_scenario(scenario)
+    return scenario.folder
 
 
 def _with_rehearsed_fault(scenario: Scenario, strategy: str, folder: Path, dice: Random) -> Scenario:

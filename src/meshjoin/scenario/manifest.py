@@ -192,7 +192,9 @@ def manifest_text(scenario: Scenario) -> str:
     }
     sections: dict[str, Mapping[str, object]] = {
         "node": asdict(settings.hardware),
-        "radio": asdict(settings.radio),
+        "radio": {
+            key: value for key, value in asdict(settings.radio).items() if value or key != "loss_burst_ms"
+        },
     }
     if (air := scenario.air) != Air():
         sections["air"] = _Air(
