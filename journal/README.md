@@ -32,5 +32,6 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
+| [import.md](import.md) | field data that does not fit a node |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [store.md](store.md) | a store that grows all season |

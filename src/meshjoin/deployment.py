@@ -75,7 +75,7 @@ class Settings:
     drain_ms: int = 120_000
     deadline_ms: int = 60_000
     season_days: float = 180
-    must_last_season: bool = False
+    must_last_season: bool = True
     hardware: Hardware = Hardware()
     radio: Radio = Radio()
 

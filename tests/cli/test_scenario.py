@@ -24,12 +24,15 @@ def test_options_override_a_preset(tmp_path):
         "--loss=0.3",
         "--ram-bytes=9000",
         "--sparse-ids",
+        "--true-loss=0.4",
+        "--burst-ms=500",
     ]
     assert meshjoin("scenario", "new", tmp_path, *options).returncode == 0
     scenario = read_scenario(tmp_path)
     settings, stations = scenario.deployment.settings, scenario.deployment.stations
     assert (len(stations), len(scenario.queries), settings.radio.loss) == (13, 5, 0.3)
     assert (settings.hardware.ram_bytes, stations[-1].node > 12) == (9000, True)
+    assert (scenario.air.loss, scenario.air.burst_ms, settings.must_last_season) == (0.4, 500, True)
 
 
 def test_bad_input_gets_one_line_and_exit_code_2(tmp_path):
@@ -38,10 +41,20 @@ def test_bad_input_gets_one_line_and_exit_code_2(tmp_path):
     assert (done.returncode, done.stderr) == (2, f"meshjoin: {tmp_path}/scenario.toml:2: Invalid value\n")
 
 
+def test_a_misspelt_key_gets_a_warning(tmp_path):
+    meshjoin("scenario", "new", tmp_path, "--preset=small", "--nodes=8")
+    (tmp_path / "scenario.toml").write_text("season = 90\n" + (tmp_path / "scenario.toml").read_text())
+    done = meshjoin("scenario", "check", tmp_path)
+    assert (done.returncode, "scenario.toml:1: warning: the unknown key season " in done.stderr) == (0, True)
+
+
 def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
     (tmp_path / "stations.csv").write_text(STATIONS)
     (tmp_path / "rain.csv").write_text(RAIN)
     sources = [f"--stations={tmp_path}/stations.csv", f"--readings=rain={tmp_path}/rain.csv"]
+    unasked = meshjoin("scenario", "import", tmp_path / "out", *sources)
+    assert (unasked.returncode, "--gaps" in unasked.stderr) == (2, True)
+    sources += ["--gaps=drop", "--missing=99999", "--round=pressure"]
     assert "8 lines could not be used" in meshjoin("scenario", "import", tmp_path / "out", *sources).stdout
     done = meshjoin("scenario", "check", tmp_path / "out")
     assert done.returncode == 1

@@ -61,6 +61,7 @@ def record(trial: Trial, folder: Path) -> None:
 def _generate(trial: Trial, folder: Path) -> list[str]:
     """Returns statements for the operators: every part of the SQL, on the same map."""
     common = f"--preset storm --seed {trial.seed} --nodes {trial.nodes} --warmup-s {WARMUP_S}"
+    common += " --no-must-last-season"  # the operators overload the mesh on purpose
     for name, more in (
         ("scenario", f"--queries {trial.queries}"),
         ("spare", f"--queries {SPARE_QUERIES} --workload varied --repeated-rows"),

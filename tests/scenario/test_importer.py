@@ -1,8 +1,10 @@
 from datetime import UTC, datetime
+from decimal import Decimal
 
 import pytest
 
-from meshjoin.scenario.importer import Sources, import_scenario
+from meshjoin.scenario.importer.build import import_scenario
+from meshjoin.scenario.importer.sources import Gaps, Sources
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.topology import survey
@@ -30,19 +32,42 @@ Ridge,2026-03-01T14:05:03Z,7,990
 Typo,2026-03-01T14:05:03Z,7,990
 Ridge,2026-03-01T14:05:23Z,99999,990
 """
+ALLOWED = {"may_round": ["pressure"], "gaps": Gaps.DROP, "missing": ["n/a", "99999"]}  # what RAIN needs
+TWO_GAUGES = "station,kind,latitude,longitude\nOffice,base,60,10\nMill,rain,60.002,10\nRidge,rain,60.004,10\n"
 
 
-def imported(folder, stations=STATIONS, rain=RAIN):
+def at_the_mill(header, *cells):
+    lines = [f"Mill,2026-03-01T14:05:{10 * i:02}Z,{each}" for i, each in enumerate(cells)]
+    return "\n".join([f"station,time,{header}", *lines])
+
+
+def measured(scenario, node=1):
+    """Each column's values, as exact decimals."""
+    columns = scenario.deployment.settings.tables[scenario.deployment.stations[node].kind].columns
+    values = scenario.readings[node].values.T.tolist()
+    return {c.name: [str(Decimal(v).scaleb(-c.scale)) for v in values[i]] for i, c in enumerate(columns)}
+
+
+def with_column(header, *cells):
+    lines = zip(TWO_GAUGES.splitlines(), [header, *cells], strict=True)
+    return "\n".join(map(",".join, lines))
+
+
+def static(scenario, name):
+    return [station.static[name] for station in scenario.deployment.stations]
+
+
+def imported(folder, stations=STATIONS, rain=RAIN, kinds=("rain",), **options):
     (folder / "stations.csv").write_text(stations)
     (folder / "rain.csv").write_text(rain)
-    sources = Sources(folder / "stations.csv", {"rain": folder / "rain.csv"})
+    sources = Sources(folder / "stations.csv", dict.fromkeys(kinds, folder / "rain.csv"), **options)
     scenario, remarks = import_scenario(sources, folder / "out")
     write_scenario(scenario)
     return read_scenario(folder / "out"), remarks
 
 
 def test_stations_get_metres_from_the_base_and_keep_their_names(tmp_path):
-    scenario, _ = imported(tmp_path)
+    scenario, _ = imported(tmp_path, **ALLOWED)
     places = [(s.node, s.static["station"], s.x, s.y) for s in scenario.deployment.stations]
     assert places == [(0, "Office", 0, 0), (1, "Mill", 0, 222), (2, "Ridge", 0, 445), (3, "Island", 556, 0)]
     assert scenario.deployment.stations[2].static["altitude"] == 95
@@ -50,7 +75,7 @@ def test_stations_get_metres_from_the_base_and_keep_their_names(tmp_path):
 
 
 def test_readings_keep_their_real_times_and_fall_after_the_warm_up(tmp_path):
-    scenario, _ = imported(tmp_path)
+    scenario, _ = imported(tmp_path, **ALLOWED)
     ts, settings = scenario.readings[1].ts.tolist(), scenario.deployment.settings
     assert scenario.origin.start == datetime(2026, 3, 1, 13, tzinfo=UTC)
     assert scenario.origin.time_of(ts[1]) == datetime(2026, 3, 1, 14, 5, 10, tzinfo=UTC)
@@ -58,17 +83,21 @@ def test_readings_keep_their_real_times_and_fall_after_the_warm_up(tmp_path):
 
 
 def test_a_table_is_shaped_by_its_data(tmp_path):
-    scenario, remarks = imported(tmp_path)
+    scenario, remarks = imported(tmp_path, **ALLOWED)
     table = scenario.deployment.settings.tables["rain"]
     assert (table.period_ms, table.burst, [column.scale for column in table.columns]) == (10_000, 3, [2, 1])
     assert scenario.readings[1].values[0].tolist() == [25, 10_133]
-    assert remarks.rounded == ["pressure is rounded to 1 decimal places, to fit 16 bits"]
+    assert (
+        remarks.changes[-1] == f"{tmp_path}/rain.csv: pressure is rounded to 1 decimal places, to fit 16 bits"
+    )
 
 
 def test_every_line_that_was_not_used_is_listed(tmp_path):
-    _, remarks = imported(tmp_path)
+    _, remarks = imported(tmp_path, **ALLOWED)
     places = [line.removeprefix(f"{tmp_path}/").split(": ")[0] for line in remarks.unused]
-    assert places == [f"stations.csv:{n}" for n in (6, 7, 8)] + [f"rain.csv:{n}" for n in range(7, 12)]
+    assert sorted(places) == sorted(
+        [f"stations.csv:{n}" for n in (6, 7, 8)] + [f"rain.csv:{n}" for n in range(7, 12)]
+    )
 
 
 def test_there_must_be_a_base(tmp_path):
@@ -82,6 +111,102 @@ def test_a_file_with_no_usable_reading_says_why(tmp_path):
 
 
 def test_a_survey_finds_the_weak_points(tmp_path):
-    found = survey(imported(tmp_path)[0])
+    found = survey(imported(tmp_path, **ALLOWED)[0])
     assert (found.unreachable, found.single_points, found.silent_sensors) == ((3,), {1: (2,)}, (3,))
     assert found.most_hops == 2
+
+
+MM = at_the_mill("mm", "0.2", "0.4")
+
+
+def test_a_decimal_station_column_is_exact_and_null_where_a_station_has_none(tmp_path):
+    stations = with_column("altitude,bank_m,district", "97.8,,NA", "100.25,-9999,North", "N/A,3,")
+    scenario, remarks = imported(tmp_path, stations, MM)
+    assert static(scenario, "altitude") == [Decimal("97.8"), Decimal("100.25"), None]
+    assert static(scenario, "bank_m") == [None, None, 3]
+    assert static(scenario, "district") == ["NA", "North", None]
+    assert len(remarks.changes) == 2
+
+
+def test_a_stray_word_among_numbers_is_pointed_out(tmp_path):
+    _, remarks = imported(tmp_path, with_column("altitude", "97.8", "about 100", "3"), MM)
+    assert remarks.changes[0].endswith(
+        "csv:3: altitude is text, and compares as text, because of 'about 100'"
+    )
+
+
+@pytest.mark.parametrize("names", [("1.1", "1.10", "1.0001"), ("007", "7", "08"), ("+1", "1", "2")])
+def test_names_that_look_like_numbers_are_kept_to_the_letter(tmp_path, names):
+    stations = TWO_GAUGES.replace("Office", names[0]).replace("Mill", names[1]).replace("Ridge", names[2])
+    scenario, _ = imported(tmp_path, stations, MM.replace("Mill", names[1]))
+    assert (static(scenario, "station"), len(scenario.readings[1].ts)) == (list(names), 2)
+
+
+def test_a_station_column_whose_name_is_taken_is_kept_under_another(tmp_path):
+    scenario, _ = imported(tmp_path, with_column("mm,x", "1,4", "2,5", "3,6"), MM)
+    assert (static(scenario, "station_mm"), static(scenario, "station_x")) == ([1, 2, 3], [4, 5, 6])
+
+
+def test_headers_may_be_spelt_in_the_usual_ways(tmp_path):
+    stations = TWO_GAUGES.replace("station,kind,latitude,longitude", "Site ID,Type,lat,LON")
+    rain = MM.replace("station,time,mm", "site,Timestamp,Rain (mm)")
+    scenario, _ = imported(tmp_path, stations.replace("rain", "Rain"), rain)
+    assert (scenario.deployment.stations[1].y, measured(scenario)) == (222, {"Rain_mm": ["0.2", "0.4"]})
+
+
+def test_a_marker_is_no_reading_and_costs_no_precision(tmp_path):
+    scenario, remarks = imported(
+        tmp_path, TWO_GAUGES, at_the_mill("mm", "0.25", "-9999", "", "-9999.0", "1.5")
+    )
+    assert measured(scenario) == {"mm": ["0.25", "1.50"]}
+    assert [change.split(": ")[1].split()[0] for change in remarks.changes] == ["-9999", "-9999.0"]
+
+
+def test_the_user_may_say_that_a_usual_marker_is_a_value(tmp_path):
+    scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("flow", "-999", "9999", "4"), missing=["9999"])
+    assert measured(scenario) == {"flow": ["-999", "4"]}
+
+
+def test_small_values_keep_all_their_places(tmp_path):
+    scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("slope", "0.000012", "-3.2768e-2"))
+    assert measured(scenario) == {"slope": ["0.000012", "-0.032768"]}
+
+
+@pytest.mark.parametrize(
+    ("stations", "rain", "expected"),
+    [
+        (TWO_GAUGES, at_the_mill("hpa", "990", "1013.27"), r"rain.csv:3: .* --round hpa, which keeps 1"),
+        (TWO_GAUGES, at_the_mill("mm", "0.2", "9999"), r"rain.csv:3: .* --missing=9999"),
+        (TWO_GAUGES, at_the_mill("mm", "1", "2", "40000"), r"rain.csv:4: .* a larger unit"),
+        (TWO_GAUGES, at_the_mill("mm,hpa", "1,990", "2,"), r"rain.csv:3: there is no hpa.* --gaps flag"),
+        (TWO_GAUGES, at_the_mill("mm,", "1,", "2,7"), r"rain.csv:3: '7' stands in a column that has no name"),
+        (with_column("km2", "1", "0.1234", "2"), MM, r"stations.csv:3: km2 is 0.1234.* --round km2"),
+    ],
+)
+def test_nothing_is_rounded_or_dropped_unasked(tmp_path, stations, rain, expected):
+    with pytest.raises(ScenarioError, match=expected):
+        imported(tmp_path, stations, rain)
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_flagged_gap_keeps_the_other_values_of_its_line(tmp_path):
+    rain = at_the_mill("mm,hpa", "0.2,990", "0.4,", "0.6,-9999", "0.8,jammed")
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, rain, gaps=Gaps.FLAG)
+    assert measured(scenario) == {
+        "mm": ["0.2", "0.4", "0.6", "0.8"],
+        "hpa": ["990", "0", "0", "0"],
+        "hpa_known": ["1", "0", "0", "0"],
+    }
+    assert remarks.unused == [f"{tmp_path}/rain.csv:5: hpa must be a number, not 'jammed'"]
+
+
+def test_kinds_that_share_a_file_each_get_their_own_columns(tmp_path):
+    river = "\nRidge,2026-03-01T14:05:00Z,,1.25\nRidge,2026-03-01T14:05:30Z,,1.5"
+    stations, both = TWO_GAUGES.replace("Ridge,rain", "Ridge,river"), at_the_mill("mm,level", "0.2,", "0.4,")
+    scenario, remarks = imported(tmp_path, stations, both + river, kinds=("rain", "river"))
+    assert (measured(scenario, 1), measured(scenario, 2)) == (
+        {"mm": ["0.2", "0.4"]},
+        {"level": ["1.25", "1.50"]},
+    )
+    assert remarks.unused == []
+    assert scenario.deployment.settings.must_last_season

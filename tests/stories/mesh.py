@@ -64,7 +64,9 @@ def deployment_of(*columns: str, seconds=480, burst=1, radio=RADIO, hardware=HAR
         "soil": Table("soil", PERIOD_MS, 1, (Column("saturation", 5, 1),)),
     }
     times_ms = WARMUP_S * 1000, (WARMUP_S + seconds) * 1000
-    return Deployment(Settings("story", tables, *times_ms, hardware=hardware, radio=radio), stations)
+    # A story is minutes of storm, often on batteries that are meant to run out.
+    settings = Settings("story", tables, *times_ms, must_last_season=False, hardware=hardware, radio=radio)
+    return Deployment(settings, stations)
 
 
 class Mesh:

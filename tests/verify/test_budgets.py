@@ -47,7 +47,7 @@ def test_every_query_gets_a_decision(run):
 
 
 def test_the_season_binds_only_where_the_scenario_says_so(run):
-    run.set(season_days=700)
+    run.set(season_days=700, must_last_season=False)
     assert run.holds()
     run.set(must_last_season=True)
     assert run.breaks(Promise.WITHIN_BUDGET, f"node {GAUGE} lasts")

@@ -32,7 +32,7 @@ def test_a_node_cannot_outlive_its_battery(run):
         replace(far, static={"battery_j": 1})
     ]
     run.scenario = replace(run.scenario, deployment=replace(deployment, stations=tuple(stations)))
-    run.set(hardware=replace(deployment.settings.hardware, idle_mw=2))
+    run.set(hardware=replace(deployment.settings.hardware, idle_mw=2), must_last_season=False)
     assert run.breaks(Promise.SAVED, "cannot have been taken, from 509 s")
     run.saved = [(node, ts) for node, ts in run.saved if node != FAR_PROBE or ts < 500_000]
     assert run.holds()

@@ -12,6 +12,7 @@ from typer import Argument, Option
 from meshjoin.cli.text import listed
 from meshjoin.deployment import Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
+from meshjoin.scenario.importer.sources import USUAL_MARKERS, Gaps, Sources
 from meshjoin.scenario.model import Scenario
 
 app = typer.Typer(no_args_is_help=True, help="Generate, import and check scenarios.")
@@ -44,7 +45,8 @@ def new(
     sparse_ids: Annotated[bool | None, _map("Leave gaps between node ids.")] = None,
     patchy: Annotated[bool | None, _map("Write links.csv, with links of every quality.")] = None,
     loss: Annotated[float | None, _map("Share of frames that a link loses.")] = None,
-    loss_burst_ms: Annotated[int | None, _map("Mean length of a link's bad spell.")] = None,
+    true_loss: Annotated[float | None, _map("The loss in the air, if it is not what nodes are told.")] = None,
+    burst_ms: Annotated[int | None, _map("Mean length of a link's bad spell. No node is told.")] = None,
     ram_bytes: Annotated[int | None, _map("Each node's memory.")] = None,
     battery_j: Annotated[float | None, _map("Each node's battery.")] = None,
     battery_spread: Annotated[float | None, _map("Batteries are up to this share emptier.")] = None,
@@ -75,12 +77,13 @@ def new(
 
 
 def _overridden(recipe: Recipe, given: dict[str, Any]) -> Recipe:
-    """Options are named after the fields of the recipe, of its radio or of its hardware."""
+    """Options are named after the fields of the recipe, of its radio, its air or its hardware."""
 
     def changed(part: Any) -> Any:
         return replace(part, **{name: value for name, value in given.items() if name in vars(part)})
 
-    return replace(changed(recipe), radio=changed(recipe.radio), hardware=changed(recipe.hardware))
+    air = replace(changed(recipe.air), loss=given.get("true_loss", recipe.air.loss))
+    return replace(changed(recipe), radio=changed(recipe.radio), air=air, hardware=changed(recipe.hardware))
 
 
 @app.command("import")
@@ -94,20 +97,32 @@ def import_(
     queries: Annotated[Path | None, Option(help="CREATE QUERY statements.")] = None,
     range_m: Annotated[float, Option(min=1, help="How far the radios reach.")] = Radio.range_m,
     warmup_s: Annotated[int, Option(min=0, help="Time for the mesh to form before the first reading.")] = 900,
+    missing: Annotated[list[str] | None, Option(help="A further marker that stands for no value.")] = None,
+    usual_markers: Annotated[
+        bool, Option(help=f"These stand for no value: {' '.join(USUAL_MARKERS)}")
+    ] = True,
+    may_round: Annotated[
+        list[str] | None, Option("--round", metavar="COLUMN", help="Let this column lose decimal places.")
+    ] = None,
+    gaps: Annotated[Gaps | None, Option(help="What to do with a reading that lacks some values.")] = None,
 ) -> None:
     """Make a scenario from your own stations and readings, and say what could not be used."""
-    from meshjoin.scenario.importer import Sources, import_scenario
+    from meshjoin.scenario.importer.build import import_scenario
     from meshjoin.scenario.write import write_scenario
 
     if not all("=" in each for each in readings):
         raise typer.BadParameter("must look like rain=rain.csv", param_hint="--readings")
     files = {kind: Path(file) for kind, file in (each.split("=", 1) for each in readings)}
-    scenario, remarks = import_scenario(Sources(stations, files, queries, range_m, warmup_s), folder)
+    if len(files) < len(readings):
+        raise typer.BadParameter("takes one file for each kind", param_hint="--readings")
+    markers = [*(missing or ()), *USUAL_MARKERS * usual_markers]
+    sources = Sources(stations, files, queries, range_m, warmup_s, markers, may_round or (), gaps)
+    scenario, remarks = import_scenario(sources, folder)
     write_scenario(scenario)
-    print(_describe(scenario), *remarks.rounded, sep="\n")
+    print(_describe(scenario), *remarks.changes, sep="\n")
     if remarks.unused:
         (folder / "unused.txt").write_text("\n".join(remarks.unused) + "\n", encoding="utf-8")
-        print(f"{len(remarks.unused)} lines could not be used; {folder / 'unused.txt'} lists them all:")
+        print(f"{len(remarks.unused)} lines could not be used in full; {folder / 'unused.txt'} lists them:")
         print(*(f"  {line}" for line in remarks.unused[:MOST_LISTED]), sep="\n")
 
 

@@ -30,7 +30,9 @@ class Trial:
 
 def draw_trial(seed: int, full_size: bool = False) -> Trial:
     dice = Random(f"trial {seed}")
-    recipe = _with_rough_sensors(_with_radio(Recipe(name=f"swarm-{seed}", seed=seed), dice), dice)
+    # A trial is a quarter of an hour of storms and faults. No battery could last a season of nothing else.
+    recipe = Recipe(name=f"swarm-{seed}", seed=seed, must_last_season=False)
+    recipe = _with_rough_sensors(_with_radio(recipe, dice), dice)
     if full_size:
         return Trial(_full_size(recipe, dice), "auto", aimed_faults=dice.randint(4, 12))
     strategy = "auto" if dice.random() < AUTO_SHARE else dice.choice(FIXED_STRATEGIES)

@@ -82,6 +82,7 @@ def soak_scenario(hours: float, folder: Path, seed: int) -> Scenario:
         queries=QUERIES,
         warmup_s=WARMUP_S,
         duration_s=WARMUP_S + round(hours * 3600),
+        must_last_season=False,  # it has far more faults than a season does
         weather=Weather.DRY,
         hardware=Hardware(flash_bytes=FLASH_BYTES),
         faults=round(FAULTS_PER_HOUR * hours),

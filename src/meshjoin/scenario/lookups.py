@@ -14,7 +14,7 @@ from meshjoin.deployment import GEOMETRY_COLUMN, Lookup
 from meshjoin.scenario.manifest import NAME
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_header, read_rows, read_text
-from meshjoin.scenario.static_columns import typed
+from meshjoin.scenario.static_columns import typed_column
 
 
 def read_lookups(folder: Path, sensor_tables: Collection[str]) -> dict[str, Lookup]:
@@ -29,7 +29,8 @@ def read_lookups(folder: Path, sensor_tables: Collection[str]) -> dict[str, Look
         cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path)
         if not cells or len({name.lower() for name in cells}) < len(cells):
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
-        lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*map(typed, cells.values()), strict=True)))
+        columns = [typed_column(path, name, column) for name, column in cells.items()]
+        lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
     return lookups
 
 

@@ -1,14 +1,16 @@
 """scenario.toml, both ways.
 
-The models below say what a valid file is. Keys that they do not know are ignored, because the format
-may grow. Defaults come from `meshjoin.deployment`, their one home.
+The models below say what a valid file is. A key that they do not know may be a misspelling or a
+later addition to the format, so it gets a warning and stops nothing. Defaults come from
+`meshjoin.deployment`, their one home.
 """
 
 import json
 import re
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass
+from difflib import get_close_matches
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -16,9 +18,10 @@ from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationErro
 from pydantic import NonNegativeFloat as NonNegative
 from pydantic import PositiveFloat as Positive
 
-from meshjoin.deployment import Column, Hardware, Radio, Settings, Table
+from meshjoin.deployment import Column, Hardware, Radio, Settings, Station, Table
 from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError
-from meshjoin.scenario.rows import read_text
+from meshjoin.scenario.rows import read_text, warn
+from meshjoin.scenario.static_columns import typed
 
 RESERVED_COLUMNS = frozenset({"node", "ts", "pos", "kind", "x", "y"})
 RESERVED_KINDS = frozenset({"base", "relay"})
@@ -30,7 +33,10 @@ Count = Annotated[int, Field(gt=0)]
 
 
 class _Section(BaseModel):
-    model_config = ConfigDict(allow_inf_nan=False)
+    model_config = ConfigDict(allow_inf_nan=False, extra="allow")
+
+    def known(self) -> dict[str, Any]:
+        return {key: getattr(self, key) for key in type(self).model_fields}
 
 
 class _Node(_Section):
@@ -82,6 +88,7 @@ class _File(_Section):
     season_days: Positive = Settings.season_days
     must_last_season: bool = Settings.must_last_season
     may_refuse: list[str] = []
+    text_columns: list[str] = []
     node: _Node = _Node()
     radio: _Radio = _Radio()
     air: _Air = _Air()
@@ -96,6 +103,7 @@ class Manifest:
     may_refuse: frozenset[str]
     origin: Origin | None
     air: Air
+    text_columns: frozenset[str]  # of nodes.csv, which stay text even if every cell looks like a number
 
 
 class _BadKey(Exception):
@@ -107,7 +115,10 @@ class _BadKey(Exception):
 def read_manifest(path: Path) -> Manifest:
     text = read_text(path)
     try:
-        return _manifest(tomllib.loads(text), default_name=path.resolve().parent.name)
+        file = _validated(tomllib.loads(text))
+        for keys, problem in _unknown_keys(file, []):
+            warn(path, _line_of(text, keys), problem)
+        return _manifest(file, default_name=path.resolve().parent.name)
     except tomllib.TOMLDecodeError as error:
         place = re.search(r" \(at line (\d+), column \d+\)", str(error))
         line = int(place[1]) if place else len(text.splitlines())
@@ -116,12 +127,27 @@ def read_manifest(path: Path) -> Manifest:
         raise ScenarioError.at(path, _line_of(text, error.keys), str(error)) from None
 
 
-def _manifest(document: dict[str, Any], default_name: str) -> Manifest:
+def _validated(document: dict[str, Any]) -> _File:
     try:
-        file = _File.model_validate(document)
+        return _File.model_validate(document)
     except ValidationError as error:
         first = error.errors()[0]
         raise _BadKey(first["loc"], first["msg"].lower()) from None
+
+
+def _unknown_keys(section: object, above: list[str]) -> Iterator[tuple[list[str], str]]:
+    if isinstance(section, _Section):
+        known = type(section).model_fields
+        for key in section.model_extra or ():
+            hint = "".join(f"; did you mean {match}?" for match in get_close_matches(key, known, n=1))
+            yield [*above, key], f"the unknown key {'.'.join([*above, key])} is ignored{hint}"
+        section = section.known()
+    if isinstance(section, dict):
+        for key, value in section.items():
+            yield from _unknown_keys(value, [*above, key])
+
+
+def _manifest(file: _File, default_name: str) -> Manifest:
     if file.duration_s < file.warmup_s:
         raise _BadKey(["duration_s"], f"must not be less than warmup_s, {file.warmup_s:g}")
     settings = Settings(
@@ -133,11 +159,13 @@ def _manifest(document: dict[str, Any], default_name: str) -> Manifest:
         deadline_ms=round(file.deadline_s * 1000),
         season_days=file.season_days,
         must_last_season=file.must_last_season,
-        hardware=Hardware(**file.node.model_dump()),
-        radio=Radio(**file.radio.model_dump()),
+        hardware=Hardware(**file.node.known()),
+        radio=Radio(**file.radio.known()),
     )
-    origin = Origin(**file.origin.model_dump()) if file.origin else None
-    return Manifest(settings, file.seed, frozenset(file.may_refuse), origin, _air(file.air))
+    origin = Origin(**file.origin.known()) if file.origin else None
+    return Manifest(
+        settings, file.seed, frozenset(file.may_refuse), origin, _air(file.air), frozenset(file.text_columns)
+    )
 
 
 def _air(air: _Air) -> Air:
@@ -190,6 +218,8 @@ def manifest_text(scenario: Scenario) -> str:
         "must_last_season": settings.must_last_season,
         "may_refuse": sorted(scenario.may_refuse),
     }
+    if text_columns := _text_that_looks_like_numbers(scenario.deployment.stations):
+        top["text_columns"] = text_columns
     sections: dict[str, Mapping[str, object]] = {
         "node": asdict(settings.hardware),
         "radio": {
@@ -212,6 +242,15 @@ def manifest_text(scenario: Scenario) -> str:
     if origin := scenario.origin:
         sections["origin"] = asdict(origin) | {"start": origin.start.isoformat()}
     return "\n".join([_pairs(top), *(f"[{name}]\n{_pairs(keys)}" for name, keys in sections.items())])
+
+
+def _text_that_looks_like_numbers(stations: Sequence[Station]) -> list[str]:
+    texts: dict[str, list[str]] = {}
+    for station in stations:
+        for name, value in station.static.items():
+            if value and isinstance(value, str):
+                texts.setdefault(name, []).append(value)
+    return [name for name, cells in texts.items() if not isinstance(typed(cells)[0], str)]
 
 
 def _pairs(keys: Mapping[str, object]) -> str:

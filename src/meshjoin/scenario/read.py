@@ -10,14 +10,14 @@ from collections.abc import Collection, Container, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, Station
+from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, StaticValue, Station
 from meshjoin.query.statements import split_statements
 from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest
 from meshjoin.scenario.measurements import Measurements, read_measurements
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario, ScenarioError, ScheduledQuery, Trace
 from meshjoin.scenario.rows import read_rows, read_text
-from meshjoin.scenario.static_columns import typed
+from meshjoin.scenario.static_columns import typed_column
 
 NODE_COLUMNS = ("node", "kind", "x", "y")
 FAULT_COLUMNS = ("start_s", "end_s", "kind", "nodes")
@@ -31,7 +31,7 @@ def read_scenario(folder: Path | str) -> Scenario:
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such scenario folder")
     manifest = read_manifest(folder / "scenario.toml")
-    stations = _read_stations(folder / "nodes.csv", manifest.settings)
+    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns)
     nodes = {station.node for station in stations}
     readings: dict[int, Trace] = {}
     history: dict[str, History] = {}
@@ -76,13 +76,18 @@ def as_history(rows: Measurements) -> History:
     return History(node, ts, tuple(columns))
 
 
-def _read_stations(path: Path, settings: Settings) -> tuple[Station, ...]:
+def _read_stations(path: Path, settings: Settings, text_columns: Container[str]) -> tuple[Station, ...]:
     rows = list(read_rows(path, NODE_COLUMNS))
     names = [name for name in rows[0].cells if name and name not in NODE_COLUMNS] if rows else []
     measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
     if taken := [name for name in names if name.lower() in measured | RESERVED_COLUMNS]:
         raise ScenarioError.at(path, 1, f"{taken[0]} is already the name of a table's column")
-    static = {name: typed([row.cells[name] for row in rows]) for name in names}
+    static: dict[str, Sequence[StaticValue]] = {}
+    for name in names:
+        cells = [row.cells[name] for row in rows]
+        static[name] = (
+            [cell or None for cell in cells] if name in text_columns else typed_column(path, name, cells)
+        )
     stations: dict[int, Station] = {}
     for index, row in enumerate(rows):
         node, kind = row.integer("node", 0, MAX_NODE_ID), row.cells["kind"]

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import logging
 import math
 from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -10,6 +11,11 @@ from pathlib import Path
 from meshjoin.scenario.model import ScenarioError
 
 csv.field_size_limit(2**31 - 1)  # one cell may hold a polygon of many thousand corners
+
+
+def warn(path: Path, line: int | None, problem: str) -> None:
+    """For what is probably a mistake, but stops nothing. It goes to standard error."""
+    logging.getLogger(__name__).warning("%s", ScenarioError.at(path, line, f"warning: {problem}"))
 
 
 def read_text(path: Path) -> str:

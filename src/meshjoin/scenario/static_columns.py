@@ -8,8 +8,10 @@ is a code and not a number, so it makes its column text, and keeps its zeros.
 import re
 from collections.abc import Sequence
 from decimal import ROUND_HALF_UP, Decimal
+from pathlib import Path
 
 from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, StaticValue
+from meshjoin.scenario.rows import warn
 
 _INTEGER = re.compile(r"[+-]?(0|[1-9][0-9]{0,17})")
 _NUMBER = re.compile(r"[+-]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)")
@@ -24,3 +26,23 @@ def typed(cells: Sequence[str]) -> list[StaticValue]:
     if all(_NUMBER.fullmatch(cell) and abs(Decimal(cell)) <= _LARGEST for cell in cells if cell):
         return [Decimal(cell).quantize(_LAST_PLACE, ROUND_HALF_UP) if cell else None for cell in cells]
     return [cell or None for cell in cells]
+
+
+def first_rounded(cells: Sequence[str], values: Sequence[StaticValue]) -> int | None:
+    """The index of the first cell that had more decimal places than its value could keep."""
+    pairs = enumerate(zip(cells, values, strict=True))
+    return next(
+        (i for i, (cell, value) in pairs if isinstance(value, Decimal) and value != Decimal(cell)), None
+    )
+
+
+def typed_column(path: Path, name: str, cells: Sequence[str]) -> list[StaticValue]:
+    """As `typed`, with a warning if a value is rounded."""
+    values = typed(cells)
+    if (index := first_rounded(cells, values)) is not None:
+        warn(
+            path,
+            None,
+            f"{name} is rounded to {STATIC_SCALE} decimal places, so {cells[index]} is {values[index]}",
+        )
+    return values

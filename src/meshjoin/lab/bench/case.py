@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -84,13 +84,14 @@ class Case:
     edit: Callable[[Scenario], Scenario] | None = None  # for what a recipe cannot say
     source: Path | None = None  # run `meshjoin simulate` from this folder of packages, in its own process
     forecasts: bool = False  # ask the planner now and then what it expects the first query to cost
+    must_last_season: bool = False  # a benchmark measures an overload instead of refusing it
 
     @property
     def effort(self) -> float:
         return self.recipe.nodes * self.recipe.duration_s * (1 + self.recipe.queries / 40)
 
     def scenario(self, folder: Path = Path()) -> Scenario:
-        scenario = build_scenario(self.recipe, folder)
+        scenario = build_scenario(replace(self.recipe, must_last_season=self.must_last_season), folder)
         return self.edit(scenario) if self.edit else scenario
 
     def run(self) -> Figures:

@@ -114,7 +114,7 @@ def unhindered(case: Case) -> Figures:
 
 def refusals(case: Case) -> list[str]:
     """What a base that must last the season says to the case's queries."""
-    scenario = replace(case, recipe=replace(case.recipe, must_last_season=True)).scenario()
+    scenario = replace(case, must_last_season=True).scenario()
     with tempfile.TemporaryDirectory(prefix="meshjoin-bench-") as scratch:
         base = Base(scenario.deployment, bytes(16), Path(scratch, "base.sqlite"), "auto", 0, 0, durable=False)
         decisions = [base.submit(0, query.sql) for query in scenario.queries]

@@ -59,7 +59,7 @@ class Recipe:
     warmup_s: int = 900
     duration_s: int = 4500
     deadline_s: int = Settings.deadline_ms // 1000
-    must_last_season: bool = False
+    must_last_season: bool = Settings.must_last_season
 
     weather: Weather = Weather.STORM
     history: Past = Past.TYPICAL
