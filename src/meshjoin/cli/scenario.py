@@ -56,7 +56,7 @@ def new(
     must_last_season: Annotated[bool | None, _time("Refuse queries that would drain a node.")] = None,
     weather: Annotated[Weather | None, _sensors("What the sky does.")] = None,
     history: Annotated[Past | None, _sensors("What the planner is told of the past season.")] = None,
-    noise: Annotated[float | None, _sensors("Sensor noise; 1 is a good sensor.")] = None,
+    noise: Annotated[float | None, _sensors("Sensor noise; 1 is that of real sensors.")] = None,
     jitter_ms: Annotated[int | None, _sensors("Samples come up to this early or late.")] = None,
     skip_share: Annotated[float | None, _sensors("Share of samples never taken.")] = None,
     busy_share: Annotated[float | None, _sensors("Share of sensors that always sample in bursts.")] = None,

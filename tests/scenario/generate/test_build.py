@@ -97,6 +97,12 @@ def test_rough_sensors_never_sample_faster_than_their_table_allows(busy_share):
         assert table.period_ms / table.burst <= gaps_ms.min() < table.period_ms < gaps_ms.max() / 2
 
 
+def test_probes_are_as_noisy_as_real_ones_and_differ():
+    probes = traces(small(weather=Weather.DRY, duration_s=20_000), "soil")
+    deviations = [trace.values.std() / 10 for trace in probes]
+    assert 0.23 < min(deviations) < 0.35 and 0.9 < max(deviations) < 1.06
+
+
 def test_a_misleading_history_is_wet_where_a_typical_one_is_dry():
     typical, misleading = (small(history=past).deployment.history for past in (Past.TYPICAL, Past.MISLEADING))
     assert np.median(typical["rain"].columns[0]) == 0 < 80 < np.median(misleading["rain"].columns[0])

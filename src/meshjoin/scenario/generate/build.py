@@ -57,7 +57,7 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         queries=draw_queries(recipe, stations),
         faults=draw_faults(deployment, recipe.faults, Random(f"faults {recipe.seed}")),
         links=patchy_links(stations, recipe.radio.range_m, for_links) if recipe.patchy else None,
-        readings=sample_sensors(recipe, settings, stations, world, for_sensors),
+        readings=sample_sensors(recipe, settings, stations, world, ground, for_sensors),
         air=recipe.air,
     )
 

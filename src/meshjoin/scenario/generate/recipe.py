@@ -63,7 +63,7 @@ class Recipe:
 
     weather: Weather = Weather.STORM
     history: Past = Past.TYPICAL
-    noise: float = 1  # 1 is a good sensor, whose last digit flickers now and then
+    noise: float = 1  # times that of real sensors, where a probe has a standard deviation of 0.25 to 1
     jitter_ms: int = 0
     skip_share: float = 0  # of samples that are never taken
     busy_share: float = 0  # of sensors that always sample in bursts

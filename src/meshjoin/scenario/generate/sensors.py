@@ -37,7 +37,12 @@ def tables_for(recipe: Recipe, stations: tuple[Station, ...]) -> dict[str, Table
 
 
 def sample_sensors(
-    recipe: Recipe, settings: Settings, stations: tuple[Station, ...], world: Conditions, rng: Generator
+    recipe: Recipe,
+    settings: Settings,
+    stations: tuple[Station, ...],
+    world: Conditions,
+    ground: Ground,
+    rng: Generator,
 ) -> dict[int, Trace]:
     sensors = [index for index, station in enumerate(stations) if station.kind in settings.tables]
     busy = set(rng.permutation(sensors)[: int(np.ceil(recipe.busy_share * len(sensors)))])
@@ -51,7 +56,8 @@ def sample_sensors(
         rain_mm, saturation = (
             np.interp(ts / 1000, world.times_s, grid[:, index]) for grid in (world.rain_mm, world.saturation)
         )
-        traces[stations[index].node] = Trace(ts, _measure(table, rain_mm, saturation, recipe.noise, rng))
+        values = _measure(table, rain_mm, saturation, recipe.noise, ground.probe_noise[index], rng)
+        traces[stations[index].node] = Trace(ts, values)
     return traces
 
 
@@ -75,7 +81,12 @@ def _sample_times(
 
 
 def _measure(
-    table: Table, rain_mm: NDArray[np.float64], saturation: NDArray[np.float64], noise: float, rng: Generator
+    table: Table,
+    rain_mm: NDArray[np.float64],
+    saturation: NDArray[np.float64],
+    noise: float,
+    probe_noise: float,
+    rng: Generator,
 ) -> NDArray[np.int16]:
     def error(size: float) -> NDArray[np.float64]:
         return rng.normal(0, size * noise, len(rain_mm))
@@ -83,7 +94,7 @@ def _measure(
     if table.name == "rain":
         columns = [np.maximum(rain_mm + (rain_mm > 0) * error(0.08), 0)]
     elif table.name == "soil":
-        columns = [np.clip(saturation + error(0.04), 0, 100)]
+        columns = [np.clip(saturation + error(probe_noise), 0, 100)]
     else:
         depth = np.maximum(0.3 + 0.05 * rain_mm + 0.03 * (saturation - 70) + error(0.005), 0)
         columns = [depth, 900 * depth**1.6, (85 - saturation) / 3 + error(0.05)]
@@ -110,7 +121,15 @@ def past_season(
     history = {}
     for name, table in settings.tables.items():
         traces = [
-            (station.node, Trace(ts, _measure(table, rain_mm[:, i], saturation[:, i], recipe.noise, rng)))
+            (
+                station.node,
+                Trace(
+                    ts,
+                    _measure(
+                        table, rain_mm[:, i], saturation[:, i], recipe.noise, ground.probe_noise[i], rng
+                    ),
+                ),
+            )
             for i, station in enumerate(stations)
             if station.kind == name
         ]
@@ -123,7 +142,12 @@ def _spell(recipe: Recipe, number: int, stage: Stage, ground: Ground, rng: Gener
     elsewhere = Stage(stage.xy, stage.xy[rng.integers(len(stage.xy))], 0, SPELL_S)
     if recipe.history == Past.MISLEADING:
         weather = Weather.STEADY
-        ground = Ground(ground.resting_saturation - 25, 0 * ground.permeability, 3 * ground.exposure)
+        ground = replace(
+            ground,
+            resting_saturation=ground.resting_saturation - 25,
+            permeability=0 * ground.permeability,
+            exposure=3 * ground.exposure,
+        )
     else:
         wet = Weather.STORM if recipe.weather == Weather.DRY else recipe.weather
         weather = Weather.DRY if number % 2 else wet

@@ -21,6 +21,7 @@ SPIN_UP_S = 1200  # the weather starts this long before the run, so that the gro
 SOAKING_MM_S = 3500  # rain times time that fills about two thirds of the soil's free pore space
 DRAINING_S = 3000
 SEALED_SHARE = 0.04  # of probes, in ground that takes in almost nothing
+PROBE_NOISE = (0.25, 1)  # the range of a real probe's standard deviation, in points of saturation
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,6 +48,7 @@ class Ground:
     resting_saturation: NDArray[np.float64]
     permeability: NDArray[np.float64]
     exposure: NDArray[np.float64]
+    probe_noise: NDArray[np.float64]
 
     @classmethod
     def draw(cls, count: int, rng: Generator) -> "Ground":
@@ -55,6 +57,7 @@ class Ground:
             np.clip(rng.normal(80, 5, count) - 10 * sealed, 55, 93),
             rng.lognormal(0, 0.4, count) * np.where(sealed, 0.02, 1),
             rng.lognormal(0, 0.1, count),
+            rng.uniform(*PROBE_NOISE, count),
         )
 
 
