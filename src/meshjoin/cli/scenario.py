@@ -44,6 +44,10 @@ def new(
     stream_share: Annotated[float | None, _map("Share of sensors in a third, wider table.")] = None,
     sparse_ids: Annotated[bool | None, _map("Leave gaps between node ids.")] = None,
     patchy: Annotated[bool | None, _map("Write links.csv, with links of every quality.")] = None,
+    misleading_share: Annotated[
+        float | None, _map("Share of links that are one-way or defy the map.")
+    ] = None,
+    mast: Annotated[bool | None, _map("One node is heard by all, but hears only its neighbours.")] = None,
     loss: Annotated[float | None, _map("Share of frames that a link loses.")] = None,
     true_loss: Annotated[float | None, _map("The loss in the air, if it is not what nodes are told.")] = None,
     burst_ms: Annotated[int | None, _map("Mean length of a link's bad spell. No node is told.")] = None,
@@ -66,6 +70,11 @@ def new(
     scheduled_share: Annotated[float | None, _load("Share of queries that come late or go early.")] = None,
     repeated_rows: Annotated[bool | None, _load("Include queries whose rows repeat.")] = None,
     faults: Annotated[int | None, _load("How many faults.")] = None,
+    mass_failures: Annotated[int | None, _load("How often 10 to 25% of nodes fail at once.")] = None,
+    late_share: Annotated[float | None, _load("Share of nodes switched on after the warm-up.")] = None,
+    base_disk_faults: Annotated[
+        int | None, _load("How often the base's store is wiped or rolled back.")
+    ] = None,
 ) -> None:
     """Generate a scenario from a preset. Any option overrides the preset's choice."""
     from meshjoin.scenario.generate.build import generate

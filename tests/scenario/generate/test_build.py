@@ -1,3 +1,4 @@
+import math
 from dataclasses import replace
 from itertools import compress
 from pathlib import Path
@@ -8,7 +9,7 @@ import pytest
 
 from meshjoin.scenario.generate.build import build_scenario, generate
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
-from meshjoin.scenario.model import FAULT_KINDS, ScenarioError
+from meshjoin.scenario.model import FAULT_KINDS, Air, ScenarioError
 from meshjoin.scenario.topology import survey
 from meshjoin.verify.question import understand
 from meshjoin.verify.truth import Truth
@@ -66,6 +67,25 @@ def test_every_node_can_reach_the_base(shape, nodes, patchy):
         assert (found.nodes, found.unreachable) == (nodes, ())
 
 
+@pytest.mark.parametrize("patchy", [False, True])
+def test_misleading_links_of_every_sort_still_leave_every_node_a_route(patchy):
+    scenario = small(misleading_share=0.9, patchy=patchy, air=Air(loss=0.25))
+    stations, links = scenario.deployment.stations, scenario.links
+    sorts = {
+        (math.dist((a.x, a.y), (b.x, b.y)) <= 250, (a.node, b.node) in links, (b.node, a.node) in links)
+        for a in stations
+        for b in stations[: a.node]
+    }
+    assert len(sorts) == 8 and survey(scenario).unreachable == ()
+    assert patchy or set(links.values()) == {0.75}
+
+
+def test_everyone_hears_the_mast_but_it_hears_only_its_neighbours():
+    links = small(mast=True).links
+    [mast] = [node for node in range(61) if sum(src == node for src, _ in links) == 60]
+    assert sum(dst == mast for _, dst in links) < 30
+
+
 @pytest.mark.parametrize("weather", Weather)
 def test_all_weather_but_dry_floods_somewhere(weather):
     scenario = small(weather=weather, workload=Workload.FLOOD, queries=2)
@@ -114,6 +134,23 @@ def test_a_dozen_faults_cover_every_kind_and_the_base():
     faults = small(faults=12).faults
     assert {fault.kind for fault in faults} == set(FAULT_KINDS)
     assert any(fault.nodes == (0,) for fault in faults)
+
+
+def test_a_mass_failure_takes_between_a_tenth_and_a_quarter_of_the_nodes_and_never_the_base():
+    faults = small(mass_failures=20).faults
+    assert len(faults) == 20 and all(6 <= len(fault.nodes) <= 15 and 0 not in fault.nodes for fault in faults)
+
+
+def test_late_joiners_are_off_from_the_start_until_after_the_warm_up():
+    faults = small(late_share=0.1).faults
+    assert len({fault.nodes for fault in faults}) == 6
+    assert all((f.kind, f.start_ms) == ("crash", 0) and 300_000 <= f.end_ms < 1_200_000 for f in faults)
+
+
+def test_the_base_loses_its_store_in_both_ways_and_the_other_faults_stay_as_they_were():
+    ordinary = set(small(faults=5).faults)
+    added = set(small(faults=5, base_disk_faults=8).faults) ^ ordinary
+    assert {(fault.kind, fault.nodes) for fault in added} == {("wipe", (0,)), ("rollback", (0,))}
 
 
 @pytest.mark.parametrize("changes", [{"nodes": 2}, {"skip_share": 1.5}, {"duration_s": 10}, {"faults": -1}])

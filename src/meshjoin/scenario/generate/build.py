@@ -5,13 +5,13 @@ and the queries as they were, and two scenarios can be compared one difference a
 """
 
 from pathlib import Path
-from random import Random
 
 import numpy as np
 
 from meshjoin.deployment import Deployment, Settings, Station
 from meshjoin.scenario.generate.faults import draw_faults
-from meshjoin.scenario.generate.layout import patchy_links, place_stations
+from meshjoin.scenario.generate.layout import place_stations
+from meshjoin.scenario.generate.links import draw_links
 from meshjoin.scenario.generate.queries import draw_queries
 from meshjoin.scenario.generate.recipe import Recipe
 from meshjoin.scenario.generate.sensors import past_season, sample_sensors, tables_for
@@ -55,8 +55,8 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         seed=recipe.seed,
         may_refuse=frozenset(),
         queries=draw_queries(recipe, stations),
-        faults=draw_faults(deployment, recipe.faults, Random(f"faults {recipe.seed}")),
-        links=patchy_links(stations, recipe.radio.range_m, for_links) if recipe.patchy else None,
+        faults=draw_faults(recipe, deployment),
+        links=draw_links(recipe, stations, for_links),
         readings=sample_sensors(recipe, settings, stations, world, ground, for_sensors),
         air=recipe.air,
     )

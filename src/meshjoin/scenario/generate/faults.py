@@ -1,9 +1,11 @@
-"""Random faults of every kind: single nodes, whole patches, the base, and splits of the mesh."""
+"""Random faults of every kind: single nodes, patches, scattered crowds, the base, and splits of the mesh."""
 
 import math
+from collections.abc import Iterator
 from random import Random
 
-from meshjoin.deployment import BASE, Deployment, Station
+from meshjoin.deployment import BASE, Deployment, Settings, Station
+from meshjoin.scenario.generate.recipe import Recipe
 from meshjoin.scenario.model import Fault
 
 # Taken in turn, so that a handful of faults covers every kind.
@@ -25,21 +27,60 @@ LONGEST_BASE_OUTAGE_S = 150
 FOR_GOOD_SHARE = 0.05
 PATCH_SHARE = 0.2  # of faults, which take a node's nearest neighbours with it
 NEAR_BASE_SHARE = 0.25  # of faults, which strike the relays that carry the most
+MASS_SHARES = (0.1, 0.25)  # of nodes, the least and the most that a mass failure takes
 CATCH_UP_MS = 660_000  # room left at the end, so that the promise about returning nodes is put to the test
 
 
-def draw_faults(deployment: Deployment, count: int, dice: Random) -> tuple[Fault, ...]:
+def draw_faults(recipe: Recipe, deployment: Deployment) -> tuple[Fault, ...]:
+    """Each sort has its own dice, so asking for more of one leaves the others as they were."""
+    faults = [
+        *_ordinary(deployment, recipe.faults, Random(f"faults {recipe.seed}")),
+        *_mass_failures(deployment, recipe.mass_failures, Random(f"mass failures {recipe.seed}")),
+        *_late_joiners(deployment, recipe.late_share, Random(f"late joiners {recipe.seed}")),
+        *_base_disk_faults(deployment.settings, recipe.base_disk_faults, Random(f"base disk {recipe.seed}")),
+    ]
+    return tuple(sorted(faults, key=lambda fault: fault.start_ms))
+
+
+def _last_start_ms(settings: Settings) -> int:
+    return max(settings.finish_ms - CATCH_UP_MS, (settings.warmup_ms + settings.duration_ms) // 2)
+
+
+def _after_warmup_ms(settings: Settings, dice: Random) -> int:
+    return dice.randint(settings.warmup_ms, _last_start_ms(settings))
+
+
+def _mass_failures(deployment: Deployment, count: int, dice: Random) -> Iterator[Fault]:
+    nodes = [station.node for station in deployment.stations[1:]]
+    least, most = math.ceil(MASS_SHARES[0] * len(nodes)), math.floor(MASS_SHARES[1] * len(nodes))
+    for _ in range(count):
+        victims = tuple(sorted(dice.sample(nodes, dice.randint(least, max(least, most)))))
+        start_ms, kind = _after_warmup_ms(deployment.settings, dice), dice.choice(("crash", "sleep", "pause"))
+        yield Fault(start_ms, start_ms + _length_ms(LONGEST_S, dice), kind, victims)
+
+
+def _late_joiners(deployment: Deployment, share: float, dice: Random) -> Iterator[Fault]:
+    """A node that is not yet switched on is one that has crashed at time 0."""
+    nodes = [station.node for station in deployment.stations[1:]]
+    for node in dice.sample(nodes, math.ceil(share * len(nodes))):
+        yield Fault(0, _after_warmup_ms(deployment.settings, dice), "crash", (node,))
+
+
+def _base_disk_faults(settings: Settings, count: int, dice: Random) -> Iterator[Fault]:
+    for _ in range(count):
+        start_ms, kind = _after_warmup_ms(settings, dice), dice.choice(("wipe", "rollback"))
+        yield Fault(start_ms, start_ms + _length_ms(LONGEST_BASE_OUTAGE_S, dice), kind, (BASE,))
+
+
+def _ordinary(deployment: Deployment, count: int, dice: Random) -> Iterator[Fault]:
     settings = deployment.settings
-    last_ms = max(settings.finish_ms - CATCH_UP_MS, (settings.warmup_ms + settings.duration_ms) // 2)
     first = dice.randrange(len(_TURNS))
-    faults = []
     for turn in range(first, first + count):
         kind = _TURNS[turn % len(_TURNS)]
         if kind == "base" and turn > 3 * len(_TURNS):
             kind = "crash"  # while the base is down nothing else is being tested
-        start_ms = dice.randint(settings.warmup_ms // 4, last_ms)
-        faults.append(draw_fault(deployment, kind, start_ms, dice))
-    return tuple(sorted(faults, key=lambda fault: fault.start_ms))
+        start_ms = dice.randint(settings.warmup_ms // 4, _last_start_ms(settings))
+        yield draw_fault(deployment, kind, start_ms, dice)
 
 
 def draw_kind(dice: Random) -> str:

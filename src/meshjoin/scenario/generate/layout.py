@@ -1,4 +1,4 @@
-"""Where the nodes stand, what they are, and which links join them.
+"""Where the nodes stand, and what they are.
 
 Every node has a working route to the base: one that is drawn out of reach is drawn again.
 """
@@ -9,13 +9,12 @@ from collections.abc import Callable
 import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
-from scipy.sparse.csgraph import breadth_first_order
 from scipy.spatial import KDTree
 
 from meshjoin.deployment import MAX_NODE_ID, Station
 from meshjoin.scenario.generate.recipe import Recipe, Shape
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.scenario.topology import positions, reaches_base, within
+from meshjoin.scenario.topology import reaches_base, within
 
 Points = NDArray[np.float64]
 Scatter = Callable[[NDArray[np.bool_]], Points]  # draws a place for each sensor that the mask selects
@@ -158,20 +157,3 @@ def _terrain(xy: Points, rng: Generator) -> dict[str, list[int] | list[str]]:
         "elevation": (80 + 0.04 * np.hypot(*xy.T) + hills_m).round().astype(int).tolist(),
         "land": [LANDS[patch % len(LANDS)] for patch in patches(max(len(LANDS), len(xy) // 25))],
     }
-
-
-def patchy_links(
-    stations: tuple[Station, ...], range_m: float, rng: Generator
-) -> dict[tuple[int, int], float]:
-    """Quality fades with distance, shadowed by pair and by direction. One spanning tree is kept working."""
-    xy = positions(stations)
-    _, parent = breadth_first_order(within(xy, range_m), 0)
-    links = {}
-    for one, other in sorted(KDTree(xy).query_pairs(1.3 * range_m)):
-        reach = math.dist(xy[one], xy[other]) / range_m + rng.normal(0, 0.14)
-        least = 0.6 if parent[one] == other or parent[other] == one else 0
-        for src, dst in ((one, other), (other, one)):
-            pdr = max(0.97 / (1 + math.exp(7 * (reach + rng.normal(0, 0.06) - 1.05))), least)
-            if pdr >= 0.1:
-                links[stations[src].node, stations[dst].node] = round(pdr, 2)
-    return links

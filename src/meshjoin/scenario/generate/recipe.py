@@ -51,6 +51,8 @@ class Recipe:
     stream_share: float = 0  # of sensors that belong to a third table, with three columns and its own period
     sparse_ids: bool = False
     patchy: bool = False  # links.csv, with asymmetric links of every quality
+    misleading_share: float = 0  # of links that work only one way, or contradict the map
+    mast: bool = False  # one node, often the base, is heard by everyone, but hears only its neighbours
     battery_spread: float = 0  # batteries hold between 1 - spread and 1 times the usual
     hardware: Hardware = Hardware()  # noqa: RUF009 (frozen)
     radio: Radio = Radio()  # noqa: RUF009 (frozen)
@@ -75,6 +77,9 @@ class Recipe:
     repeated_rows: bool = False  # also ask queries whose results hold the same row many times
 
     faults: int = 0
+    mass_failures: int = 0  # each takes down 10 to 25% of the nodes at once, scattered over the map
+    late_share: float = 0  # of nodes that are first switched on after the warm-up
+    base_disk_faults: int = 0  # the base comes back with an empty store, or an old one
 
     def __post_init__(self) -> None:
         limits = {
