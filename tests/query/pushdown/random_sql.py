@@ -112,6 +112,8 @@ class RandomSql:
                 f"{self._text(one)} {no}LIKE '%r%'",
                 f"{self._text(tables)} {comparator} {self._pick([self._text(one), repr('Farm'), repr('G')])}",
                 f"{self._static(one)} IS {no}NULL",
+                f"{self._static(one)} {no}IN (SELECT zone FROM {self._pick([*_TEXTS])} WHERE zone < 2)",
+                f"{number} {comparator} (SELECT max(warn) FROM limits)",
                 f"{self._static(one)} / 2 {comparator} 0.5",
                 f"{self._static(one)} > 0 IS {no}TRUE",
             ]

@@ -64,6 +64,8 @@ def sources(block: Block, deployment=DEPLOYMENT) -> list[int]:
         ("FROM rain r WHERE EXISTS (SELECT temp AS mm FROM soil WHERE mm > 1)", ["rain", "soil"]),
         ("FROM (SELECT node, -mm AS mm FROM rain WHERE mm < 2) r WHERE mm > 0", ["rain*"]),
         ("FROM rain r(ts, node) WHERE r.ts > 5", ["rain"]),
+        ("FROM rain r WHERE mm > (SELECT min(warn) FROM limits)", ["rain*"]),
+        ("FROM rain r WHERE mm > (SELECT min(level) FROM river)", ["rain", "river"]),
         ("FROM nodes r", []),
     ],
 )
@@ -96,6 +98,9 @@ def test_a_threshold_is_compared_in_the_units_of_its_column():
         ("WHERE bank > '0.4'", [2, 22]),
         ("WHERE bank < 0.5", [7, 13]),
         ("WHERE sqrt(x * x + y * y) > 5", [12, 22]),
+        ("WHERE zone IN (SELECT zone FROM limits WHERE district = 'South')", [2, 12]),
+        ("WHERE zone NOT IN (SELECT zone FROM crews)", []),
+        ("WHERE zone IN (SELECT zone FROM limits WHERE warn < mm)", [2, 7, 12, 13, 22]),
         ("JOIN limits USING (zone)", [2, 7, 12]),
         ("JOIN limits t ON t.zone = r.zone WHERE district = 'North'", [7]),
         ("LEFT JOIN limits t ON t.zone = r.zone WHERE district IS NULL", [13, 22]),

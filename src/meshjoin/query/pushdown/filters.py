@@ -19,6 +19,7 @@ from meshjoin.query.logical import Block, Matches
 from meshjoin.query.model import TRUE, Expr
 from meshjoin.query.pushdown.constants import Constants, TableConstants
 from meshjoin.query.sql.lower import Lowering
+from meshjoin.query.sql.scalars import columns_of
 from meshjoin.query.sql.scope import Reference, Scope, Source
 
 Resolve = Callable[[exp.Column], Reference | None]
@@ -30,7 +31,7 @@ class Conjunct:
     resolve: Resolve
 
     def references(self) -> list[Reference | None]:
-        return [self.resolve(column) for column in self.node.find_all(exp.Column)]
+        return [self.resolve(column) for column in columns_of(self.node)]
 
     def mentions(self, side: TableConstants) -> bool:
         return any(reference and reference.source in side.tables for reference in self.references())

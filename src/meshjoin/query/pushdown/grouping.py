@@ -20,7 +20,7 @@ from meshjoin.query.model import Time
 from meshjoin.query.pushdown.constants import TableConstants
 from meshjoin.query.pushdown.filters import Cover
 from meshjoin.query.pushdown.lookups import Lookups
-from meshjoin.query.sql.scalars import is_scalar, is_scalar_step
+from meshjoin.query.sql.scalars import columns_of, is_scalar, is_scalar_step
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, has_only
 from meshjoin.query.sql.statement import DIALECT, printed
 
@@ -78,7 +78,7 @@ class Grouping:
         return bool(self.aggregates or self.cover.scope.select.args.get("group"))
 
     def columns_in(self, *nodes: exp.Expr | None) -> list[Reference]:
-        columns = [column for node in nodes if node for column in node.find_all(exp.Column)]
+        columns = [column for node in nodes if node for column in columns_of(node)]
         references = [reference for reference in map(self.cover.scope.resolve, columns) if reference]
         if len(references) < len(columns) or not all(is_scalar(node) for node in nodes if node):
             raise NotApplicable(f"{printed(next(filter(None, nodes)))} is not a plain expression")

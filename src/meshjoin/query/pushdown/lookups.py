@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from sqlglot import exp
 
-from meshjoin.query.sql.scalars import is_scalar
+from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Role, Scope, Source
 from meshjoin.query.sql.statement import printed
 
@@ -58,7 +58,7 @@ def attach_lookups(scope: Scope) -> dict[Source, Lookups]:
 def qualified(node: exp.Expr, scope: Scope) -> exp.Expr:
     """A copy in which each column that the scope resolves is written with its table."""
     copy = node.copy()
-    for column, twin in zip(node.find_all(exp.Column), list(copy.find_all(exp.Column)), strict=True):
+    for column, twin in zip(columns_of(node), list(columns_of(copy)), strict=True):
         if reference := scope.resolve(column):
             twin.set("table", exp.to_identifier(reference.source.alias, quoted=True))
     return copy
@@ -78,12 +78,12 @@ def _links(conjuncts: list[exp.Expr], lookup: Source, scope: Scope) -> bool:
 
 
 def _is_fixed(conjunct: exp.Expr, tables: Collection[Source], scope: Scope) -> bool:
-    references = map(scope.resolve, conjunct.find_all(exp.Column))
+    references = map(scope.resolve, columns_of(conjunct))
     return is_scalar(conjunct) and all(r and r.is_static and r.source in tables for r in references)
 
 
 def _mentioned(conjunct: exp.Expr, scope: Scope) -> set[Source]:
-    return {reference.source for reference in map(scope.resolve, conjunct.find_all(exp.Column)) if reference}
+    return {reference.source for reference in map(scope.resolve, columns_of(conjunct)) if reference}
 
 
 def _quoted(name: str) -> str:

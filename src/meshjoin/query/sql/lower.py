@@ -20,7 +20,7 @@ from meshjoin.query.algebra import conjunction, depth, disjunction, negation
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
 from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Expr, Measured, Time
-from meshjoin.query.sql.scalars import is_scalar
+from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Reference, Source, has_only
 
 _MAX_DEPTH = MAX_DEPTH - 8  # leaves room to merge the predicates of many queries into one program
@@ -208,12 +208,12 @@ class Lowering:
 
     def _fixed_side(self, node: exp.Expr) -> int | None:
         """The side for each of whose stations the expression has one value for good, if there is one."""
-        references = [self._resolve(column) for column in node.find_all(exp.Column)]
+        references = [self._resolve(column) for column in columns_of(node)]
         for side, stations in enumerate(self._sides):
             if all(reference and stations.covers(reference) for reference in references):
                 return side if is_scalar(node) else None
         return None
 
     def _mentions_lookup(self, node: exp.Expr) -> bool:
-        references = map(self._resolve, node.find_all(exp.Column))
+        references = map(self._resolve, columns_of(node))
         return any(reference and reference.source.is_static for reference in references)

@@ -2,7 +2,10 @@
 
 Only these are worked out ahead of time for each station, or kept around an aggregate that is pushed
 down. They are allowed by name, because sqlglot takes some of DuckDB's aggregates for plain functions.
+A subquery that reads only lookup tables, and nothing of the query around it, counts as a constant.
 """
+
+from collections.abc import Iterator
 
 from sqlglot import exp
 
@@ -20,13 +23,27 @@ _SCALARS = {
 _SPATIAL = {"st_dwithin", "st_within"}
 
 
+def mark_constant(subquery: exp.Subquery) -> None:
+    subquery.meta["is_constant"] = True
+
+
+def is_constant(node: exp.Expr) -> bool:
+    return isinstance(node, exp.Subquery) and "is_constant" in node.meta
+
+
+def columns_of(node: exp.Expr) -> Iterator[exp.Column]:
+    """Those on which its value depends, in the same order for any copy."""
+    return (part for part in node.walk(prune=is_constant) if isinstance(part, exp.Column))
+
+
 def is_scalar_step(node: exp.Expr) -> bool:
     """Says nothing of the node's operands."""
     return type(node) in _SCALARS or (isinstance(node, exp.Anonymous) and node.name.lower() in _SPATIAL)
 
 
 def is_scalar(node: exp.Expr) -> bool:
-    return all(map(is_scalar_step, node.walk())) and prints_faithfully(node)
+    parts = node.walk(prune=is_constant)
+    return all(is_scalar_step(part) or is_constant(part) for part in parts) and prints_faithfully(node)
 
 
 def prints_faithfully(node: exp.Expr) -> bool:

@@ -12,6 +12,7 @@ from enum import Enum, auto
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment, Table
+from meshjoin.query.sql.scalars import mark_constant
 from meshjoin.query.statics import statics_of
 
 NODES = "nodes"
@@ -81,6 +82,8 @@ class Scopes:
         self._scopes = {
             id(select): Scope(select, known, self._sensors) for select in tree.find_all(exp.Select)
         }
+        for subquery in filter(self._is_constant, tree.find_all(exp.Subquery)):
+            mark_constant(subquery)
 
     def __iter__(self) -> Iterator["Scope"]:
         return iter(self._scopes.values())
@@ -94,6 +97,14 @@ class Scopes:
         """The scope in whose WHERE this one stands, if any."""
         clause = scope.select.find_ancestor(exp.Select, exp.Where)
         return self._scopes.get(id(clause.parent)) if isinstance(clause, exp.Where) else None
+
+    def _is_constant(self, subquery: exp.Subquery) -> bool:
+        """Whether it reads only static tables, and each column belongs to the SELECT that names it."""
+        scopes = [self._scopes[id(select)] for select in subquery.find_all(exp.Select)]
+        tables = {id(source.node) for scope in scopes for source in scope.sources if source.is_static}
+        homes = ((self._scopes.get(id(c.parent_select)), c) for c in subquery.find_all(exp.Column))
+        is_closed = all(scope in scopes and scope and scope.resolve(column) for scope, column in homes)
+        return is_closed and all(id(table) in tables for table in subquery.find_all(exp.Table))
 
 
 class Scope:
