@@ -35,3 +35,4 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [import.md](import.md) | field data that does not fit a node |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [store.md](store.md) | a store that grows all season |
+| [lost-writes.md](lost-writes.md) | a store that fills up, is wiped or is restored |

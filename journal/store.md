@@ -17,4 +17,4 @@ Column by column it was 44 KB, which was not worth a second layout. What remains
 from 0.4 (dry) to 19 MB (a front) of readings.
 
 **Not built: pruning.** A season takes at most 5 GB in the weathers measured. Streams, MQTT and downloads all rest on
-report numbers with no gaps and rows that never change, so each would need a way to say "gone".
+an unbroken chain of reports and rows that never change, so each would need a way to say "gone".

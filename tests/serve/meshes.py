@@ -74,11 +74,11 @@ class Served:
 class VirtualMesh(Served):
     """The service's host. Time passes only when a test says so, on one thread that is the base's loop."""
 
-    def __init__(self, folder, broker=None):
+    def __init__(self, folder, broker=None, change=lambda scenario: scenario, strategy="auto"):
         self.folder, self._broker = folder, broker
         self._loop = ThreadPoolExecutor(1)
-        scenario = dry_basin(folder)
-        self._simulation = self._loop.submit(Simulation, scenario, folder).result()
+        scenario = change(dry_basin(folder))
+        self._simulation = self._loop.submit(Simulation, scenario, folder, strategy).result()
         self.deployment, self.store_path = scenario.deployment, self._simulation.store_path
         self.calls = 0
         self._port = reserve_port(LOOPBACK, 0)
@@ -102,6 +102,24 @@ class VirtualMesh(Served):
 
     def cut_off(self, node, for_s):
         self._simulation.inject(Fault(self.now_ms, self.now_ms + for_s * 1000, "partition", (node,)))
+
+    def strike_base(self, kind, for_s):
+        """The service dies with it, and starts again when it does."""
+        self.stop_service()
+        self._loop.submit(
+            self._simulation.inject, Fault(self.now_ms, self.now_ms + for_s * 1000, kind, (0,))
+        ).result()
+        self.advance(for_s + 1)
+        self.start_service()
+
+    @property
+    def emulator(self):
+        return self
+
+    def observe(self):
+        """Enough of an emulator for the console."""
+        motes = self._simulation.world.motes
+        return [], self.call(lambda *_: {n: mote.device.usage().peak_ram_bytes for n, mote in motes.items()})
 
     def start_service(self):
         self._stop = threading.Event()

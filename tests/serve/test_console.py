@@ -1,6 +1,7 @@
 """The console in headless Chromium, against a mesh of real processes."""
 
 import re
+from contextlib import contextmanager
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -17,8 +18,8 @@ HAS_PIXEL = """(colour) => {
 }"""
 
 
-@pytest.fixture
-def page(live):
+@contextmanager
+def browsing(mesh):
     """Fails the test on any script error, and on any request to another host."""
     expect.set_options(timeout=PATIENCE_S * 1000)
     with sync_playwright() as playwright:
@@ -26,10 +27,16 @@ def page(live):
         page, problems = browser.new_page(viewport={"width": 1500, "height": 950}), []
         page.set_default_timeout(PATIENCE_S * 1000)
         page.on("pageerror", lambda error: problems.append(error))
-        page.on("request", lambda request: live.access.url in request.url or problems.append(request))
+        page.on("request", lambda request: mesh.access.url in request.url or problems.append(request))
         yield page
         browser.close()
     assert not problems
+
+
+@pytest.fixture
+def page(live):
+    with browsing(live) as page:
+        yield page
 
 
 def press(page, name):

@@ -90,6 +90,12 @@ class Mesh:
             )
         return self
 
+    def not_sampling(self, node: int, from_s: float, until_s: float) -> "Mesh":
+        """In that span the node runs, and its sensor gives nothing."""
+        times = self._times[node]
+        self._times[node] = times[(times < from_s * 1000) | (times >= until_s * 1000)]
+        return self
+
     def noisy(self, tenths: int) -> "Mesh":
         """Each reading is up to this much above what `measure` says."""
         self._noise = tenths

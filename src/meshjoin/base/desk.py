@@ -7,6 +7,7 @@ from typing import Any
 
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, decision_on
 from meshjoin.base.explanation import Study
+from meshjoin.base.ledger import Ledger
 from meshjoin.base.overview import describe_mesh
 from meshjoin.base.steering import Steering
 from meshjoin.deployment import Deployment
@@ -20,11 +21,12 @@ Unfinished = Callable[[], dict[str, Any]]
 
 
 class Desk(CatalogApi):
-    def __init__(self, deployment: Deployment, catalog: Catalog, steering: Steering) -> None:
+    def __init__(self, deployment: Deployment, catalog: Catalog, steering: Steering, ledger: Ledger) -> None:
         enforces_season = deployment.settings.must_last_season and steering.strategy == Strategy.AUTO
         super().__init__(catalog, self._objections, enforces_season)
         self._deployment = deployment
         self._steering = steering
+        self._ledger = ledger
 
     def submit(
         self,
@@ -61,7 +63,7 @@ class Desk(CatalogApi):
         return self.begin_explaining(name)()
 
     def status(self, now_ms: int) -> dict[str, Any]:
-        return describe_mesh(now_ms, self._steering)
+        return describe_mesh(now_ms, self._steering, self._ledger)
 
     def _objections(self, query: Query, others: Sequence[Query]) -> list[Objection]:
         steering = self._steering

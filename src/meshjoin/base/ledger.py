@@ -37,6 +37,8 @@ class Ledger:
         self.anything = [everything(columns) for columns in self.columns]
         self.version = 0
         self.changed_at = np.zeros(len(self.columns), int)  # by station: the version that last changed it
+        self.last_reading_ms = [-1] * len(self.columns)  # by station: the newest that the base has seen
+        self.exact_span_ms = [(0, 0)] * len(self.columns)  # by station: the latest span that lacks no reading
         self._width = deployment.width
         self._store = store
         self._floor_ms = floor_ms
@@ -52,6 +54,9 @@ class Ledger:
             span = span._replace(start_ms=max(span.start_ms, self._floor_ms))  # as no older reading is kept
             self._spans[station] = _overlay(self._spans[station], span)
             self._unsaved_spans.append((station, span))
+            exact = (known for known in reversed(self._spans[station]) if not known.unseen)
+            if not span.unseen and (latest := next(exact)).end_ms >= self.exact_span_ms[station][1]:
+                self.exact_span_ms[station] = latest.start_ms, latest.end_ms
             self._touch(station)
 
     def add_readings(self, station: int, readings: Sequence[Reading]) -> None:
@@ -62,6 +67,7 @@ class Ledger:
                 padded = (*values, *(0,) * (width - len(values)))
                 self._values[station][at * width : at * width] = array("h", padded)
                 times.insert(at, ts)
+                self.last_reading_ms[station] = max(self.last_reading_ms[station], ts)
                 self._unsaved_readings.append((station, ts, *padded))
         self._touch(station)
 

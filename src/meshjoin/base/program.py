@@ -5,13 +5,12 @@ collect what the sources say unasked; re-plan; ask for whatever the live windows
 they are published; and with the time that is left, catch up on older windows.
 """
 
-from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 import numpy as np
 
-from meshjoin.base.catalog import Catalog, Decision, NoSuchQuery
+from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.collection import Collection
 from meshjoin.base.courier import Courier
 from meshjoin.base.desk import Desk
@@ -65,8 +64,9 @@ class Base:
         self.store = store = Store(store_path, durable, now_ms)
         self._catalog = Catalog(deployment, store)
         self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy), now_ms)
-        self.desk = Desk(deployment, self._catalog, steering)
         self.reporter = Reporter(deployment, store, self._catalog, steering, now_ms)
+        self.desk = Desk(deployment, self._catalog, steering, self.reporter.ledger)
+        self._orders = Orders(self.desk)
         courier = Courier(steering, self.reporter.ledger)
         self._intake = Intake(deployment, self.reporter.ledger, steering, courier)
         self._collection = Collection(steering, self._trust, cadence, memory.neighbours)
@@ -83,13 +83,11 @@ class Base:
     def rejected_frames(self) -> int:
         return self._link.rejected_frames
 
-    def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision:
-        return self.desk.submit(now_ms, sql, submitted_ms)
+    def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
+        return self._orders.submit(now_ms, sql, submitted_ms)
 
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
-        """A scheduled drop of a query that was refused is no error."""
-        with suppress(NoSuchQuery):
-            self.desk.drop(now_ms, name, dropped_ms)
+        self._orders.drop(now_ms, name, dropped_ms)
 
     def close(self) -> None:
         self.store.close()
@@ -102,9 +100,9 @@ class Base:
         if self._trust.wake_at_ms <= now_ms:
             self._trust.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
-            if now_ms - self._step_at_ms > FROZEN_MS:
+            if not (is_free := self._orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
                 self.reporter.back_ms = self._listening_ms = now_ms
-            busy = self._step(now_ms)
+            busy = is_free and self._step(now_ms)
             next_round_ms = self._schedule.next_end_ms(now_ms, self.steering.rollout.round_ms)
             self._step_at_ms = min(now_ms + (BUSY_STEP_MS if busy else IDLE_STEP_MS), next_round_ms)
         self._rearm()

@@ -22,6 +22,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from meshjoin.base.errors import StoreError, UnreadableStore
+
 SCHEMA_VERSION = 1
 SCHEMA = """
 CREATE TABLE queries (
@@ -47,14 +49,6 @@ INSERT INTO clock VALUES (NULL);
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
 RECENT_NOTICES = 10
-
-
-class StoreError(Exception):
-    """The store cannot be written, most often because its disk is full. Nothing has changed."""
-
-
-class UnreadableStore(Exception):
-    """The file is not a store of this version."""
 
 
 class QueryRecord(NamedTuple):

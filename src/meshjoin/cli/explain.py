@@ -89,7 +89,7 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
 
 
 def _show(explanation: Explanation, analyze: bool) -> None:
-    print(f"{explanation.query}: {'fits its budgets' if explanation.admitted else 'refused'}")
+    print(f"{explanation.query}: {_verdict(explanation)}")
     for label, text in (("Reason", explanation.reason), ("Warning", explanation.warning)):
         if text:
             print(f"{label:<8} {text}")
@@ -107,6 +107,14 @@ def _show(explanation: Explanation, analyze: bool) -> None:
         _show_costs("Measured in the recent weather", plan.measured, plan.place)
     elif analyze:
         print("\nNothing has been measured yet: the query has not run for a round.")
+
+
+def _verdict(explanation: Explanation) -> str:
+    if not explanation.admitted:
+        return "refused, unless an operator overrides that" if explanation.can_override else "refused"
+    if explanation.overridden:
+        return "over its budget, and admitted by an operator's override"
+    return "over its budget, and admitted with a warning" if explanation.warning else "fits its budgets"
 
 
 def _show_cells(plan: Plan) -> None:

@@ -9,6 +9,7 @@ import sys
 
 import typer
 
+from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.cli import bench, explain, fault, query, review, run, scenario, soak, status, swarm, verify
 from meshjoin.lab.spread import use_one_thread_for_arrays
 from meshjoin.scenario.model import ScenarioError
@@ -20,6 +21,8 @@ EXIT_CODES: dict[type[Exception], int] = {
     ApiError: 2,
     ScenarioError: 2,
     OSError: 2,
+    StoreError: 2,
+    UnreadableStore: 2,
 }
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)

@@ -17,7 +17,7 @@ from meshjoin.query.statements import Statement, split_statements
 from meshjoin.serve.errors import Refused
 
 if TYPE_CHECKING:
-    from meshjoin.serve.schemas import Decision, Report
+    from meshjoin.serve.schemas import Decision, Query, Report
 
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
 
@@ -27,20 +27,24 @@ Name = Annotated[str, Argument(help="The query's name.")]
 Source = Annotated[
     str, Argument(metavar="SQL", help="CREATE QUERY statements: the text, a file, or - for stdin.")
 ]
+OverrideEnergy = Annotated[
+    bool,
+    Option("--override-energy", help="Admit one query that a battery cannot afford. It goes on the record."),
+]
 
 
 @app.command()
-def add(source: Source, run: Run = None, as_json: Json = False) -> None:
+def add(source: Source, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
     """Submit queries. One that is refused does not stop the others, but the exit code is then 1."""
     with connect(run) as mesh:
-        _decide_each(source, lambda statement: mesh.submit(statement.sql), as_json)
+        _decide_each(source, override, lambda each: mesh.submit(each.sql, override), as_json)
 
 
 @app.command()
-def replace(source: Source, run: Run = None, as_json: Json = False) -> None:
+def replace(source: Source, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
     """Give running queries a new text. The old one runs until the new one is admitted and starts."""
     with connect(run) as mesh:
-        _decide_each(source, lambda statement: mesh.replace(statement.name, statement.sql), as_json)
+        _decide_each(source, override, lambda each: mesh.replace(each.name, each.sql, override), as_json)
 
 
 @app.command("list")
@@ -50,9 +54,7 @@ def list_(run: Run = None, as_json: Json = False) -> None:
         queries = mesh.queries()
     if as_json:
         return print_json(queries)
-    rows = (
-        (q.name, q.state, q.reason or (_describe(q.latest) if q.latest else "no data yet")) for q in queries
-    )
+    rows = ((query.name, _state(query), _newest(query)) for query in queries)
     return print_table(("query", "state", "newest window"), rows)
 
 
@@ -71,10 +73,11 @@ def pause(name: Name, run: Run = None, as_json: Json = False) -> None:
 
 
 @app.command()
-def resume(name: Name, run: Run = None, as_json: Json = False) -> None:
-    """Start a paused query again, if the budgets still allow it."""
+def resume(name: Name, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
+    """Start a paused or suspended query again, if the budgets still allow it."""
     with connect(run) as mesh:
-        _confirm(mesh.resume(name), f"Resumed {name}.", as_json)
+        decision = mesh.resume(name, override)
+    _confirm(decision, f"Resumed {name}.{_caveat(decision)}", as_json)
 
 
 @app.command()
@@ -94,6 +97,11 @@ def watch(
         if after is None:
             after = max((report.report for report in mesh.latest()), default=0)
         for report in islice(mesh.watch(query, after, WATCH_PATIENCE_S), count):
+            if report.follows < after:
+                print(
+                    f"The base has lost its reports after #{report.follows}: see its status.", file=sys.stderr
+                )
+            after = report.report
             added = list(mesh.rows(report.report, "report")) if rows and report.rows else []
             if as_json:
                 print_json(report.model_dump() | ({"data": added} if rows else {}))
@@ -116,20 +124,36 @@ def read_statements(source: str) -> list[Statement]:
     return statements
 
 
-def _decide_each(source: str, decide: Callable[[Statement], Decision], as_json: bool) -> None:
+def _decide_each(source: str, override: bool, decide: Callable[[Statement], Decision], as_json: bool) -> None:
     from meshjoin.serve.schemas import Decision
 
-    all_admitted = True
-    for statement in read_statements(source):
+    statements, all_admitted = read_statements(source), True
+    if override and len(statements) > 1:
+        raise typer.BadParameter("an override is for one query at a time", param_hint="--override-energy")
+    for statement in statements:
         try:
             decision = decide(statement)
         except Refused as refusal:
             decision = Decision(query=statement.name, admitted=False, reason=str(refusal), warning=None)
         all_admitted &= decision.admitted
-        warning = f" Warning: {decision.warning}" if decision.warning else ""
+        admitted = f"Admitted {decision.query}.{_caveat(decision)}"
         refused = f"Refused {decision.query}, the statement at line {statement.line}: {decision.reason}"
-        _confirm(decision, f"Admitted {decision.query}.{warning}" if decision.admitted else refused, as_json)
+        _confirm(decision, admitted if decision.admitted else refused, as_json)
     raise typer.Exit(0 if all_admitted else 1)
+
+
+def _caveat(decision: Decision) -> str:
+    label = "Refusal overridden" if decision.overridden else "Warning"
+    return f" {label}: {decision.warning}" if decision.warning else ""
+
+
+def _state(query: Query) -> str:
+    return f"{query.state}, by override" if query.overridden and query.state == "running" else query.state
+
+
+def _newest(query: Query) -> str:
+    why_not = query.suspended if query.state == "suspended" else query.reason
+    return why_not or (_describe(query.latest) if query.latest else "no data yet")
 
 
 def _confirm(answer: object, text: str, as_json: bool) -> None:
@@ -144,7 +168,8 @@ def _describe(report: Report) -> str:
     if report.window_start and report.window_end:
         window = f"{report.window_start.isoformat()} to {report.window_end:%H:%M:%S}"
     revision = f"  (revision {report.revision} adds {report.rows:,})" if report.revision else ""
+    blind = f", NO READING from {listed(report.no_reading, most=4)}" if report.no_reading else ""
     if not report.missing:
-        return f"{window}  complete, {report.total_rows:,} rows{revision}"
+        return f"{window}  complete, {report.total_rows:,} rows{blind}{revision}"
     missing = listed([f"{missing.node} ({missing.cause})" for missing in report.missing], most=4)
-    return f"{window}  INCOMPLETE, {report.total_rows:,} rows so far, missing {missing}{revision}"
+    return f"{window}  INCOMPLETE, {report.total_rows:,} rows so far, missing {missing}{blind}{revision}"

@@ -21,7 +21,8 @@ class RunDisplay:
     def __init__(self, deployment: Deployment, out: Path) -> None:
         self._settings, self._out = deployment.settings, out
         self._archive = Archive(out / STORE_NAME, deployment)
-        self._last_report = self._queries_seen = self._clock_line_due_ms = 0
+        self._last_report = self._last_query = self._clock_line_due_ms = 0
+        self._said: set[str] = set()
         self._console = Console(highlight=False, soft_wrap=True)
         columns = TextColumn("{task.description}"), BarColumn(), TimeRemainingColumn()
         self._progress = Progress(
@@ -54,7 +55,7 @@ class RunDisplay:
             windows[report.window_end, report.revision > 0].append(report)
             self._last_report = report.report
         for reports in windows.values():
-            style = "yellow" if any(report.missing for report in reports) else None
+            style = "yellow" if any(report.missing or report.no_reading for report in reports) else None
             self._say(_describe(reports), style or ("bold" if any(r.rows for r in reports) else "dim"))
 
     def show_summary(self, summary: Summary, speed: float) -> None:
@@ -74,8 +75,14 @@ class RunDisplay:
         print(*lines, f"The run is in {self._out}", sep="\n")
 
     def _show_admissions(self) -> None:
-        records = self._archive.queries()[self._queries_seen :]
-        self._queries_seen += len(records)
+        everything = self._archive.queries()
+        records = [record for record in everything if record.id > self._last_query]
+        self._last_query = records[-1].id if records else self._last_query
+        news = [f"Suspended {record.name}: {record.suspended}" for record in everything if record.suspended]
+        for line in (*news, *(f"Notice: {notice.text}" for notice in self._archive.notices())):
+            if line not in self._said:
+                self._said.add(line)
+                self._say(line, "yellow")
         for record in records:
             if not record.admitted:
                 self._say(f"Refused {record.name}: {record.reason}", "red")
@@ -103,6 +110,8 @@ def _describe(reports: list[Report]) -> str:
         rows[report.query] += report.rows
     missing = sorted({node for report in reports for node in report.missing})
     status = f"incomplete, missing {listed(missing, MOST_NAMED)}" if missing else "complete"
+    if blind := sorted({node for report in reports for node in report.no_reading}):
+        status += f", no reading from {listed(blind, MOST_NAMED)}"
     matches = listed([f"{query} {count:,}" for query, count in (+rows).most_common()], MOST_NAMED)
     window = f"{'revised' if last.revision else 'window '} to {clock(last.window_end)}"
     return f"{clock(last.reported_at)}  {window}  queries {len(rows):<3} {status}  rows: {matches or 'none'}"

@@ -11,10 +11,11 @@ HOTTEST_SHOWN = 3
 
 
 def status(run: Run = None, as_json: Json = False) -> None:
-    """Show batteries, silent nodes and delay. Exits 1 if a node is unreachable or there is a warning."""
+    """Show the mesh's health. Exits 1 for an unreachable node, a dead sensor or a warning."""
     with connect(run) as mesh:
         now = mesh.status()
     unreachable = [node.node for node in now.nodes if node.state == "unreachable"]
+    blind = [node.node for node in now.nodes if node.sensor == "no readings"]
     if as_json:
         print_json(now)
     else:
@@ -24,6 +25,9 @@ def status(run: Run = None, as_json: Json = False) -> None:
         print(f"Clock    {clock(now.now_ms)}, strategy {now.strategy}, {rounds}")
         print("Nodes   ", ", ".join(f"{count} {state}" for state, count in states))
         print(f"Cut off  {listed(unreachable) or 'none'}")
+        sensors = Counter(node.sensor for node in now.nodes if node.sensor in ("ok", "unknown"))
+        dead = f", NO READINGS from {listed(blind)}" if blind else ""
+        print(f"Sensors  {sensors['ok']} ok, {sensors['unknown']} unknown{dead}")
         print(
             f"Windows  {now.windows:,} reported, {now.complete_at_first:,} complete at once, "
             f"{now.incomplete_windows:,} waiting for a source"
@@ -34,4 +38,6 @@ def status(run: Run = None, as_json: Json = False) -> None:
         print("Hottest ", ", ".join(f"node {node.node} at {node.radio_mw:.3f} mW" for node in hottest))
         for warning in now.warnings:
             print(f"Warning  {warning}")
-    raise typer.Exit(1 if unreachable or now.warnings else 0)
+        for notice in now.notices:
+            print(f"Notice   {notice.text}")
+    raise typer.Exit(1 if unreachable or blind or now.warnings else 0)

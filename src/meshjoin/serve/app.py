@@ -14,6 +14,7 @@ from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
 from meshjoin.base.catalog import NoSuchQuery
+from meshjoin.base.store import StoreError
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.logs import Audit
@@ -30,6 +31,7 @@ ANY_PROBLEM = NO_TOKEN | problems(
     http_403="The token is read-only, and this needs an operator's.",
     http_413="The request is too large.",
     http_422="The request is malformed.",
+    http_507="The base's disk is full, and nothing has changed.",
 )
 
 
@@ -48,7 +50,7 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
     app.include_router(_operations(backend, metrics))
     app.add_api_route("/", lambda: FileResponse(CONSOLE / "index.html"), include_in_schema=False)
     app.mount("/console", StaticFiles(directory=CONSOLE))
-    for kind in (HTTPException, RequestValidationError, NoSuchQuery, Exception):
+    for kind in (HTTPException, RequestValidationError, NoSuchQuery, StoreError, Exception):
         app.add_exception_handler(kind, _explain_failure)
     app.add_middleware(Guard, backend.access, audit)
     return app
@@ -86,6 +88,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoSuchQuery):  # another operator got there first
         return problem(409, str(error))
+    if isinstance(error, StoreError):
+        return problem(507, f"{error}. Nothing has changed: try again when there is room")
     return problem(500, "the service failed: its log has the details")
 
 

@@ -4,6 +4,7 @@ A call on the base's loop holds up the mesh, and any other work competes with it
 So whatever consoles keep asking for is computed once for all of them, and kept for a while.
 """
 
+import logging
 import threading
 import time
 from collections.abc import Callable, Hashable
@@ -12,11 +13,12 @@ from typing import Any, TypeVar
 from meshjoin.base.desk import Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import QueryRecord
+from meshjoin.base.store import Notice, QueryRecord
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access
 from meshjoin.serve.host import Host
+from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 
@@ -67,9 +69,14 @@ class Backend:
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:
-        """Keeps the tally fresh, and notes when the base's clock last moved."""
+        """Keeps the tally fresh, logs the store's notices, and notes when the base's clock last moved."""
+        logged: list[Notice] = []
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
+            for notice in (notices := self.archive.notices()):
+                if notice not in logged:
+                    log("notice", logging.WARNING, **notice._asdict())
+            logged = notices
             if self.host.now_ms != self._clock[0]:
                 self._clock = self.host.now_ms, time.monotonic()
 
@@ -133,7 +140,7 @@ class Backend:
             record._asdict()
             | {
                 "query_id": record.id,
-                "state": _state(record),
+                "state": record.state,
                 "size_ms": parsed and parsed.size_ms,
                 "advance_ms": parsed and parsed.advance_ms,
                 "latest": newest and self.results.describe(newest),
@@ -153,13 +160,11 @@ class Backend:
 
 
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
-    counts = {"incomplete_windows": base.reporter.incomplete_windows, "rejected_frames": base.rejected_frames}
-    return base.desk.status(now_ms) | counts
-
-
-def _state(record: QueryRecord) -> schemas.QueryState:
-    if not record.admitted:
-        return "refused"
-    if record.dropped_ms is None:
-        return "running"
-    return "paused" if record.paused else "dropped"
+    status, store = base.desk.status(now_ms), base.store
+    stopped = [f"{store.failure}. Nothing is published until it can be"] if store.failure else []
+    return status | {
+        "incomplete_windows": base.reporter.incomplete_windows,
+        "rejected_frames": base.rejected_frames,
+        "warnings": [*stopped, *status["warnings"]],
+        "notices": [notice._asdict() for notice in store.notices()],
+    }

@@ -61,11 +61,11 @@ class Client:
     def query(self, name: str) -> schemas.Query:
         return self._get(schemas.Query, _query_path(name))
 
-    def submit(self, sql: str) -> schemas.Decision:
-        return self._send(schemas.Decision, "POST", "/queries", sql=sql)
+    def submit(self, sql: str, override_energy: bool = False) -> schemas.Decision:
+        return self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
 
-    def replace(self, name: str, sql: str) -> schemas.Decision:
-        return self._send(schemas.Decision, "PUT", _query_path(name), sql=sql)
+    def replace(self, name: str, sql: str, override_energy: bool = False) -> schemas.Decision:
+        return self._send(schemas.Decision, "PUT", _query_path(name), sql=sql, **_override(override_energy))
 
     def drop(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "DELETE", _query_path(name))
@@ -73,8 +73,9 @@ class Client:
     def pause(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "POST", f"{_query_path(name)}/pause")
 
-    def resume(self, name: str) -> schemas.Decision:
-        return self._send(schemas.Decision, "POST", f"{_query_path(name)}/resume")
+    def resume(self, name: str, override_energy: bool = False) -> schemas.Decision:
+        path = f"{_query_path(name)}/resume"
+        return self._send(schemas.Decision, "POST", path, **_override(override_energy))
 
     def preview(self, sql: str) -> schemas.Explanation:
         return self._send(schemas.Explanation, "POST", "/preview", sql=sql)
@@ -158,6 +159,11 @@ class Client:
         parameters: dict[str, Any] = {"query": query, "after": after}
         with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
             yield from _checked(response).iter_lines()
+
+
+def _override(is_asked: bool) -> dict[str, bool]:
+    """So that the audit log mentions an override only where one was asked for."""
+    return {"override_energy": True} if is_asked else {}
 
 
 def _query_path(name: str) -> str:

@@ -29,7 +29,8 @@ def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
 
 def file_name(report: Report, extension: Format) -> str:
     window = f"{report.window_start_ms // 1000}s-{report.window_end_ms // 1000}s"
-    return f"{report.query}-{window}-r{report.revision}-{report.status}.{extension}"
+    blind = f"-{len(report.no_reading)}-without-readings" if report.no_reading else ""
+    return f"{report.query}-{window}-r{report.revision}{blind}-{report.status}.{extension}"
 
 
 def _plain(value: Any) -> Value:
@@ -51,7 +52,7 @@ def _parquet(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
 
 
 def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
-    """A feature for each row, at the nodes that it names; and one for each missing node."""
+    """A feature for each row, at the nodes that it names; and one for each node that gave nothing."""
     units = "degrees" if results.origin else "metres"
     head = {"type": "FeatureCollection", "units": units, "report": report.model_dump(mode="json")}
     yield f'{json.dumps(head)[:-1]}, "features": ['.encode()
@@ -72,6 +73,7 @@ def _features(results: Results, report: Report, table: pa.Table) -> Iterator[lis
         }
 
     yield [feature([m.node], {"missing_node": m.node, "cause": m.cause}) for m in report.missing]
+    yield [feature([node], {"no_reading_node": node}) for node in report.no_reading]
     node_columns = results.node_columns(report.query_id)
     for batch in table.to_batches(BATCH_ROWS):
         rows = (dict(zip(table.column_names, row, strict=True)) for row in plain_rows(batch))

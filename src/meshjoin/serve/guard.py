@@ -3,6 +3,7 @@
 Tokens travel only in the Authorization header, never in a cookie, so another site cannot make a
 browser act for its user. An operator's request is in the audit log before it is carried out, so a
 crash can leave a change that was asked for and not made, but never one that was made unrecorded.
+An endpoint may add to the record of its answer, by setting `request.state.audited`.
 """
 
 import json
@@ -58,9 +59,10 @@ class Guard:
             role == Role.OPERATOR and request.method not in READING_METHODS and scope["path"] != PREVIEW_PATH
         )
         if changes:
-            await run_in_threadpool(
-                self._audit.record, "asked", **facts, body=(body or b"").decode(errors="replace")
-            )
+            text = (body or b"").decode(errors="replace")
+            if not await run_in_threadpool(self._audit.record, "asked", **facts, body=text):
+                reason = "the audit log cannot be written. Nothing has changed: try again when there is room"
+                return await problem(507, reason)(scope, receive, send)
 
         async def answer(message: Message) -> None:
             if message["type"] == "http.response.start":
@@ -68,7 +70,8 @@ class Guard:
                 status, took_ms = message["status"], round((time.monotonic() - started_s) * 1000, 1)
                 log("request", **facts, status=status, took_ms=took_ms)
                 if changes:
-                    await run_in_threadpool(self._audit.record, "answered", **facts, status=status)
+                    outcome = {"status": status, **getattr(request.state, "audited", {})}
+                    await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
             await send(message)
 
         if body is None:

@@ -4,6 +4,7 @@ import json
 import logging
 import os
 import threading
+from contextlib import suppress
 from datetime import UTC, datetime
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
@@ -36,10 +37,16 @@ class Audit:
         self._path = run_folder / AUDIT_NAME
         self._lock = threading.Lock()
 
-    def record(self, event: str, **fields: object) -> None:
-        with self._lock, self._path.open("a") as file:
-            print(_line(event=event, **fields), file=file, flush=True)
-            os.fsync(file.fileno())
+    def record(self, event: str, **fields: object) -> bool:
+        """False if there was no room, and then no part of the line is left."""
+        line = f"{_line(event=event, **fields)}\n".encode()
+        with self._lock, suppress(OSError), self._path.open("ab", buffering=0) as file:
+            size_bytes = file.tell()
+            if file.write(line) == len(line):
+                os.fsync(file.fileno())
+                return True
+            file.truncate(size_bytes)
+        return False
 
 
 class _JsonLines(logging.Formatter):

@@ -17,6 +17,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.mqtt import Publisher
 
 NODE_STATES = ("dormant", "quiet", "sending", "joining", "doubted", "unreachable")
+SENSOR_STATES = ("ok", "no readings", "unknown")
 
 
 class Metrics(Collector):
@@ -50,6 +51,10 @@ class Metrics(Collector):
             "incomplete_windows", "Windows that are waiting for a source.", status.incomplete_windows
         )
         yield _family(GaugeMetricFamily, "nodes", "Nodes, as the base sees them.", ["state"], states)
+        sensors = dict.fromkeys(SENSOR_STATES, 0) | Counter(
+            node.sensor for node in status.nodes if node.sensor
+        )
+        yield _family(GaugeMetricFamily, "sensors", "Sensors, as the base sees them.", ["health"], sensors)
         yield CounterMetricFamily(
             "meshjoin_rejected_frames",
             "Forged, repeated or broken frames at the base.",
@@ -74,6 +79,11 @@ class Metrics(Collector):
                 "window_missing_nodes",
                 "Nodes that the newest window lacks.",
                 lambda report: len(report.missing),
+            ),
+            (
+                "window_no_reading_nodes",
+                "Sources that took no reading in the newest window.",
+                lambda report: len(report.no_reading),
             ),
             (
                 "window_end_seconds",

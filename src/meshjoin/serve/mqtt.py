@@ -7,6 +7,7 @@ a crash of the base can repeat a few reports, which their ids give away, but can
 
 import logging
 import threading
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -67,8 +68,9 @@ class Publisher:
 
     def _advance(self, number: int) -> None:
         draft = self._cursor.with_suffix(".new")
-        draft.write_text(str(number))
-        draft.replace(self._cursor)
+        with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
+            draft.write_text(str(number))
+            draft.replace(self._cursor)
         self.acknowledged = number
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:

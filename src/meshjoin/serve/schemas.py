@@ -24,7 +24,7 @@ NodeId = Annotated[  # JSON does not tell 7.0 from 7
 Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
 Seconds = Annotated[float, Field(ge=1, le=1e7)]
 FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
-QueryState = Literal["running", "paused", "dropped", "refused"]
+QueryState = Literal["running", "paused", "suspended", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
 Value = int | float | str
@@ -89,6 +89,8 @@ class Node(BaseModel):
     parent: int | None
     state: str = Field(description="dormant, quiet, sending, joining (at a site), doubted or unreachable.")
     heard_ms: int | None
+    sensor: Literal["ok", "no readings", "unknown"] | None = Field(description="Null for a relay.")
+    last_reading_ms: int | None = Field(description="The newest that the base knows it to have taken.")
     radio_mw: float
     battery_j: float
     days_left: Days
@@ -102,6 +104,11 @@ class Delay(BaseModel):
     max_ms: int
 
 
+class Notice(BaseModel):
+    at_ms: int
+    text: str
+
+
 class Status(BaseModel):
     """The mesh as the base knows it, which is only what has come over the air."""
 
@@ -112,6 +119,7 @@ class Status(BaseModel):
     days_left: Days
     weakest_node: int
     warnings: list[str]
+    notices: list[Notice] = Field(description="What the store has lost, or may have. The newest is last.")
     windows: int
     complete_at_first: int
     incomplete_windows: int = Field(description="Those that are still waiting for a source.")
@@ -131,7 +139,7 @@ class Report(BaseModel):
     report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
     follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
     query: str
-    query_id: int = Field(description="Changes when the query is replaced or resumed.")
+    query_id: int = Field(description="Changes when the query is replaced or resumed. Never used again.")
     window_start_ms: int
     window_end_ms: int
     reported_at_ms: int
@@ -141,6 +149,10 @@ class Report(BaseModel):
     revision: int
     status: Literal["complete", "incomplete"]
     missing: list[Missing]
+    excluded: list[int] = Field(description="The missing nodes whose readings a summary leaves out.")
+    no_reading: list[int] = Field(
+        description="Sources that are known to have taken no reading. They hide no row, but saw nothing."
+    )
     rows: int = Field(description="How many rows this revision adds.")
     total_rows: int = Field(description="How many the window has so far.")
 
@@ -166,11 +178,23 @@ class Sql(_Request):
     sql: str = Field(min_length=1, max_length=LONGEST_SQL, description="One CREATE QUERY statement.")
 
 
+class Override(_Request):
+    override_energy: bool = Field(
+        False, description="Admit it even if a battery would not last the season. That goes on the record."
+    )
+
+
+class Submission(Sql, Override):
+    pass
+
+
 class Decision(BaseModel):
     query: str
     admitted: bool
     reason: str | None = Field(description="Why it was refused.")
     warning: str | None
+    overridden: str | None = Field(default=None, description="The refusal that an operator overrode.")
+    can_override: bool = Field(default=False, description="It was refused for energy alone.")
 
 
 class Query(BaseModel):
@@ -180,6 +204,8 @@ class Query(BaseModel):
     state: QueryState
     reason: str | None
     warning: str | None
+    suspended: str | None = Field(description="Why the base stopped it.")
+    overridden: str | None = Field(description="The refusal that an operator overrode.")
     submitted_ms: int
     dropped_ms: int | None
     size_ms: int | None

@@ -5,6 +5,7 @@ Nothing here knows of the mesh or its plan. What a query would cost comes in as 
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery, decision_on
+from meshjoin.base.catalog.orders import Orders
 from meshjoin.base.catalog.queries import INSTALL_MS, Catalog, Entry
 
 __all__ = [
@@ -16,6 +17,7 @@ __all__ = [
     "Entry",
     "NoSuchQuery",
     "Objection",
+    "Orders",
     "decide",
     "decision_on",
 ]

@@ -107,7 +107,7 @@ class Case:
 class TimedBase(Base):
     admit_s = first_plan_s = replan_s = 0.0
 
-    def submit(self, *args: Any, **kwargs: Any) -> Decision:
+    def submit(self, *args: Any, **kwargs: Any) -> Decision | None:
         began_s = time.process_time()
         decision = super().submit(*args, **kwargs)
         self.admit_s = time.process_time() - began_s

@@ -119,7 +119,7 @@ def refusals(case: Case) -> list[str]:
         base = Base(scenario.deployment, bytes(16), Path(scratch, "base.sqlite"), "auto", 0, 0, durable=False)
         decisions = [base.submit(0, query.sql) for query in scenario.queries]
         base.close()
-    return [decision.reason for decision in decisions if decision.reason]
+    return [decision.reason for decision in decisions if decision and decision.reason]
 
 
 def _with_hardware(case: Case, **changes: float) -> Case:

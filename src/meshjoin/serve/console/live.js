@@ -4,7 +4,7 @@
 import { get, reportsAfter } from "./api.js";
 import { followSelection } from "./selection.js";
 import { state, update } from "./state.js";
-import { KEPT_WINDOWS, remember } from "./windows.js";
+import { KEPT_WINDOWS, forgetBetween, remember } from "./windows.js";
 
 const POLL_MS = 1_000;
 const PATIENCE_MS = 15_000; // a frozen base accepts a connection and then says nothing
@@ -45,6 +45,7 @@ async function keepStreaming(after) {
   for (;;) {
     try {
       for await (const report of reportsAfter(after)) {
+        if (report.follows < after) forgetBetween(report.follows, report.report);
         remember(report);
         after = report.report;
         update();

@@ -25,6 +25,7 @@ export const state = {
   editor: null, // { sql, replacing, explanation, busy }
   hovered: null, // a node's id
   picked: null,
+  dismissed: new Set(), // the texts of notices
   problem: null, // why the last action failed
 };
 
@@ -52,6 +53,8 @@ export function updateMap(changes = {}) {
 export const isOperator = () => state.role === "operator";
 export const selectedQuery = () => state.queries.find((query) => query.name === state.selected);
 export const runningQueries = () => state.queries.filter((query) => query.state === "running");
+export const deadSensors = () =>
+  state.status.nodes.filter(({ sensor }) => sensor === "no readings").map(({ node }) => node);
 
 // Does something on the operator's behalf. If it fails, the banner says why.
 export async function attempt(action) {

@@ -1,7 +1,7 @@
 // Each query's recent windows, and the one place that decides what may be said of a result.
 //
-// Only a complete window with no rows is ever called "no matches". Anything less sure is
-// "incomplete" or "no data", in other words and other colours.
+// Only a complete window with no rows, in which every source took readings, is ever called "no matches".
+// Anything less sure is "incomplete", "no reading" or "no data", in other words and other colours.
 
 import { count } from "./format.js";
 import { state } from "./state.js";
@@ -17,10 +17,16 @@ export function remember(report, isNewest = false) {
   if (!byQuery.has(report.query)) byQuery.set(report.query, new Map());
   const windows = byQuery.get(report.query);
   const known = windows.get(keyOf(report));
-  if (known ? report.revision > known.revision : report.revision === 0 || isNewest) {
+  if (known ? report.report > known.report : report.revision === 0 || isNewest) {
     windows.set(keyOf(report), report);
   }
   if (windows.size > KEPT_WINDOWS) windows.delete(keyOf(windowsOf(report.query)[0]));
+}
+
+// The base has lost these reports with its store, and may report their windows afresh.
+export function forgetBetween(after, before) {
+  for (const windows of byQuery.values())
+    for (const [key, { report }] of windows) if (after < report && report < before) windows.delete(key);
 }
 
 // The last word on each, oldest first.
@@ -33,9 +39,12 @@ export function verdictOf(report) {
     const rows = report.total_rows ? `at least ${count(report.total_rows, "row")}` : "matches unknown";
     return { kind: "incomplete", text: `Incomplete · ${rows}` };
   }
-  return report.total_rows
-    ? { kind: "matches", text: count(report.total_rows, "row") }
-    : { kind: "clear", text: "No matches" };
+  const blind = report.no_reading.length && `No reading from ${count(report.no_reading.length, "source")}`;
+  if (report.total_rows) {
+    const rows = count(report.total_rows, "row");
+    return { kind: "matches", text: blind ? `${rows} · ${blind.toLowerCase()}` : rows };
+  }
+  return blind ? { kind: "blind", text: blind } : { kind: "clear", text: "No matches" };
 }
 
 // What is known of a query now, which is nothing unless its newest window is recent.

@@ -2,18 +2,19 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, HTTPException, Path
+from fastapi import APIRouter, Depends, HTTPException, Path, Request
 
 from meshjoin.base import catalog
 from meshjoin.query.statements import NAME, statement_name
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
-from meshjoin.serve.schemas import Decision, Explanation, Query, Sql
+from meshjoin.serve.schemas import Decision, Explanation, Override, Query, Sql, Submission
 
 router = APIRouter(tags=["queries"])
 
 REFUSED = problems(http_409="Refused, and nothing has changed. The reason names the budget or the mistake.")
 UNKNOWN = problems(http_404="No query has this name.")
 WRONG_STATE = UNKNOWN | problems(http_409="The query is not in a state that allows this.")
+HOW_TO_OVERRIDE = ". An operator can override this: `override_energy` in the API, or --override-energy"
 
 
 def _named(backend: Served, name: Annotated[str, Path(pattern=f"^{NAME.pattern}$")]) -> Query:
@@ -32,9 +33,11 @@ def list_queries(backend: Served) -> list[Query]:
 
 
 @router.post("/queries", status_code=201, dependencies=[OPERATOR], responses=REFUSED)
-def submit_query(backend: Served, body: Sql) -> Decision:
+def submit_query(request: Request, backend: Served, body: Submission) -> Decision:
     """Safe to repeat: submitting the text of a running query changes nothing."""
-    return _admitted(backend.change(lambda base, now_ms: base.desk.submit(now_ms, body.sql)))
+    sql, override = body.sql, body.override_energy
+    decision = backend.change(lambda base, now_ms: base.desk.submit(now_ms, sql, override_energy=override))
+    return _admitted(request, decision)
 
 
 @router.post("/preview", dependencies=[OPERATOR])
@@ -54,22 +57,23 @@ def explain_query(backend: Served, query: Named) -> Explanation:
 
     It may be a little old: readers together get only a small share of the base's time.
     """
-    _require(query, "running", "paused", "dropped")
+    _require(query, "running", "paused", "suspended", "dropped")
     return backend.explain(query)
 
 
 @router.put("/queries/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
-def replace_query(backend: Served, query: Named, body: Sql) -> Decision:
+def replace_query(request: Request, backend: Served, query: Named, body: Submission) -> Decision:
     """The old text runs until the first window of the new one, and for good if that is refused."""
     if (statement_name(body.sql) or "").lower() != query.name.lower():
         raise HTTPException(409, f"the new text must begin CREATE QUERY {query.name}")
-    return _admitted(backend.change(lambda base, now_ms: base.desk.submit(now_ms, body.sql, replace=True)))
+    decision = backend.change(lambda base, now_ms: base.desk.replace(now_ms, body.sql, body.override_energy))
+    return _admitted(request, decision)
 
 
 @router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE)
 def drop_query(backend: Served, query: Named) -> Query:
     """Windows that have already ended are still reported and revised."""
-    _require(query, "running", "paused", "dropped")
+    _require(query, "running", "paused", "suspended", "dropped")
     backend.change(lambda base, now_ms: base.desk.drop(now_ms, query.name))
     return _named(backend, query.name)
 
@@ -77,16 +81,19 @@ def drop_query(backend: Served, query: Named) -> Query:
 @router.post("/queries/{name}/pause", dependencies=[OPERATOR], responses=WRONG_STATE)
 def pause_query(backend: Served, query: Named) -> Query:
     """A paused query costs no energy, and the windows that it misses are never reported."""
-    _require(query, "running", "paused")
+    _require(query, "running", "paused", "suspended")
     backend.change(lambda base, now_ms: base.desk.pause(now_ms, query.name))
     return _named(backend, query.name)
 
 
 @router.post("/queries/{name}/resume", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
-def resume_query(backend: Served, query: Named) -> Decision:
-    """It freed its budget when it was paused, so it is admitted anew and may be refused."""
-    _require(query, "running", "paused")
-    return _admitted(backend.change(lambda base, now_ms: base.desk.resume(now_ms, query.name)))
+def resume_query(request: Request, backend: Served, query: Named, body: Override | None = None) -> Decision:
+    """It freed its budget when it was paused or suspended, so it is admitted anew and may be refused."""
+    _require(query, "running", "paused", "suspended")
+    override = body is not None and body.override_energy
+    return _admitted(
+        request, backend.change(lambda base, now_ms: base.desk.resume(now_ms, query.name, override))
+    )
 
 
 def _require(query: Query, *states: str) -> None:
@@ -94,7 +101,9 @@ def _require(query: Query, *states: str) -> None:
         raise HTTPException(409, f"{query.name} was {query.state}")
 
 
-def _admitted(decision: catalog.Decision) -> Decision:
+def _admitted(request: Request, decision: catalog.Decision) -> Decision:
     if not decision.admitted:
-        raise HTTPException(409, decision.reason)
+        raise HTTPException(409, f"{decision.reason}{HOW_TO_OVERRIDE if decision.can_override else ''}")
+    if decision.overridden:
+        request.state.audited = {"query": decision.query, "overridden": decision.overridden}
     return Decision(**decision._asdict())

@@ -2,7 +2,7 @@
 
 A stream is only a cursor into the base's store. The server keeps no queue for a client, so a slow one
 costs nothing, and one that comes back with its last id gets exactly what followed, whatever has
-restarted in between.
+restarted in between. If that id was lost with the store, it gets all that has been published since.
 """
 
 import asyncio

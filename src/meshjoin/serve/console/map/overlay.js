@@ -10,7 +10,7 @@ import { daysRange } from "./scene.js";
 import { view } from "./view.js";
 
 const LAYERS = { matches: "Matches", activity: "Activity", battery: "Battery" };
-const CARD_PX = [230, 170];
+const CARD_PX = [230, 205];
 
 export function overlay(scene) {
   const toggle = (label, key) =>
@@ -97,6 +97,8 @@ function card(station, scene) {
     State: node?.state,
     Matches: matches && count(matches, "query", "queries"),
     Heard: node && (node.heard_ms === null ? "never" : clock(node.heard_ms)),
+    Sensor: node?.sensor,
+    Reading: node?.last_reading_ms && clock(node.last_reading_ms),
     Battery: node && `${percent(node.battery_j / station.battery_j)}, ${days(node.days_left)} days`,
     Radio: node && `${node.radio_mw.toFixed(3)} mW`,
   };

@@ -1,7 +1,7 @@
 // Decides what the map shows, from the state alone. Painting it is another module's business.
 
 import { clock, span } from "../format.js";
-import { runningQueries, state } from "../state.js";
+import { deadSensors, runningQueries, state } from "../state.js";
 import { presentOf } from "../windows.js";
 import { COLOURS, NODE_STATES, heatColour } from "./palette.js";
 
@@ -36,7 +36,7 @@ function chooseSubject() {
     .filter((node) => status.commissioned && node.state === "unreachable")
     .map(({ node }) => node);
   const planned = (title, plan) => ({ title, plan, cells: plan?.cells ?? [], missing: new Set(unreachable) });
-  const nodesOf = (report) => report.missing.map(({ node }) => node);
+  const nodesOf = (report) => [...report.missing.map(({ node }) => node), ...report.no_reading];
   if (editor) return planned("Plan of the query being written", editor.explanation?.plan);
   if (selected && state.tab === "plan") return planned(`Plan of ${selected}`, explanation?.plan);
   if (selected && !opened) return { title: `${selected} · no data` };
@@ -51,7 +51,11 @@ function chooseSubject() {
   return {
     title: `All queries · as the base knew it at ${clock(status.now_ms)}`,
     matches: matchesByNode(),
-    missing: new Set([...unreachable, ...currentQueries().flatMap((q) => nodesOf(presentOf(q).report))]),
+    missing: new Set([
+      ...unreachable,
+      ...deadSensors(),
+      ...currentQueries().flatMap((query) => nodesOf(presentOf(query).report)),
+    ]),
     cells: status.cells,
   };
 }

@@ -1,5 +1,5 @@
 // Writes a query. Whenever the typing stops, the base says what it would do with the text, and only
-// text that it would admit can be submitted.
+// text that it would admit can be submitted. A refusal for energy alone can be overridden, by its own button.
 
 import { send } from "../api.js";
 import { h } from "../dom.js";
@@ -31,12 +31,15 @@ async function preview(editor, sql) {
   if (editor.sql === sql) editor.explanation = explanation;
 }
 
-async function submit(editor) {
+export const confirmOverride = (reason) =>
+  confirm(`${reason}.\n\nAdmit it all the same? The override goes on the record.`);
+
+async function submit(editor, override_energy = false) {
   const { sql, replacing } = editor;
   editor.busy = true;
   const answer = replacing
-    ? send("PUT", `/queries/${replacing}`, { sql })
-    : send("POST", "/queries", { sql });
+    ? send("PUT", `/queries/${replacing}`, { sql, override_energy })
+    : send("POST", "/queries", { sql, override_energy });
   const { query } = await answer.finally(() => (editor.busy = false));
   await refresh();
   select(query);
@@ -78,15 +81,26 @@ export function editorPanel(editor) {
       explanation
         ? (objection ?? consent(explanation))
         : editor.sql.trim() && h("p.faint", "Asking the planner…"),
+      explanation?.can_override && !nameProblem(explanation, replacing) && overrideButton(editor),
       explanation?.plan && planView(explanation.plan),
     ),
   );
 }
 
-function objectionTo({ query, admitted, reason, error }, replacing) {
-  const isSame = (name) => name.toLowerCase() === query.toLowerCase();
+function overrideButton(editor) {
+  const onclick = () => confirmOverride(editor.explanation.reason) && attempt(() => submit(editor, true));
+  return h(".row", h("button.danger", { disabled: editor.busy, onclick }, "Override the energy budget"));
+}
+
+function objectionTo(explanation, replacing) {
+  const { admitted, reason, error } = explanation;
   if (error) return notice("problem", h("b", `Line ${error.line}, column ${error.column}`), error.problem);
   if (!admitted) return notice("problem", h("b", "It would be refused"), reason);
+  return nameProblem(explanation, replacing);
+}
+
+function nameProblem({ query }, replacing) {
+  const isSame = (name) => name.toLowerCase() === query.toLowerCase();
   if (replacing && !isSame(replacing))
     return notice("problem", h("b", "The name must stay"), `Call it ${replacing}.`);
   if (!replacing && state.queries.some((other) => other.state === "running" && isSame(other.name))) {

@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { clock, count, nodeName, number } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
-import { runningQueries, state, update } from "../state.js";
+import { deadSensors, runningQueries, state, update } from "../state.js";
 import { presentOf } from "../windows.js";
 
 const tile = (label, kind, value, detail) =>
@@ -36,7 +36,20 @@ export function banner() {
     state.problem &&
       h(".alarm", state.problem, h("button", { onclick: () => update({ problem: null }) }, "Dismiss")),
     state.status.warnings.map((warning) => h(".warning", warning)),
+    state.queries
+      .filter((query) => query.state === "suspended")
+      .map(({ name, suspended }) => h(".warning", `${name} is suspended: ${suspended}`)),
+    unreadNotices(),
   ];
+}
+
+// All of them stay in the health panel.
+function unreadNotices() {
+  const dismiss = (text) => () => update({ dismissed: new Set([...state.dismissed, text]) });
+  return state.status.notices
+    .filter(({ text }) => !state.dismissed.has(text))
+    .slice(-1)
+    .map(({ text }) => h(".warning", text, h("button", { onclick: dismiss(text) }, "Dismiss")));
 }
 
 function phase() {
@@ -80,6 +93,8 @@ function pictureTile(present) {
       `${count(missing.size, "node")} missing from ${count(lacking, "query", "queries")}`,
     );
   }
+  const blind = new Set([...present.flatMap(({ report }) => report?.no_reading ?? []), ...deadSensors()]);
+  if (blind.size) return tile("Picture", "blind", "Blind spots", `no reading from ${count(blind.size, "sensor")}`);
   if (!present.length) return tile("Picture", "nodata", "No data", "no query is running");
   if (silent) {
     const value = silent < present.length ? "Partly no data" : "No data";

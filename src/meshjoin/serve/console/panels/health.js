@@ -1,9 +1,9 @@
-// The health of the mesh: batteries, silent nodes, delay and memory.
+// The health of the mesh: batteries, silent nodes, sensors, delay and memory.
 
 import { h } from "../dom.js";
 import { clock, count, days, number, percent, seconds } from "../format.js";
 import { NODE_STATES } from "../map/palette.js";
-import { state } from "../state.js";
+import { deadSensors, state } from "../state.js";
 import { bar, figure, nodeChip, section, table } from "./parts.js";
 
 const HOTTEST_SHOWN = 6;
@@ -14,7 +14,7 @@ export function healthPanel() {
     ".panel",
     { "data-key": "health" },
     h(".heading", h("h2", "Mesh health"), h("span.faint", `strategy ${state.status.strategy}`)),
-    h(".body", delivery(), silent(), activity(), hottest(), memory()),
+    h(".body", delivery(), silent(), sensors(), activity(), hottest(), notices(), memory()),
   );
 }
 
@@ -58,6 +58,25 @@ function silent() {
     ? "None: every node that was due to speak has done so."
     : "The mesh is still surveying its links.";
   return section("Silent nodes", commissioned && groups.length ? groups : h("p.faint", none));
+}
+
+function sensors() {
+  const total = (health) => number(state.status.nodes.filter(({ sensor }) => sensor === health).length);
+  return section(
+    "Sensors",
+    h("p.faint", `${total("ok")} ok, ${total("unknown")} unknown, ${total("no readings")} taking no readings`),
+    h(
+      ".chips",
+      deadSensors()
+        .slice(0, SILENT_SHOWN)
+        .map((node) => nodeChip(node, "incomplete")),
+    ),
+  );
+}
+
+function notices() {
+  const lines = state.status.notices.map(({ text }) => h("p.faint", text)).reverse();
+  return lines.length > 0 && section("What the store may have lost", lines);
 }
 
 function activity() {

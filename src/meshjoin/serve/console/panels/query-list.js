@@ -9,7 +9,7 @@ import { openEditor } from "./editor.js";
 import { operatorButton, timeline } from "./parts.js";
 
 const WINDOWS_SHOWN = 30;
-const STATES = ["running", "paused", "dropped", "refused"];
+const STATES = ["suspended", "running", "paused", "dropped", "refused"];
 
 export function queryList() {
   const queries = state.queries.toSorted((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state));
@@ -26,6 +26,7 @@ export function queryList() {
         ["clear", "no matches"],
         ["matches", "matches"],
         ["incomplete", "incomplete"],
+        ["blind", "no reading"],
         ["clear.revised", "revised"],
         ["nodata", "no data"],
       ].map(([kind, label]) => h("span", h(`i.window.${kind}`), label)),
@@ -36,13 +37,14 @@ export function queryList() {
 function entry(query) {
   const { kind, text, report } = presentOf(query);
   const partial = report?.total_rows ? `≥ ${number(report.total_rows)} · incomplete` : "Incomplete";
+  const short = { incomplete: partial, blind: "No reading" }[kind] ?? text;
   const isSelected = query.name === state.selected;
   const onclick = () => select(isSelected ? null : query.name);
   return h(
     "button.query",
     { "data-key": query.name, "aria-pressed": isSelected, onclick },
     h("span.name", { title: query.name }, query.name),
-    h(`span.verdict.${kind}`, { title: text }, kind === "incomplete" ? partial : text),
+    h(`span.verdict.${kind}`, { title: text }, short),
     h(".timeline", timeline(windowsOf(query.name).slice(-WINDOWS_SHOWN))),
   );
 }

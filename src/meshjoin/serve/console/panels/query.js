@@ -7,7 +7,7 @@ import { refresh } from "../live.js";
 import { pin, select, showTab } from "../selection.js";
 import { attempt, state } from "../state.js";
 import { presentOf, windowsOf } from "../windows.js";
-import { openEditor } from "./editor.js";
+import { confirmOverride, openEditor } from "./editor.js";
 import { choices, notice, operatorButton, timeline } from "./parts.js";
 import { planView } from "./plan.js";
 import { windowView } from "./window.js";
@@ -31,6 +31,8 @@ export function queryPanel(query) {
         ? [notice("problem", h("b", "Refused"), query.reason), sqlView(query), h(".row", controls(query))]
         : [
             h(".row.spread", choices(TABS, state.tab, showTab), h(".row", controls(query))),
+            query.state === "suspended" && notice("problem", h("b", "Suspended by the base"), query.suspended),
+            query.overridden && notice("incomplete", h("b", "An operator overrode its refusal"), query.overridden),
             { windows: windowsView, plan: runningPlanView, sql: sqlView }[state.tab](query),
           ],
     ),
@@ -46,10 +48,18 @@ function controls(query) {
   return [
     query.state === "running"
       ? operatorButton("", "Pause", change("POST", "/pause"))
-      : operatorButton("", "Resume", change("POST", "/resume")),
+      : operatorButton("", "Resume", () => attempt(() => resume(query))),
     operatorButton("", "Replace", () => openEditor(query.sql, query.name)),
     operatorButton(".danger", "Drop", drop),
   ];
+}
+
+// It is admitted anew. If only energy stands in the way, the operator is asked whether to override that.
+async function resume({ name, sql }) {
+  const { can_override, reason } = await send("POST", "/preview", { sql });
+  const override_energy = can_override && confirmOverride(reason);
+  await send("POST", `/queries/${name}/resume`, { override_energy });
+  await refresh();
 }
 
 function windowsView(query) {
@@ -81,7 +91,7 @@ function windowsView(query) {
 function runningPlanView(query) {
   if (!state.explanation) return h("p.faint", "Asking the planner…");
   return [
-    query.warning && notice("incomplete", h("b", "Warning"), query.warning),
+    query.warning && !query.overridden && notice("incomplete", h("b", "Warning"), query.warning),
     planView(state.explanation.plan),
   ];
 }

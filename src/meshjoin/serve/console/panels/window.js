@@ -21,6 +21,7 @@ export function windowView({ report, page, offset, revisions }) {
     { role: "region", "aria-label": "Window" },
     verdict(report),
     report.missing.length > 0 && section("Missing nodes", missing(report)),
+    report.no_reading.length > 0 && section("Sources that took no reading", blind(report)),
     section(
       "Reports",
       table(["revision", "at", "delay", "status", "rows added"], revisions.map(revisionRow)),
@@ -31,10 +32,13 @@ export function windowView({ report, page, offset, revisions }) {
 
 function verdict(report) {
   const { kind, text } = verdictOf(report);
+  const accounted = report.no_reading.length
+    ? "Nothing is known of the places where no reading was taken."
+    : "Every source is accounted for.";
   const [title, meaning] =
     kind === "incomplete"
       ? [text, `${count(report.missing.length, "node")} missing: there may be matches that are not shown.`]
-      : [`Complete · ${text.toLowerCase()}`, "Every source is accounted for."];
+      : [kind === "blind" ? text : `Complete · ${text.toLowerCase()}`, accounted];
   return notice(kind, h("b", title), `${span(report)}. ${meaning}`);
 }
 
@@ -48,10 +52,22 @@ function missing(report) {
   ]);
 }
 
+function blind(report) {
+  return [
+    h("p.faint", "Their radios work, but their sensors gave nothing in this window."),
+    h(
+      ".chips",
+      report.no_reading.map((node) => nodeChip(node, "incomplete")),
+    ),
+  ];
+}
+
 function revisionRow(report) {
   const status = report.missing.length
     ? h("span.verdict.incomplete", `${number(report.missing.length)} missing`)
-    : h("span.verdict.clear", "complete");
+    : report.no_reading.length
+      ? h("span.verdict.blind", `${number(report.no_reading.length)} without a reading`)
+      : h("span.verdict.clear", "complete");
   const delay = seconds(report.reported_at_ms - report.window_end_ms);
   return [report.revision || "first", clock(report.reported_at_ms), delay, status, number(report.rows)];
 }

@@ -1,0 +1,9 @@
+"""What the store raises. They stand apart so that the command line can name them without loading it."""
+
+
+class StoreError(Exception):
+    """The store cannot be written, most often because its disk is full. Nothing has changed."""
+
+
+class UnreadableStore(Exception):
+    """The file is not a store of this version."""

@@ -1,0 +1,37 @@
+"""A source whose sensor has stopped hides no row, so it is not missing. But it has not seen dry weather."""
+
+import pyarrow.parquet as pq
+
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
+
+GAUGE, PROBE, STOPPED = 2, 3, 4
+
+
+def sensors(mesh):
+    nodes = mesh.base.desk.status(mesh.simulation.now_ms)["nodes"]
+    return {node["node"]: (node["sensor"], node["last_reading_ms"]) for node in nodes}
+
+
+def test_a_source_that_took_no_reading_is_listed_beside_the_missing_and_its_sensor_is_called_dead():
+    mesh = columns_of("base", "relay", "rain soil soil").not_sampling(STOPPED, 330, 510)
+    mesh.running(FLASH_FLOOD, strategy="ship-all").measure(**STORM)
+    during = sensors(mesh.run_to(500))
+    assert (during[1], during[GAUGE][0], during[PROBE][0]) == ((None, None), "ok", "ok")
+    assert during[STOPPED][0] == "no readings" and 320_000 <= during[STOPPED][1] < 330_000
+    assert sensors(mesh.run_to(600))[STOPPED][0] == "ok"
+
+    mesh.keeps_every_promise()
+    reports = pq.read_table(mesh.folder / "reports.parquet").to_pylist()
+    said = {r["window_start"] // 1000: (r["status"], r["rows"], r["no_reading"]) for r in reports}
+    assert said == {
+        start_s: ("complete", 9, [STOPPED]) if 330 <= start_s < 510 else ("complete", 18, [])
+        for start_s in range(240, 720, 30)
+    }
+
+
+def test_a_source_that_has_not_been_heard_is_not_said_to_have_taken_no_reading():
+    mesh = columns_of("base", "relay", "rain soil soil").running(FLASH_FLOOD, strategy="ship-all")
+    mesh.measure(**STORM)
+    mesh.run_to(300).fault("sleep", STOPPED)
+    assert [(r.missing, r.no_reading) for r in mesh.run_to(480).reports(330)] == [([STOPPED], ())]
+    assert sensors(mesh)[STOPPED][0] != "no readings"

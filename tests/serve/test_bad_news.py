@@ -1,0 +1,176 @@
+"""Whatever has gone wrong at the base shows in the API, on the command line and in the console alike."""
+
+import json
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+from playwright.sync_api import expect
+
+from meshjoin.scenario.model import Trace
+from meshjoin.serve.errors import Refused
+from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit
+from tests.base.disk import Disk, files_limited_to
+from tests.cli.test_scenario import meshjoin
+from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
+from tests.serve.test_console import browsing, press, tile
+
+
+@pytest.fixture
+def command(monkeypatch):
+    def run(mesh, *arguments):
+        monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.operator_token)
+        return meshjoin(*arguments, "--run", mesh.access.url)
+
+    return run
+
+
+def lines_of(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def with_stopped_gauges(scenario):
+    gauges = {station.node for station in scenario.deployment.stations if station.kind == "rain"}
+    stopped = {
+        node: Trace(scenario.readings[node].ts[:6], scenario.readings[node].values[:6]) for node in gauges
+    }
+    return replace(scenario, readings={**scenario.readings, **stopped})
+
+
+def with_a_long_season(scenario, must_last=True):
+    settings = replace(scenario.deployment.settings, season_days=5_000, must_last_season=must_last)
+    return replace(scenario, deployment=replace(scenario.deployment, settings=settings))
+
+
+def test_sensors_that_have_stopped_are_never_shown_as_dry_weather(tmp_path, command):
+    with closing(VirtualMesh(tmp_path, change=with_stopped_gauges, strategy="ship-all")) as mesh:
+        mesh.advance(WARMUP_S + 170)
+        with mesh.client() as client:
+            report, nodes = next(client.watch()), client.status().nodes
+            assert (report.status, report.missing, report.total_rows) == ("complete", [], 0)
+            assert report.no_reading == [node.node for node in nodes if node.sensor == "no readings"] != []
+            features = json.loads(client.download(report.report, "geojson"))["features"]
+            assert [feature["properties"]["no_reading_node"] for feature in features] == report.no_reading
+        sheet = mesh.http("GET", f"/api/v1/reports/{report.report}/download")
+        assert f"{len(report.no_reading)}-without-readings" in sheet.headers["content-disposition"]
+        assert (
+            f'no_reading_nodes{{query="flood"}} {len(report.no_reading)}' in mesh.http("GET", "/metrics").text
+        )
+
+        assert f"NO READING from {report.no_reading[0]}" in command(mesh, "query", "list").stdout
+        status = command(mesh, "status")
+        assert status.returncode == 1 and f"NO READINGS from {report.no_reading[0]}" in status.stdout
+
+        with browsing(mesh) as page:
+            page.goto(mesh.access.console_url)
+            expect(tile(page, "Picture")).to_have_text("Blind spots")
+            expect(tile(page, "Matches")).to_have_text("Unknown")
+            page.locator("button.query").click()
+            expect(page.get_by_role("region", name="Window")).to_contain_text("No reading from")
+            expect(page.locator("#panel .clear")).to_have_count(0)
+            expect(page.get_by_text("Every source is accounted for")).to_have_count(0)
+
+
+def test_a_suspended_query_shows_its_reason_and_can_be_resumed(mesh, client, command):
+    mesh.call(lambda base, now_ms: base.desk.suspend(now_ms, "flood", "it took too long"))
+    mesh.strike_base("crash", for_s=1)
+    assert (client.query("flood").state, client.query("flood").suspended) == ("suspended", "it took too long")
+    assert "suspended  it took too long" in command(mesh, "query", "list").stdout
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        expect(page.locator("#banner")).to_contain_text("flood is suspended: it took too long")
+        page.locator("button.query").click()
+        press(page, "Resume")
+        expect(page.locator("#panel .state")).to_have_text("running")
+    assert client.query("flood").suspended is None
+
+
+def test_an_energy_refusal_can_be_overridden_for_one_query_and_on_the_record(tmp_path, command):
+    with closing(VirtualMesh(tmp_path, change=with_a_long_season)) as mesh, mesh.client() as client:
+        with pytest.raises(Refused, match=r"^energy: node .* can override"):
+            client.submit(flood("by_api"))
+        assert client.submit(flood("by_api"), override_energy=True).overridden.startswith("energy: node")
+        client.pause("by_api")
+        with pytest.raises(Refused):
+            client.resume("by_api")
+        assert client.resume("by_api", override_energy=True).overridden
+
+        two = command(mesh, "query", "add", "--override-energy", f"{flood('one')}; {flood('two')}")
+        assert two.returncode == 2
+        assert "overridden" in command(mesh, "query", "add", "--override-energy", flood("by_command")).stdout
+        assert command(mesh, "explain", "by_command").stdout.startswith("by_command: over its budget")
+
+        with browsing(mesh) as page:
+            page.goto(mesh.access.console_url)
+            press(page, "New query")
+            page.get_by_label("SQL").fill(flood("by_console"))
+            expect(page.get_by_text("It would be refused")).to_be_visible()
+            expect(page.get_by_role("button", name="Submit")).to_be_disabled()
+            page.once("dialog", lambda dialog: dialog.accept())
+            press(page, "Override the energy budget")
+            expect(page.locator("#panel")).to_contain_text("An operator overrode its refusal")
+
+    audited = [line["query"] for line in lines_of(tmp_path / AUDIT_NAME) if line.get("overridden")]
+    assert audited == ["by_api", "by_api", "by_command", "by_console"]
+    decisions = json.loads((tmp_path / "admission.json").read_text())
+    assert {d["query"]: (d["admitted"], bool(d["overridden"])) for d in decisions} == {
+        "flood": (False, False),
+        **dict.fromkeys(audited, (True, True)),
+    }
+
+
+def test_explain_does_not_say_that_a_query_fits_beside_a_warning_that_it_does_not(tmp_path, command):
+    with closing(VirtualMesh(tmp_path, change=lambda scenario: with_a_long_season(scenario, False))) as mesh:
+        explained = command(mesh, "explain", "flood").stdout
+    assert "Warning  energy: node" in explained and "fits its budgets" not in explained
+
+
+@pytest.mark.parametrize("kind", ["wipe", "rollback"])
+def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh, client, command, kind):
+    mesh.advance(1_000)
+    before = list(client.reports())
+    mesh.strike_base(kind, for_s=20)
+    mesh.advance(400)
+    kept = [report for report in client.reports() if report in before]
+    new = list(client.reports(after=before[-1].report))
+    assert len(kept) < len(before) and new and kept + new == list(client.reports())
+    assert next(client.watch(after=before[-1].report)) == new[0]
+    assert new[0].follows == (kept[-1].report if kept else 0)
+    assert (new[0].query_id == before[0].query_id) == (kind == "rollback")
+
+    [notice] = client.status().notices
+    last_write = f"after {kept[-1].reported_at_ms // 1000} s" if kept else "no queries or reports"
+    assert "started at 1,021 s" in notice.text and last_write in notice.text
+    eventually(lambda: notice.text in [line.get("text") for line in lines_of(mesh.folder / LOG_NAME)])
+    assert notice.text in command(mesh, "status").stdout
+    watched = command(mesh, "query", "watch", f"--after={before[-1].report}", "--count=1")
+    assert f"lost its reports after #{new[0].follows}" in watched.stderr
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        expect(page.locator("#banner")).to_contain_text(notice.text)
+
+
+def test_a_change_on_a_full_disk_is_answered_with_507_and_can_be_repeated(tmp_path):
+    with Disk().mounted() as disk, closing(VirtualMesh(tmp_path)) as mesh, mesh.client() as client:
+        disk.fill()
+        answer = mesh.http("POST", "/api/v1/queries", json={"sql": flood("second")})
+        assert answer.status_code == 507 and "Nothing has changed" in answer.json()["reason"]
+        assert "store cannot be written" in client.status().warnings[0]
+        disk.make_room()
+        assert client.submit(flood("second")).admitted
+        mesh.strike_base("crash", for_s=1)
+        assert [query.name for query in client.queries()] == ["flood", "second"]
+
+
+def test_no_change_is_made_that_the_audit_log_has_no_room_for(mesh, client):
+    (mesh.folder / AUDIT_NAME).symlink_to("/dev/full")
+    assert mesh.http("DELETE", "/api/v1/queries/flood").status_code == 507
+    assert client.query("flood").state == "running"
+
+
+def test_the_audit_log_keeps_no_half_of_a_line(tmp_path):
+    audit = Audit(tmp_path)
+    with files_limited_to(100):
+        assert [audit.record(event) for event in ("first", "x" * 100)] == [True, False]
+    assert audit.record("third")
+    assert [line["event"] for line in lines_of(tmp_path / AUDIT_NAME)] == ["first", "third"]
