@@ -1,6 +1,7 @@
 """The simulate and run commands, with the real engine, run as a user runs them."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -8,7 +9,9 @@ import sys
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
+from tests.emulator.meshes import table
 from tests.emulator.processes.test_driver import pid_of, status_of
 
 NODES = 12
@@ -52,3 +55,28 @@ def test_an_interrupted_run_leaves_no_process_and_keeps_what_it_showed(scenario,
     assert all(
         pq.read_table(tmp_path / f"{name}.parquet").num_rows for name in ("reports", "frames", "saved")
     )
+
+
+@pytest.mark.parametrize("stops", [[signal.SIGINT], [signal.SIGKILL, signal.SIGKILL]])
+def test_a_run_that_is_stopped_or_killed_resumes_and_its_whole_record_verifies(scenario, tmp_path, stops):
+    arguments, options, tokens, keys = ["run", scenario, "--out", tmp_path], ["--speed=60"], set(), set()
+    for number in stops:
+        command = [sys.executable, "-m", "meshjoin.cli.main", *arguments, *options]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            next(line for line in process.stdout if "rows:" in line)
+            os.kill(process.pid, signal.SIGSTOP)
+            assert "still going" in meshjoin(*arguments, "--resume", "--host=127.0.0.2").stderr
+            process.send_signal(number)
+            process.send_signal(signal.SIGCONT)
+        tokens.add(Access.load(tmp_path))
+        keys.add((tmp_path / "mesh.key").read_text())
+        options = ["--resume"]
+    advice = meshjoin(*arguments).stderr
+    assert advice.index("--resume") < advice.index("--force")
+    resumed = meshjoin(*arguments, "--resume", "--speed=200")
+    assert resumed.returncode == 0, resumed.stderr
+    assert (tokens, keys) == ({Access.load(tmp_path)}, {(tmp_path / "mesh.key").read_text()})
+    assert len(table(tmp_path / "outages.csv")) == len(stops)
+    verified = meshjoin("verify", scenario, tmp_path)
+    assert verified.returncode == 0, verified.stdout
+    assert "has finished" in meshjoin(*arguments, "--resume").stderr

@@ -4,6 +4,7 @@ Each keeps a diary of the events it was given. The base's store is one table of 
 """
 
 import json
+import multiprocessing
 import sqlite3
 import struct
 import time
@@ -97,6 +98,13 @@ class FragileRelay(Relay):
             raise ValueError("unlucky")
 
 
+class SlowRelay(Relay):
+    def on_sample(self, now_ms, values):
+        super().on_sample(now_ms, values)
+        if now_ms == 22_000:
+            time.sleep(0.5)
+
+
 class Sink:
     rejected_frames = 0
     wake_at_ms = NEVER
@@ -129,6 +137,20 @@ class Sink:
 class SlowSink(Sink):
     def submit(self, now_ms, sql, submitted_ms=None):
         time.sleep(1)
+
+
+class SinkWithPlanner(Sink):
+    """Has a child process, which does nothing but wait for its parent to end."""
+
+    def __init__(self, deployment, key, store_path, *others, **options):
+        super().__init__(deployment, key, store_path, *others, **options)
+        planner = multiprocessing.get_context("spawn").Process(target=plan, args=[store_path.parent])
+        planner.start()
+
+
+def plan(run_folder):
+    (run_folder / f"{multiprocessing.current_process().pid}.planner").touch()
+    multiprocessing.parent_process().join()
 
 
 def operator(handle, name):
@@ -171,6 +193,9 @@ class Archive:
             )
             for _, _, sql, ms in (entry for entry in entries if entry[0] == "submit")
         ]
+
+    def joined_in_mesh(self):
+        return None
 
     def export(self, run_folder):
         (run_folder / "exported").write_text(self.text())

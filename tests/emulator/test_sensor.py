@@ -1,3 +1,5 @@
+import pytest
+
 from meshjoin.emulator.sensor import Sensor
 from tests.emulator.meshes import trace
 
@@ -21,3 +23,10 @@ def test_an_override_changes_only_what_is_still_to_be_measured():
     assert ticks(sensor, 3) == [(10, (99,)), (20, (99,)), (30, (7,))]
     assert sensor.trace.values[:, 0].tolist() == [7, 99, 99, 7]
     assert original.values.max() == 7
+
+
+@pytest.mark.parametrize("times_ms", [[], [3]])
+def test_a_sensor_that_has_stopped_for_good_still_ticks_once_a_period(times_ms):
+    sensor = Sensor(trace(times_ms, 7), period_ms=10)
+    ticks(sensor, len(times_ms))
+    assert ticks(sensor, 1_000) == [(sum(times_ms) + 10 * n, None) for n in range(1, 1_001)]

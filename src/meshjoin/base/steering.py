@@ -193,6 +193,7 @@ class Steering:
         settings, round_ms = self._deployment.settings, round_with_sites(self.mesh, self._queries, 0)
         if (
             self.strategy.is_baseline
+            or self.strategy == Strategy.AT_BASE
             or is_harsh(settings.radio)
             or round_ms < Cadence.of(settings).short_round_ms
         ):

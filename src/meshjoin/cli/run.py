@@ -6,14 +6,16 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Argument, Option
 
+from meshjoin.cli.text import clock
 from meshjoin.planner.strategy import Strategy
-from meshjoin.serve.access import LOOPBACK, Access, reserve_port
+from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
 from meshjoin.serve.broker import Broker
 
 if TYPE_CHECKING:
@@ -35,6 +37,9 @@ Out = Annotated[Path, Option(help="The run folder to write.")]
 StrategyOption = Annotated[Strategy, Option(help="Force a join shape or a baseline.")]
 Seed = Annotated[int | None, Option(help="Seeds the radio's losses.", show_default="the scenario's")]
 Force = Annotated[bool, Option("--force", help="Replace an earlier run in that folder.")]
+Resume = Annotated[
+    bool, Option("--resume", help="Carry on with the run in that folder, which was stopped or killed.")
+]
 Speed = Annotated[
     float | None, Option(min=0.01, help="Times real time.", show_default="what suits this machine")
 ]
@@ -85,8 +90,11 @@ def run(
     speed: Speed = None,
     strategy: StrategyOption = Strategy.AUTO,
     seed: Seed = None,
+    resume: Resume = False,
     force: Force = False,
-    host: Annotated[str, Option(help="Serve the console and the API on this IPv4 address.")] = LOOPBACK,
+    host: Annotated[
+        str | None, Option(help="Serve the console and the API on this IPv4 address.", show_default=LOOPBACK)
+    ] = None,
     port: Annotated[int, Option(min=0, max=65_535, help="On this port.", show_default="any free one")] = 0,
     mqtt: Mqtt = None,
     cluster: Cluster = None,
@@ -97,17 +105,29 @@ def run(
     from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
     from meshjoin.emulator.processes.service import Service
 
-    broker = _broker(mqtt)
-    with reserve_port(host, port) as reserved, _machines(cluster, medium_port) as machines:
+    broker, access = _broker(mqtt), None
+    if resume:
+        if force or cluster:
+            raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
+        speed, strategy, seed = _as_before(out, speed, strategy, seed)
+        if (out / ACCESS_NAME).exists():
+            access = Access.load(out)
+            host, port = host or access.host, port or access.port
+    with reserve_port(host or LOOPBACK, port) as reserved, _machines(cluster, medium_port) as machines:
         loaded = _prepare(scenario, out, force)
-        access = Access.new(*reserved.getsockname())
+        host, port = reserved.getsockname()
+        access = replace(access, host=host, port=port) if access else Access.new(host, port)
         service = Service(
             "meshjoin.serve.service:serve", {"access": access, "origin": loaded.origin, "broker": broker}
         )
         nodes, seed = len(loaded.deployment.stations), loaded.seed if seed is None else seed
-        options = Options(speed or default_speed(nodes), strategy, seed, service, machines=machines)
+        options = Options(
+            speed or default_speed(nodes), strategy, seed, service, machines=machines, resume=resume
+        )
         live = LiveRun(loaded, out, options)
         access.save(out)
+        if resume:
+            print(f"Resuming at {clock(live.world.agenda.now_ms)}. To the mesh, every node has lost power.")
         print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
         print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
         with _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
@@ -115,8 +135,22 @@ def run(
     display.show_summary(summary, live.pace.achieved_speed)
     _own_up(live)
     if summary.ended_ms < loaded.deployment.settings.finish_ms:
+        print(f"Carry on with: meshjoin run {scenario} --out {out} --resume")
         raise typer.Exit(INTERRUPTED)
     raise typer.Exit(1 if live.failures else 0)
+
+
+def _as_before(
+    out: Path, speed: float | None, strategy: Strategy, seed: int | None
+) -> tuple[float, Strategy, int]:
+    """A resumed run may change its speed, but nothing else."""
+    from meshjoin.emulator.run_folder import stopped_run
+
+    before = stopped_run(out)
+    if seed not in (None, before["seed"]) or strategy not in (Strategy.AUTO, before["strategy"]):
+        problem = f"the run began with --seed {before['seed']} and --strategy {before['strategy']}"
+        raise typer.BadParameter(problem, param_hint="--resume")
+    return speed or before["speed"], Strategy(before["strategy"]), before["seed"]
 
 
 @contextmanager

@@ -1,8 +1,8 @@
 """The base as the world sees it: a mote with a disk instead of flash, and an operator who gives it orders.
 
-Orders wait while the base is down. When its store is wiped or rolled back, the operator repeats what it
-has lost. That is found by comparing the store's queries before and after, so it makes no difference
-whether a query came from the scenario or through the API.
+An order is kept until the base has answered it, and before a wipe or a rollback all the orders behind
+the store's queries are taken up again, those that came through the API too. Whenever the base returns, it
+is given the ones that its store does not show.
 """
 
 from collections.abc import Iterator, Sequence
@@ -41,7 +41,8 @@ class BaseMote(Mote):
         self, station: Station, agenda: Agenda, medium: Medium, batteries: Batteries, folder: RunFolder
     ) -> None:
         super().__init__(station, None, agenda, medium, batteries, [])
-        self.waiting: list[Order] = []
+        self.orders: list[Order] = []
+        """Those that the base may not have carried out, or may have lost."""
         self._folder = folder
         self._backups = Backups(folder.store_path)
 
@@ -50,42 +51,45 @@ class BaseMote(Mote):
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)
 
     def order(self, order: Order) -> None:
-        if not self.running:
-            self.waiting.append(order)
-        elif order.sql is None:
-            self.device.call("drop", self._agenda.now_ms, order.name, order.first_tried_ms)
-        else:
-            self.device.call("submit", self._agenda.now_ms, order.sql, order.first_tried_ms)
+        self.orders.append(order)
+        if self.running:
+            self._give(order)
 
     def release(self, kind: str) -> None:
         if kind == "wipe":
-            self.waiting = list(_as_new(self.waiting, self._agenda.now_ms))
+            self.orders = list(_as_new(self.orders, self._agenda.now_ms))
+        if self.orders and not self.running:
+            held = set(_orders_behind(self._folder.archive().queries()))
+            self.orders = [order for order in dict.fromkeys(self.orders) if order not in held]
         super().release(kind)
 
-    def _spoil(self, kind: str) -> None:
-        now_ms, before = self._agenda.now_ms, self._folder.archive().queries()
-        self._backups.update(now_ms)
-        {"wipe": self._backups.wipe, "rollback": self._backups.roll_back}[kind](now_ms)
-        self.waiting[:0] = _lost(before, self._folder.archive().queries())
+    def _spoil(self, kind: str, at_ms: int) -> None:
+        self.orders[:0] = _orders_behind(self._folder.archive().queries())
+        self._folder.write_ahead()
+        self._backups.update(at_ms)
+        {"wipe": self._backups.wipe, "rollback": self._backups.roll_back}[kind](at_ms)
 
     def _catch_up(self) -> None:
-        orders, self.waiting = self.waiting, []
-        for order in orders:
-            self.order(order)
+        for order in self.orders:
+            self._give(order)
         super()._catch_up()
 
+    def _give(self, order: Order) -> None:
+        method, text = ("drop", order.name) if order.sql is None else ("submit", order.sql)
+        self.device.call(method, self._agenda.now_ms, text, order.first_tried_ms)
+
     def _back_up(self) -> None:
-        if self.device.come_to_rest():
+        if not self.powered or self.device.come_to_rest():
             self._backups.update(self._agenda.now_ms)
+            if self.running:
+                self.orders = []
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)
 
 
-def _lost(before: Sequence[Submission], after: Sequence[Submission]) -> Iterator[Order]:
-    dropped_ms = {(query.sql, query.submitted_ms): query.dropped_ms for query in after}
-    for query in before:
-        if (key := (query.sql, query.submitted_ms)) not in dropped_ms:
-            yield Order(query.name, query.sql, query.submitted_ms)
-        if query.dropped_ms is not None and query.dropped_ms != dropped_ms.get(key):
+def _orders_behind(queries: Sequence[Submission]) -> Iterator[Order]:
+    for query in queries:
+        yield Order(query.name, query.sql, query.submitted_ms)
+        if query.dropped_ms is not None:
             yield Order(query.name, None, query.dropped_ms)
 
 

@@ -13,6 +13,9 @@ from meshjoin.emulator.medium import Transceiver
 
 SECONDS_PER_DAY = 86_400
 
+MeterReading = tuple[int, dict[int, float]]
+"""A time, and what each radio had spent by then."""
+
 
 class Account(NamedTuple):
     """One row of energy.csv. `radio_j` and `radio_mw` are for the time after warm-up."""
@@ -32,8 +35,17 @@ class Batteries:
         self._capacity_mj = {s.node: deployment.battery_j(s) * 1000 for s in deployment.stations}
         self._capacity_mj[BASE] = inf
         self._live = [(transceivers[node], mj) for node, mj in self._capacity_mj.items() if node != BASE]
-        self._meter_start: tuple[int, dict[int, float]] = 0, self._spent_mj()
-        self._meter_stop: tuple[int, dict[int, float]] | None = None
+        self._meter_start: MeterReading = 0, self.spent_mj()
+        self._meter_stop: MeterReading | None = None
+
+    @property
+    def meter(self) -> tuple[MeterReading, MeterReading | None]:
+        return self._meter_start, self._meter_stop
+
+    def restore(self, spent_mj: Mapping[int, float], meter: tuple[MeterReading, MeterReading | None]) -> None:
+        self._meter_start, self._meter_stop = meter
+        for node, mj in spent_mj.items():
+            self._transceivers[node].spent_mj = mj
 
     def left_mj(self, node: int, now_ms: int) -> float:
         idle_mj = self._idle_mw * now_ms / 1000
@@ -47,14 +59,14 @@ class Batteries:
         return empty
 
     def start_meter(self, now_ms: int) -> None:
-        self._meter_start = now_ms, self._spent_mj()
+        self._meter_start = now_ms, self.spent_mj()
 
     def stop_meter(self, now_ms: int) -> None:
-        self._meter_stop = now_ms, self._spent_mj()
+        self._meter_stop = now_ms, self.spent_mj()
 
     def accounts(self, now_ms: int) -> list[Account]:
         start_ms, before = self._meter_start
-        stop_ms, after = self._meter_stop or (now_ms, self._spent_mj())
+        stop_ms, after = self._meter_stop or (now_ms, self.spent_mj())
         accounts = []
         for node in sorted(self._capacity_mj.keys() - {BASE}):
             radio_mj = after[node] - before[node]
@@ -65,5 +77,5 @@ class Batteries:
             accounts.append(Account(node, before[node] / 1000, radio_mj / 1000, radio_mw, left_j, days))
         return accounts
 
-    def _spent_mj(self) -> dict[int, float]:
+    def spent_mj(self) -> dict[int, float]:
         return {node: radio.spent_mj for node, radio in self._transceivers.items()}

@@ -108,6 +108,14 @@ class Medium:
         booking = sender, sender.resets, sender.interruptions, frame, queued_us, start_us
         agenda.at(start_us + airtime_us, self._finish, *booking)
 
+    def charge_again(self, logged: LoggedFrame) -> None:
+        """For a frame that a resumed run's accounts lack. Every addressee's radio counts as on."""
+        _, _, src, dst, data, *_ = logged
+        sender = self.transceivers[src]
+        sender.spent_mj += self._tx_mj[len(data)]
+        for node in (node for node in sender.links if dst in (node, BROADCAST)):
+            self.transceivers[node].spent_mj += self._rx_mj[len(data)]
+
     def _finish(
         self,
         sender: Transceiver,

@@ -96,18 +96,19 @@ class Mote:
         else:
             self._unreported.append((dst, acked))
 
-    def strike(self, kind: str, until_ms: int) -> None:
+    def strike(self, kind: str, from_ms: int, until_ms: int) -> None:
+        """`from_ms` is past when a run resumes. Spoiling a flash twice as of one time is like once."""
         self._faults[kind] += 1
         self._settle(until_ms)
         if kind in ("wipe", "rollback"):
-            self._spoil(kind)
+            self._spoil(kind, from_ms)
 
     def release(self, kind: str) -> None:
         self._faults[kind] -= 1
         self._settle(NEVER)
 
-    def _spoil(self, kind: str) -> None:
-        self.device.spoil_flash(kind, self._agenda.now_ms)
+    def _spoil(self, kind: str, at_ms: int) -> None:
+        self.device.spoil_flash(kind, at_ms)
 
     def _settle(self, until_ms: int) -> None:
         """Bring the device and the radio into the state that the faults now dictate."""

@@ -8,7 +8,7 @@ first and again last, so a folder that holds one is ours to replace, and one tha
 import csv
 import json
 import shutil
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from pkgutil import resolve_name
@@ -26,6 +26,7 @@ from meshjoin.scenario.write import write_faults
 
 STORE_NAME = "base.sqlite"
 KEY_NAME = "mesh.key"
+LOG_NAME = "resume.log"
 FAILURES_NAME = "failures.log"
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
@@ -68,6 +69,26 @@ def clear(path: Path) -> None:
     shutil.rmtree(path)
 
 
+def require_vacant(path: Path) -> None:
+    if (path / LOG_NAME).exists():
+        raise FileExistsError(
+            f"{path} holds a run that has not finished: carry on with `meshjoin run --resume`, "
+            "choose another folder, or delete its reports and every node's log with --force"
+        )
+    if not _is_vacant(path):
+        raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
+
+
+def stopped_run(path: Path) -> dict[str, Any]:
+    """What run.json says of a run that can be resumed."""
+    facts = json.loads((path / "run.json").read_text()) if (path / "run.json").is_file() else {}
+    if facts.get("finished"):
+        raise FileExistsError(f"the run in {path} has finished, so there is nothing to resume")
+    if not (facts and (path / LOG_NAME).exists()):
+        raise FileNotFoundError(f"{path} holds no run of `meshjoin run` to resume")
+    return facts
+
+
 def _is_vacant(path: Path) -> bool:
     return not path.exists() or (path.is_dir() and not any(path.iterdir()))
 
@@ -82,6 +103,10 @@ class ParquetStream:
     def __len__(self) -> int:
         return self._written + len(self.rows)
 
+    def after(self, count: int) -> list[Any]:
+        """The rows that follow the first `count`. None of them may have been flushed."""
+        return self.rows[count - self._written :]
+
     def flush(self) -> None:
         if self.rows:
             columns = [[row[index] for row in self.rows] for index in range(len(self._schema))]
@@ -95,13 +120,20 @@ class ParquetStream:
 
 
 class RunFolder:
-    def __init__(self, path: Path, deployment: Deployment, software: Software, **facts: object) -> None:
-        if not _is_vacant(path):
-            raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
+    def __init__(
+        self, path: Path, deployment: Deployment, software: Software, resume: bool = False, **facts: object
+    ) -> None:
+        """With `resume`, the long records begin empty all the same, to be filled again from the log."""
+        if resume:
+            shutil.rmtree(path / "rows", ignore_errors=True)
+        else:
+            require_vacant(path)
         path.mkdir(parents=True, exist_ok=True)
         self.path = path
         self.store_path = path / STORE_NAME
         self._deployment, self._software, self._facts = deployment, software, facts
+        self.write_ahead: Callable[[], None] = lambda: None
+        """Called before anything is done that a resumed run would have to know of."""
         self._write_facts({"finished": False})
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
@@ -110,6 +142,10 @@ class RunFolder:
         """For the run's owner alone. With it, the frame log can be read."""
         (self.path / KEY_NAME).touch(mode=0o600)
         (self.path / KEY_NAME).write_text(key.hex() + "\n")
+
+    def kept_key(self) -> bytes:
+        """Empty if there is none yet."""
+        return bytes.fromhex(path.read_text()) if (path := self.path / KEY_NAME).exists() else b""
 
     def archive(self) -> Any:
         """A reader of the base's store as it is now."""
@@ -121,6 +157,7 @@ class RunFolder:
         return path
 
     def spill(self) -> None:
+        self.write_ahead()
         for stream in (self.frames, self.saved):
             if len(stream.rows) >= ROW_GROUP_ROWS:
                 stream.flush()
@@ -145,7 +182,8 @@ class RunFolder:
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
         write_faults(self.path / "outages.csv", outages)
-        self.archive().export(self.path)
+        archive = self.archive()
+        archive.export(self.path)
         hottest = min(accounts, key=lambda account: account.days)
         summary = Summary(
             ended_ms=now_ms,
@@ -159,11 +197,14 @@ class RunFolder:
             hottest_node=hottest.node,
         )
         finished = now_ms >= self._deployment.settings.finish_ms
-        self._write_facts({"finished": finished, **facts, **vars(summary)})
+        self._write_facts(
+            {"finished": finished, "joined_in_mesh": archive.joined_in_mesh(), **facts, **vars(summary)}
+        )
         return summary
 
     def _write_facts(self, more: Mapping[str, object]) -> None:
-        (self.path / "run.json").write_text(json.dumps({**self._facts, **more}, indent=2) + "\n")
+        (draft := self.path / "run.json.new").write_text(json.dumps({**self._facts, **more}, indent=2) + "\n")
+        draft.replace(self.path / "run.json")
 
     def _write_csv(self, name: str, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
         with (self.path / name).open("w", newline="") as file:

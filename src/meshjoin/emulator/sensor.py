@@ -31,6 +31,10 @@ class Sensor:
         self._plan_after(self.due_ms)
         return values
 
+    def skip_past(self, time_ms: int) -> None:
+        self._index = int(self.trace.ts.searchsorted(time_ms, "right"))
+        self._plan_after(time_ms)
+
     def override(self, until_ms: int, values_by_column: Mapping[int, int]) -> None:
         """Change the readings that are still to be taken before `until_ms`."""
         values = self.trace.values.copy()

@@ -6,10 +6,11 @@ empty battery, a process killed from outside) is an *outage*, and is written dow
 can still be verified.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from os.path import relpath
 from random import Random
+from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.agenda import Agenda
@@ -25,6 +26,18 @@ from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out
 TIDY_UP_MS = 60_000
+# How long every node is down when a run resumes. Its programs may have seen times up to 2.5 s later than
+# the last that it wrote down, and to them the clock must never go back.
+RESUME_AFTER_MS = 5_000
+
+
+class Storm(NamedTuple):
+    from_ms: int
+    x: float
+    y: float
+    radius_m: float
+    until_ms: int
+    values: Mapping[str, Mapping[int, int]]
 
 
 class World:
@@ -32,7 +45,7 @@ class World:
         self.scenario, self.folder = scenario, folder
         self.settings = scenario.deployment.settings
         self.agenda = Agenda()
-        rng = Random(f"medium/{seed}")
+        self._rng = rng = Random(f"medium/{seed}")
         self.medium = Medium(
             self.settings.radio, links_of(scenario), self.agenda, rng, folder.frames.rows, scenario.air
         )
@@ -46,22 +59,52 @@ class World:
             for s in stations
         }
         self._faults = list(scenario.faults)  # outages follow; a fault's place here is its number
-        self._weather_changed = False
+        self.until_healed: list[int] = []
+        """The outages that an operator has injected with no end."""
+        self.storms: list[Storm] = []
+
+    def resume(self, stopped_ms: int, outages: Sequence[Fault], storms: Sequence[Storm]) -> None:
+        """Before `start`: take up a run that stopped then. The stop is an outage, a crash of every node.
+
+        It ends whatever else had gone wrong with processes and machines. A battery that is empty is
+        found to be so again at once.
+        """
+        self.agenda.now_us = stopped_ms * 1000
+        self._rng.seed(f"{self._rng.random()}/{stopped_ms}")
+        for number, outage in enumerate(outages, len(self._faults)):
+            is_over = outage.end_ms is None and number not in self.until_healed
+            self._faults.append(
+                replace(outage, end_ms=max(stopped_ms, outage.start_ms + 1)) if is_over else outage
+            )
+        self._faults.append(Fault(stopped_ms, stopped_ms + RESUME_AFTER_MS, "crash", tuple(self.motes)))
+        for storm in storms:
+            self._skip_sensors_past(storm.from_ms)
+            self._raise(storm)
+        self._skip_sensors_past(stopped_ms)
+        for mote in self.motes.values():  # until that outage strikes
+            mote.strike("crash", stopped_ms, NEVER)
+            self.agenda.at(self.agenda.now_us + 1, mote.release, "crash")
 
     def start(self, device_for: Callable[[Mote], Device]) -> None:
-        """Boot every node at time 0, and put the scenario on the agenda."""
-        agenda = self.agenda
+        """Boot every node, and put on the agenda all of the scenario that is not past."""
+        agenda, settings = self.agenda, self.settings
+
+        def unless_past(time_ms: int, action: Callable[..., None], *args: object) -> None:
+            if time_ms >= agenda.now_ms:
+                agenda.at(time_ms * 1000, action, *args)
+
         for mote in self.motes.values():
             mote.start(device_for(mote))
-        for number in range(len(self._faults)):
-            self._schedule(number)
+        for number, fault in enumerate(self._faults):
+            if fault.end_ms is None or fault.end_ms >= agenda.now_ms:
+                self._schedule(number)
         order = self.base.order
         for query in self.scenario.queries:
-            agenda.at(query.submit_ms * 1000, order, Order(query.name, query.sql, query.submit_ms))
+            unless_past(query.submit_ms, order, Order(query.name, query.sql, query.submit_ms))
             if query.drop_ms is not None:
-                agenda.at(query.drop_ms * 1000, order, Order(query.name, None, query.drop_ms))
-        agenda.at(self.settings.warmup_ms * 1000, self.batteries.start_meter, self.settings.warmup_ms)
-        agenda.at(self.settings.duration_ms * 1000, self.batteries.stop_meter, self.settings.duration_ms)
+                unless_past(query.drop_ms, order, Order(query.name, None, query.drop_ms))
+        unless_past(settings.warmup_ms, self.batteries.start_meter, settings.warmup_ms)
+        unless_past(settings.duration_ms, self.batteries.stop_meter, settings.duration_ms)
         self._check_batteries()
         self._tidy_up()
 
@@ -80,9 +123,9 @@ class World:
         self._schedule(len(self._faults) - 1)
         return len(self._faults) - 1
 
-    def end(self, number: int) -> None:
+    def end(self, number: int, after_ms: int = 1) -> None:
         """End an outage that was injected with no end."""
-        end_ms = self.agenda.now_ms + 1
+        end_ms = self.agenda.now_ms + after_ms
         self._faults[number] = replace(self._faults[number], end_ms=end_ms)
         self.agenda.at(end_ms * 1000, self._release, number)
 
@@ -94,6 +137,10 @@ class World:
         self, x: float, y: float, radius_m: float, until_ms: int, values: Mapping[str, Mapping[int, int]]
     ) -> int:
         """Override what the sensors in a circle measure, by table and column index. Returns how many."""
+        return self._raise(Storm(self.agenda.now_ms, x, y, radius_m, until_ms, values))
+
+    def _raise(self, storm: Storm) -> int:
+        _, x, y, radius_m, until_ms, values = storm
         struck = 0
         for mote in self.motes.values():
             station = mote.station
@@ -101,7 +148,8 @@ class World:
             if inside and mote.sensor and station.kind in values:
                 mote.sensor.override(until_ms, values[station.kind])
                 struck += 1
-        self._weather_changed |= struck > 0
+        if struck:
+            self.storms.append(storm)
         return struck
 
     @property
@@ -110,7 +158,7 @@ class World:
 
     def finish(self, **facts: object) -> Summary:
         """Write all that the emulator knows to the run folder. `facts` go into run.json."""
-        if self._weather_changed:
+        if self.storms:
             traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
             self.folder.write_readings(traces)
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
@@ -121,6 +169,11 @@ class World:
     def _sensor_of(self, station: Station) -> Sensor | None:
         table = self.settings.tables.get(station.kind)
         return Sensor(self.scenario.readings[station.node], table.period_ms) if table else None
+
+    def _skip_sensors_past(self, time_ms: int) -> None:
+        for mote in self.motes.values():
+            if mote.sensor:
+                mote.sensor.skip_past(time_ms)
 
     def _schedule(self, number: int) -> None:
         fault = self._faults[number]
@@ -134,7 +187,9 @@ class World:
             if fault.kind == "partition":
                 self.medium.transceivers[node].partitions |= 1 << number
             else:
-                self.motes[node].strike(fault.kind, NEVER if fault.end_ms is None else fault.end_ms)
+                self.motes[node].strike(
+                    fault.kind, fault.start_ms, NEVER if fault.end_ms is None else fault.end_ms
+                )
 
     def _release(self, number: int) -> None:
         fault = self._faults[number]
@@ -148,7 +203,7 @@ class World:
         fault = self._faults[number]
         self._faults[number] = replace(fault, kind=kind)
         for node in fault.nodes:
-            self.motes[node].strike(kind, NEVER)
+            self.motes[node].strike(kind, self.agenda.now_ms, NEVER)
             self.motes[node].release(fault.kind)
 
     def _check_batteries(self) -> None:

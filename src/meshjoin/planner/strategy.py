@@ -13,6 +13,7 @@ class Strategy(StrEnum):
     AUTO = "auto"
     SHIP_ALL = "ship-all"
     FILTER_ONLY = "filter-only"
+    AT_BASE = "at-base"  # as auto, but no battery node joins two sources' tuples
     PATH = "path"
     CENTROID = "centroid"
     REGION = "region"

@@ -1,6 +1,7 @@
 """A run for a test to kill, with one node stopped by a signal."""
 
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -9,4 +10,5 @@ from tests.emulator.programs import RELAYS
 
 if __name__ == "__main__":
     scenario = line(seconds=600, faults=[fault("pause", 0, None, 2)])
-    LiveRun(scenario, Path(sys.argv[1]), Options(speed=1, software=RELAYS)).run()
+    software = replace(RELAYS, base="tests.emulator.programs:SinkWithPlanner")
+    LiveRun(scenario, Path(sys.argv[1]), Options(speed=1, software=software)).run()

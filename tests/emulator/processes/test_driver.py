@@ -31,6 +31,10 @@ def pid_of(run, node):
     return int((run / "nodes" / f"{node}.pid").read_text())
 
 
+def planners(run):
+    return [int(path.stem) for path in run.glob("*.planner")]
+
+
 def status_of(pid):
     """The process's state letter and its parent, or None once it is dead."""
     try:
@@ -180,13 +184,27 @@ def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
     }
 
 
+def test_a_process_that_the_base_has_started_dies_with_it_even_if_it_is_stuck(run):
+    software = replace(RELAYS, base="tests.emulator.programs:SinkWithPlanner")
+    live = LiveRun(
+        line(seconds=20, faults=[fault("crash", 5, None, 0)]), run, replace(FAST, software=software)
+    )
+
+    def freeze_the_planner():
+        eventually(lambda: planners(run))
+        os.kill(planners(run)[0], signal.SIGSTOP)
+
+    script(live, (4, freeze_the_planner), (6, lambda: eventually(lambda: not status_of(planners(run)[0]))))
+
+
 def test_every_process_dies_with_a_medium_that_is_killed(run):
     medium = subprocess.Popen([sys.executable, "-m", "tests.emulator.processes.endless_run", run])
     try:
         eventually(lambda: sum(bool(path.read_text()) for path in run.glob("nodes/*.pid")) == 3)
         pids = [pid_of(run, node) for node in range(3)]
         pids.append(status_of(pids[1])[1])
-        eventually(lambda: status_of(pids[2])[0] == "T")
+        eventually(lambda: status_of(pids[2])[0] == "T" and planners(run))
+        pids += planners(run)
     finally:
         medium.kill()
         medium.wait()

@@ -99,6 +99,12 @@ class Archive:
         totals = map(Total._make, self._select("SELECT * FROM totals", []))
         return [total._replace(revised=bool(total.revised)) for total in totals]
 
+    def joined_in_mesh(self) -> float | None:
+        """Of the pairs of sources that matched in a window, the share whose match a battery node found."""
+        counts = self._select("SELECT data FROM state WHERE key = 'joined_in_mesh'", [])
+        found, matching = json.loads(counts[0][0]) if counts else (0, 0)
+        return found / matching if matching else None
+
     def size_bytes(self) -> int:
         sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return sum(size_bytes for (size_bytes,) in self._select(sql, []))

@@ -5,6 +5,7 @@ the switchboard's horizon, and afterwards hurries to catch up. So a machine that
 longer, and says so, but inside the run no event is handled later than that horizon allows.
 """
 
+import logging
 import os
 import secrets
 import time
@@ -12,8 +13,10 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import numpy as np
+
 from meshjoin.deployment import BASE
-from meshjoin.emulator.board import MESHJOIN, Firmware, Software
+from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
     Died,
@@ -32,11 +35,12 @@ from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.pace import Account, Pace
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.remote_base import BaseHost, RemoteBase
+from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
-from meshjoin.emulator.run_folder import RunFolder, Summary
-from meshjoin.emulator.world import World
-from meshjoin.scenario.model import Scenario
+from meshjoin.emulator.run_folder import RunFolder, Summary, stopped_run
+from meshjoin.emulator.world import RESUME_AFTER_MS, World
+from meshjoin.scenario.model import Fault, Scenario
 
 WATCH_HOSTS_EVERY_S = 0.02
 PROGRESS_EVERY_S = 0.25
@@ -45,6 +49,8 @@ LAST_ANSWERS_S = 3.0  # how long a run that is told to stop still waits for its 
 NODES_PER_CORE_IN_REAL_TIME = 4_500
 FASTEST_DEFAULT_SPEED = 20
 BASE_PATIENCE_FACTOR = 6  # the base may plan for many seconds on a loaded machine
+
+log = logging.getLogger(__name__)
 
 
 def default_speed(nodes: int) -> float:
@@ -63,15 +69,21 @@ class Options:
     patience_s: float = 20
     software: Software = MESHJOIN
     machines: Machines = field(default_factory=ThisMachine)
+    resume: bool = False
 
 
 class LiveRun:
     def __init__(self, scenario: Scenario, out: Path, options: Options) -> None:
         self._options = options
-        self._switchboard = Switchboard(options.machines.medium_address, secrets.token_bytes(32))
-        facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": options.speed}
-        folder = RunFolder(out, scenario.deployment, options.software, **facts)
+        # The checks allow more around a fault's edges in a faster run, so the fastest part is what counts.
+        speed = max(options.speed, stopped_run(out)["speed"]) if options.resume else options.speed
+        earlier_log = RunLog(out, scenario) if options.resume else None  # its lock comes before any change
+        facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": speed}
+        folder = RunFolder(out, scenario.deployment, options.software, options.resume, **facts)
+        self._log = earlier_log or RunLog(out, scenario)
         self.world = World(scenario, folder, options.seed)
+        self._past = self._log.restore(self.world) if options.resume else Past()
+        self._switchboard = Switchboard(options.machines.medium_address, secrets.token_bytes(32))
         self.pace = Pace(options.speed)
         self._context = Context(self.world, self._switchboard, self._wait_until)
         self._hosts: dict[Host, Machine] = {}
@@ -83,7 +95,7 @@ class LiveRun:
     @property
     def failures(self) -> int:
         """How often a program has raised an exception."""
-        return sum(device.failures for device in self._devices.values())
+        return self._past.failures + sum(device.failures for device in self._devices.values())
 
     def stop(self) -> None:
         """End the run early and in good order. Safe to call from a signal handler or another thread."""
@@ -102,15 +114,20 @@ class LiveRun:
             self._wait_until(self._all_settled)
         finally:
             self._shut_down()
+            self._log.write(with_accounts=True)
             summary = self.world.finish(**self._facts())
+            self._log.close(is_finished=summary.ended_ms >= self.world.settings.finish_ms)
         return summary
 
     def _start_hosts(self) -> RemoteBase:
         options, folder = self._options, self.world.folder
-        firmware = Firmware(options.software, self.world.settings, secrets.token_bytes(16), options.seed)
-        folder.keep_key(firmware.key)
+        if not folder.kept_key():
+            folder.keep_key(secrets.token_bytes(16))
+        firmware = Firmware(options.software, self.world.settings, folder.kept_key(), options.seed)
         node_folder = folder.path / "nodes"
-        node_folder.mkdir()
+        node_folder.mkdir(exist_ok=True)
+        for stale in node_folder.glob("*.pid"):
+            stale.unlink()
         stations = {s.node: s for s in self.world.scenario.deployment.stations if s.node != BASE}
         share = Share(stations, firmware, node_folder, self._switchboard.rendezvous)
         for host in options.machines.start(share, options.patience_s):
@@ -137,11 +154,16 @@ class LiveRun:
 
     def _adopt(self, host: Host, devices: Sequence[RemoteDevice]) -> None:
         self._hosts[host] = Machine(self.world, devices)
-        self._devices.update((device.node, device) for device in devices)
+        for device in devices:
+            self._devices[device.node] = device
+            device.past_lives = self._past.usage.get(device.node, Usage())
 
     def _boot(self, base: RemoteBase) -> None:
         """A host none of whose nodes answers at the start is behind a firewall, not in an outage."""
         self.world.start(lambda mote: self._devices[mote.node])
+        self._log.follow(self.world, lambda: self.failures)
+        if self._options.resume:
+            self._take_up_flash()
         if self._options.service:
             base.keep_polling()
         self._wait_until(self._all_settled)
@@ -150,9 +172,24 @@ class LiveRun:
                 address, port = self._switchboard.rendezvous.address
                 raise ConnectionError(f"node {host.nodes[0]}'s machine cannot reach UDP {address}:{port}")
 
+    def _take_up_flash(self) -> None:
+        """A reading may have reached a flash as the run was killed, and so be missing from the log."""
+        world, now_ms = self.world, self.world.agenda.now_ms
+        nodes = [node for node in world.motes if node != BASE]
+        if lost := tuple(
+            n for n in nodes if now_ms and not (world.folder.path / f"nodes/{n}.flash").exists()
+        ):
+            log.warning(
+                "The run folder lacks the logs of %d nodes: they will boot with empty flash.", len(lost)
+            )
+            world.inject(Fault(now_ms, now_ms + RESUME_AFTER_MS, "wipe", lost))
+        for node, trace in world.scenario.readings.items():
+            taken = trace.ts[trace.ts < now_ms + RESUME_AFTER_MS]
+            self._devices[node].audit(np.setdiff1d(taken, self._past.saved_ms[node]).tolist())
+
     def _keep_pace(self, progress: Callable[[int], None] | None) -> None:
         agenda, switchboard = self.world.agenda, self._switchboard
-        self.pace = pace = Pace(self._options.speed)  # anew, so that start-up does not count
+        self.pace = pace = Pace(self._options.speed, agenda.now_ms)  # anew, so that start-up does not count
         finish_us, progress_at_s = self.world.settings.finish_ms * 1000, 0.0
         while agenda.now_us < finish_us and self._give_up_at_s is None:
             due_us = min(finish_us, pace.due_us)

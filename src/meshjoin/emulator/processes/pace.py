@@ -14,19 +14,19 @@ KEPT_UP = 0.95  # of the speed that was asked for
 
 
 class Pace:
-    def __init__(self, speed: float) -> None:
-        self.speed = speed
+    def __init__(self, speed: float, from_ms: int = 0) -> None:
+        self.speed, self._from_ms = speed, from_ms
         self._spent_s: dict[Account, float] = dict.fromkeys(get_args(Account), 0.0)
         self._charged_at_s = time.monotonic()
         self._real_s = self.most_behind_s = 0.0
-        self._now_ms = 0
+        self._now_ms = 0  # counted from `from_ms`
         self._stretch_from = (0, 0.0)  # in mesh time, and in real time
         self._stretch_speeds: list[float] = []
 
     @property
     def due_us(self) -> int:
         """The mesh time that the real clock calls for."""
-        return int(self._real_s * self.speed * 1e6)
+        return self._from_ms * 1000 + int(self._real_s * self.speed * 1e6)
 
     @property
     def achieved_speed(self) -> float:
@@ -42,7 +42,7 @@ class Pace:
 
     def charge(self, account: Account, waited_s: float, now_ms: int) -> None:
         """One turn of the loop has ended. Whatever of it was not spent waiting is the medium's work."""
-        at_s = time.monotonic()
+        at_s, now_ms = time.monotonic(), now_ms - self._from_ms
         turn_s, self._charged_at_s = at_s - self._charged_at_s, at_s
         self._spent_s[account] += waited_s
         self._spent_s["medium"] += turn_s - waited_s

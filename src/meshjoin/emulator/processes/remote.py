@@ -48,7 +48,7 @@ class RemoteDevice:
         self._lookahead_us = (context.world.settings.radio.hop_latency_ms + SLOW_CPU_MS) * 1000
         self._life = 0
         self._line: Line | None = None
-        self._past_lives, self._since_boot = Usage(), tuple(Usage())
+        self.past_lives, self._since_boot = Usage(), tuple(Usage())
         self._silence: int | None = None  # the number of the outage that stands for it
         self._frozen = False
 
@@ -91,22 +91,26 @@ class RemoteDevice:
         self._host.post(Kill(self.node))
         self._end_life()
 
+    def audit(self, times: list[int]) -> None:
+        """Note as saved those of these readings that are in its flash. The process must be dead."""
+        self._host.post(Audit(self.node, times))
+
     def spoil_flash(self, kind: str, now_ms: int) -> None:
         self._host.post(Spoil(self.node, kind, now_ms))
 
     def freeze(self, frozen: bool) -> None:
-        self._context.wait_until(lambda: not frozen or self.settled)
-        frozen = frozen and not self.silent  # a silent process must stay free to answer
+        """A process that owes an answer is never stopped, or the clock would wait for it before waking it."""
+        frozen = frozen and self.come_to_rest()
         if frozen != self._frozen:
             self._frozen = frozen
             self._host.post(Freeze(self.node, frozen))
 
     def come_to_rest(self) -> bool:
         self._context.wait_until(lambda: self.settled)
-        return self._line is None or not self._line.unanswered
+        return self._line is not None and not self._line.unanswered
 
     def usage(self) -> Usage:
-        return self._past_lives.followed_by(Usage(*self._since_boot))
+        return self.past_lives.followed_by(Usage(*self._since_boot))
 
     def answered(self, event: Event, answer: Answer) -> None:
         outbox, wake_at_ms, self._since_boot, result = answer
@@ -156,7 +160,7 @@ class RemoteDevice:
         if line is None:
             return
         self._context.switchboard.disconnect(line)
-        self._past_lives, self._since_boot = self.usage(), tuple(Usage())
+        self.past_lives, self._since_boot = self.usage(), tuple(Usage())
         self.silence_changed(False)
         if in_doubt := [event.now_ms for event in line.unanswered if event.method in SAMPLES]:
-            self._host.post(Audit(line.node, in_doubt))
+            self.audit(in_doubt)

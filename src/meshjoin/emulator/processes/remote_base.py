@@ -1,7 +1,9 @@
 """The base's process from the medium's side: keeping it, and serving the service inside it."""
 
+import os
 import signal
 import subprocess
+from contextlib import suppress
 from dataclasses import astuple
 from pathlib import Path
 from typing import Any
@@ -17,7 +19,6 @@ from meshjoin.emulator.processes.switchboard import Event
 from meshjoin.emulator.processes.worker import Answer
 from meshjoin.scenario.model import Fault
 
-ORDERS = ("submit", "drop")
 POLL_EVERY_S = 0.025  # real time: the longest that a call from the service waits for an idle base
 # Real time for the service to tell its client of a fault, which may well kill the service.
 FAULT_NOTICE_S = 0.2
@@ -65,7 +66,8 @@ class BaseHost:
 
     def _kill(self) -> None:
         if self._process:
-            self._process.kill()
+            with suppress(ProcessLookupError):  # its whole group, since the base may have started others
+                os.killpg(self._process.pid, signal.SIGKILL)
             self._process.wait()
             self._process = None
             self._pid_path.unlink(missing_ok=True)
@@ -75,18 +77,9 @@ class RemoteBase(RemoteDevice):
     def __init__(self, mote: Mote, host: BaseHost, context: Context, patience_s: float, speed: float) -> None:
         super().__init__(mote, host, context, patience_s)
         self._speed = speed
-        self._unconfirmed: list[tuple[str, tuple[Any, ...]]] = []
-        self._endless_faults: list[int] = []
-
-    def boot(self, now_ms: int) -> None:
-        """Orders that died with the last process are given again. Repeating one does no harm."""
-        super().boot(now_ms)
-        for method, args in self._unconfirmed:
-            super().call(method, now_ms, *args)
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
-        if method in ORDERS:
-            self._unconfirmed.append((method, args))
+        self._context.world.folder.write_ahead()
         super().call(method, now_ms, *args)
 
     def keep_polling(self) -> None:
@@ -96,9 +89,7 @@ class RemoteBase(RemoteDevice):
 
     def answered(self, event: Event, answer: Answer) -> None:
         super().answered(event, answer)
-        if event.method in ORDERS:
-            del self._unconfirmed[0]
-        elif event.method == "poll":
+        if event.method == "poll":
             for ticket, what, args in answer[-1]:
                 try:
                     outcome = getattr(self, f"_{what}")(*args), None
@@ -112,14 +103,15 @@ class RemoteBase(RemoteDevice):
         end_ms = None if duration_ms is None else start_ms + duration_ms
         number = self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes)))
         if end_ms is None:
-            self._endless_faults.append(number)
+            self._context.world.until_healed.append(number)
         return start_ms, end_ms
 
     def _heal(self) -> object:
         """With the same notice as a fault, so that none ends before it starts."""
-        numbers, self._endless_faults = self._endless_faults, []
+        world = self._context.world
+        numbers, world.until_healed = world.until_healed, []
         for number in numbers:
-            self._agenda.at(self._in_a_moment_ms() * 1000, self._context.world.end, number)
+            world.end(number, self._in_a_moment_ms() - self._agenda.now_ms + 1)
         return len(numbers)
 
     def _observe(self) -> object:

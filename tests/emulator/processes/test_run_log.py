@@ -1,0 +1,126 @@
+"""A run is killed at a chosen moment of mesh time, and resumed."""
+
+import json
+import multiprocessing
+import os
+import signal
+from contextlib import closing
+from dataclasses import replace
+
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.emulator.flash import Chip
+from meshjoin.emulator.processes.driver import LiveRun
+from meshjoin.scenario.model import ScheduledQuery
+from tests.emulator.meshes import fault, frames, line, saved_s, table
+from tests.emulator.processes.test_driver import FAST, eventually, pid_of, status_of
+from tests.emulator.programs import noted, saved_times
+
+RESUME = replace(FAST, speed=1_000, resume=True)
+
+
+def live_until_killed(scenario, run, at_s, prepare):
+    live = LiveRun(scenario, run, replace(FAST, speed=1_000))
+    prepare(live)
+    live.world.agenda.at(round(at_s * 1e6), os.kill, os.getpid(), signal.SIGKILL)
+    live.run()
+
+
+def nothing(live):
+    pass
+
+
+def kill(scenario, run, at_s, prepare=nothing):
+    medium = multiprocessing.get_context("spawn").Process(
+        target=live_until_killed, args=[scenario, run, at_s, prepare]
+    )
+    medium.start()
+    medium.join()
+    assert medium.exitcode == -signal.SIGKILL
+    eventually(lambda: not any(status_of(pid_of(run, path.stem)) for path in run.glob("nodes/*.pid")))
+
+
+def outages(run):
+    return [tuple(row.values()) for row in table(run / "outages.csv")]
+
+
+def test_the_record_goes_on_from_where_it_was_cut_and_agrees_with_itself(tmp_path):
+    scenario = line(queries=[ScheduledQuery("a", "A", 0, 48_000), ScheduledQuery("b", "B", 45_000)])
+    kill(scenario, tmp_path, 45.5)
+    with (tmp_path / "resume.log").open("ab") as log:
+        log.write(b"\xff\0\0\0torn")
+    LiveRun(scenario, tmp_path, RESUME).run()
+    assert outages(tmp_path) == [("45", "50", "crash", "0 1 2")]
+    assert saved_s(tmp_path, 2) == list(range(2, 100, 10))
+    assert [entry[1:] for entry in noted(tmp_path, "submit")] == [("A", 0), ("B", 45_000)]
+    assert noted(tmp_path, "drop") == [(50_000, "a", 48_000)]
+    logged = frames(tmp_path)
+    assert sum(f["dst"] == 0 for f in logged) == len(noted(tmp_path, "reading")) == 20
+    radio = scenario.deployment.settings.radio
+    spent_mj = sum(
+        radio.awake_s(len(f["data"])) * (radio.tx_mw * (f["src"] == 1) + radio.rx_mw * (1 in f["heard"]))
+        for f in logged
+        if f["start_us"] < 100e6
+    )
+    assert float(table(tmp_path / "energy.csv")[0]["radio_j"]) == pytest.approx(spent_mj / 1000, abs=1e-4)
+    assert json.loads((tmp_path / "run.json").read_text())["finished"]
+    assert not (tmp_path / "resume.log").exists()
+
+
+def kill_once_the_flash_holds_the_reading_of_42_s(live):
+    flash = live.world.folder.path / "nodes" / "2.flash"
+    live.world.agenda.at(42_000_001, eventually, lambda: any(flash.read_bytes()[32:40]))
+
+
+def test_a_reading_that_reached_the_flash_but_not_the_log_counts_as_saved(tmp_path):
+    kill(line(), tmp_path, 42.001, kill_once_the_flash_holds_the_reading_of_42_s)
+    LiveRun(line(), tmp_path, RESUME).run()
+    assert 42 in saved_s(tmp_path, 2)
+
+
+def meddle(live):
+    world = live.world
+    world.until_healed.append(world.inject(fault("sleep", 10, None, 1)))
+    world.inject(fault("pause", 20, None, 2))  # as for a process that has fallen silent
+    world.agenda.at(15_000_000, world.storm, 400, 0, 10, 70_000, {"rain": {0: 99}})
+
+
+def test_an_operators_faults_and_storms_go_on_and_other_outages_end(tmp_path):
+    kill(line(), tmp_path, 33.5, meddle)
+    LiveRun(line(), tmp_path, RESUME).run()
+    assert outages(tmp_path)[:2] == [("10", "", "sleep", "1"), ("20", "33", "pause", "2")]
+    assert saved_s(tmp_path, 2) == [2, 12, *range(42, 100, 10)]
+    assert not [f for f in frames(tmp_path) if f["src"] == 1 and f["start_us"] > 10e6]
+    measured = pq.read_table(tmp_path / "readings" / "rain.parquet").to_pylist()
+    assert [row["ts"] // 1000 for row in measured if row["mm"] > 9] == [22, 32, 42, 52, 62]
+
+
+@pytest.mark.parametrize(
+    ("kind", "submitted_ms", "kept_s"), [("wipe", 720_000, 0), ("rollback", 300_000, 100)]
+)
+def test_a_kill_while_a_disk_is_being_restored_loses_no_order_and_no_more_data(
+    tmp_path, kind, submitted_ms, kept_s
+):
+    scenario = line(1, 750, [fault(kind, 700, 720, 0, 1)], [ScheduledQuery("a", "A", 300_000)])
+    kill(scenario, tmp_path, 708.5)
+    LiveRun(scenario, tmp_path, RESUME).run()
+    assert noted(tmp_path, "submit") == [(720_000, "A", submitted_ms)]
+    kept_ms = [*range(1_000, kept_s * 1000, 10_000), 721_000, 731_000, 741_000]
+    assert [ts for _, _, ts, _ in noted(tmp_path, "reading")] == kept_ms
+    with closing(Chip.in_file(tmp_path / "nodes" / "1.flash", 4096)) as chip:
+        assert saved_times(chip, None, 4096) == kept_ms
+
+
+def test_logs_that_are_not_in_the_folder_are_recorded_as_wiped(tmp_path):
+    kill(line(), tmp_path, 33.5)
+    (tmp_path / "nodes" / "2.flash").unlink()
+    LiveRun(line(), tmp_path, RESUME).run()
+    assert outages(tmp_path)[1] == ("33", "38", "wipe", "2")
+
+
+def test_a_run_resumes_only_with_its_own_scenario(tmp_path):
+    kill(line(), tmp_path, 3)
+    with pytest.raises(FileExistsError, match="another scenario"):
+        LiveRun(line(gauges=3), tmp_path, RESUME)
+    assert LiveRun(line(), tmp_path, RESUME).run().ended_ms == 105_000
