@@ -5,6 +5,7 @@ from pathlib import Path
 from hypothesis import given
 from hypothesis import strategies as st
 
+from meshjoin.base.catalog import Catalog
 from meshjoin.base.ledger import Ledger, Span
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.store import Store
@@ -26,7 +27,7 @@ spans = st.builds(lambda stretch, band: Span(*stretch, band), stretches, bands) 
 
 
 def save(ledger, store):
-    Publisher(store).publish(0, [], ledger.unsaved())
+    Publisher(store, Catalog(DEPLOYMENT, store)).publish(0, [], ledger.unsaved())
     ledger.note_saved()
 
 

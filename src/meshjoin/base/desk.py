@@ -14,7 +14,8 @@ from meshjoin.deployment import Deployment
 from meshjoin.planner.admission import Objection, objections
 from meshjoin.planner.rounds import longest_round_ms
 from meshjoin.planner.strategy import Strategy
-from meshjoin.query.model import Query, QueryError
+from meshjoin.query.logical import Query
+from meshjoin.query.model import QueryError
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -71,7 +72,7 @@ class Desk(CatalogApi):
 
     def _shorten_rounds(self, now_ms: int) -> None:
         """A query that had to wait for the base may owe a window before the round under way would end."""
-        rollout, queries = self._steering.rollout, [entry.query for entry in self.catalog.owing]
+        rollout, queries = self._steering.rollout, [entry.join.query for entry in self.catalog.owing]
         round_ms = min(rollout.round_ms, longest_round_ms(self._deployment.settings, queries))
         rollout.set_bands(now_ms, rollout.bands, round_ms)
         rollout.save()

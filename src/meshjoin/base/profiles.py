@@ -7,7 +7,8 @@ from meshjoin.base.catalog import Entry
 from meshjoin.deployment import Deployment
 from meshjoin.planner.season import Profile, Season
 from meshjoin.query.join import Join
-from meshjoin.query.model import Query
+from meshjoin.query.logical import Query
+from meshjoin.query.parse import parse
 
 
 class Profiles:
@@ -18,7 +19,9 @@ class Profiles:
 
     def of_query(self, query: Query) -> Profile:
         """Any thread may ask."""
-        profile = self._by_text.get(query.sql) or self.season.profile(Join(query, self._deployment))
+        if not (profile := self._by_text.get(query.sql)):
+            # THE MESH RUNS ONLY LISTINGS OVER TWO TABLES: `parse` raises QueryError for any other query.
+            profile = self.season.profile(Join(parse(query.sql, self._deployment), self._deployment))
         self._by_text[query.sql] = profile
         return profile
 

@@ -57,7 +57,7 @@ class Reporter:
         self._siting = steering.siting
         self._usage = steering.usage
         self._deployment = deployment
-        self._publisher = Publisher(store)
+        self._publisher = Publisher(store, catalog)
         self._catalog = catalog
         self._reach = steering.reach
         self._live: dict[Entry, list[Window]] = {}

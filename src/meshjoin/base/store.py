@@ -2,8 +2,8 @@
 
 Nothing is confirmed to an operator, published or sent to the mesh before it is committed here, so
 the base may be killed at any moment. A write either commits or raises `StoreError` and changes nothing.
-Rows are not stored: readings are, in numbered chunks, and a report names the chunks that it was made
-from. `results.archive` writes the rows out on demand.
+Readings are stored in numbered chunks, and a report names the chunks that it was made from. Its rows are
+either stored with it or made again from those chunks: see `results.answers`.
 
 The file may have been emptied, or replaced by an old backup, and nothing in it can show that. So each
 start of the base takes its numbers for reports, queries and chunks from the clock, above any that an
@@ -24,7 +24,7 @@ import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
 
-SCHEMA_VERSION = 1
+SCHEMA_VERSION = 2
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
@@ -35,6 +35,7 @@ CREATE TABLE reports (
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
     UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
+CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
     query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
 CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
@@ -87,7 +88,7 @@ class Report(NamedTuple):
     revision: int
     missing: list[int]
     causes: list[str]  # for each missing node: unreachable, hole or late
-    rows: int  # that this revision adds
+    rows: int  # that this revision adds to a listing, or all of a summary's
     total_rows: int
     after_chunk: int
     upto_chunk: int
@@ -229,14 +230,20 @@ class Store:
     def put_query(self, record: QueryRecord) -> None:
         self._put("INSERT OR REPLACE INTO queries", record)
 
-    def add_report(self, report: Report) -> None:
+    def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
             self._put("INSERT INTO reports", report.as_row())
+            if answer:
+                self._put("INSERT INTO answers", (report.report, answer))
             self._db.execute(
                 "INSERT INTO totals VALUES (?, ?, ?, 1, ?) ON CONFLICT (query, status, revised) "
                 "DO UPDATE SET reports = reports + 1, rows = rows + excluded.rows",
                 [report.query, report.status, report.revision > 0, report.rows],
             )
+
+    def answer(self, report: int) -> bytes | None:
+        [data] = self._db.execute("SELECT data FROM answers WHERE report = ?", [report]).fetchone() or [None]
+        return data
 
     def last_window_start(self, query_id: int) -> int | None:
         return self._db.execute(

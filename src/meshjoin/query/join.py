@@ -94,7 +94,7 @@ class Join:
 
         With one table `right` is ignored, and both arrays are indices into `left`.
         """
-        found_i, found_j = zip((_NONE, _NONE), *self._match_chunks(left, right, _ALL), strict=True)
+        found_i, found_j = zip((_NONE, _NONE), *self.match_chunks(left, right), strict=True)
         return np.concatenate(found_i), np.concatenate(found_j)
 
     def partials(self, readings: Readings, pairs: np.ndarray | None = None) -> Partials:
@@ -106,7 +106,7 @@ class Join:
         if isinstance(result, Matches):
             raise ValueError("a block that needs its matches has no partials")
         totals = Accumulator(len(self.sources), [term.fold for term in self._terms])
-        for i, j in self._match_chunks(readings, readings, _ALL if pairs is None else pairs):
+        for i, j in self.match_chunks(readings, readings, _ALL if pairs is None else pairs):
             values = [np.broadcast_to(term(readings, i, readings, j), i.shape) for term in self._term_values]
             totals.add(readings.station[j if result.side else i], values)
         return dict.fromkeys(totals.partials(), (1,)) if isinstance(result, Flags) else totals.partials()
@@ -121,9 +121,10 @@ class Join:
     def to_arrow(self, rows: np.ndarray) -> pa.Table:
         return arrow_table(self.query.outputs, rows)
 
-    def _match_chunks(
-        self, left: Readings, right: Readings, pairs: Rows
+    def match_chunks(
+        self, left: Readings, right: Readings, pairs: Rows = _ALL
     ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """What `matches` gives, from about `CHUNK_PAIRS` tests at a time."""
         if not len(lefts := self._passing(0, left)):
             return
         if self._is_single:

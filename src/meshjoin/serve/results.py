@@ -85,7 +85,7 @@ class Results:
 
     def _build_table(self, number: int, scope: schemas.Scope) -> pa.Table:
         report = self._stored(number)
-        table = self.archive.rows(report._replace(after_chunk=0) if scope == "window" else report)
+        table = self.archive.rows(report, whole_window=scope == "window")
         for name, column in self._real_columns(report.query_id, table).items():
             if name not in table.column_names:
                 table = table.append_column(name, column)

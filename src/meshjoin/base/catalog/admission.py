@@ -13,7 +13,7 @@ takes too much air makes the others late.
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, Protocol
 
-from meshjoin.query.model import Query
+from meshjoin.query.logical import Query
 
 ENERGY, AIR_TIME = "energy", "air time"
 

@@ -93,9 +93,9 @@ class CatalogApi:
     def _judge(self, record: QueryRecord, override_energy: bool) -> tuple[Entry | None, Decision]:
         try:
             entry = self.catalog.draft(record)
+            objections = self._admit(entry.query, [other.query for other in self.beside(record.name)])
         except QueryError as error:
             return None, Decision(record.name, False, str(error))
-        objections = self._admit(entry.query, [other.query for other in self.beside(record.name)])
         decision = decide(record.name, objections, self.enforces_season, override_energy)
         return entry if decision.admitted else None, decision
 

@@ -11,8 +11,9 @@ from weakref import WeakValueDictionary
 
 from meshjoin.base.store import QueryRecord, Store
 from meshjoin.deployment import Deployment
+from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.join import Join
-from meshjoin.query.model import Query
+from meshjoin.query.logical import Query, plan_query
 from meshjoin.query.parse import parse
 
 INSTALL_MS = 120_000
@@ -29,8 +30,18 @@ class Entry:
     deployment: Deployment = field(repr=False)
 
     @cached_property
+    def answerer(self) -> Answerer:
+        return Answerer(self.query, self.deployment)
+
+    @property
+    def joins(self) -> tuple[Join, ...]:
+        """One for each of the query's blocks."""
+        return self.answerer.joins
+
+    @cached_property
     def join(self) -> Join:
-        return Join(self.query, self.deployment)
+        """For the mesh, which runs only listings over two tables. Raises QueryError for any other query."""
+        return Join(parse(self.query.sql, self.deployment), self.deployment)
 
 
 class Catalog:
@@ -63,7 +74,7 @@ class Catalog:
 
     def draft(self, record: QueryRecord) -> Entry:
         """An entry that the catalog does not hold. Raises QueryError."""
-        query = parse(record.sql, self._deployment)
+        query = plan_query(record.sql, self._deployment)
         reported_ms = self._store.last_window_start(record.id)
         start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
         start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms

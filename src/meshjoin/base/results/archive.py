@@ -1,7 +1,8 @@
 """Reads what the base has published, from any thread or process, and writes out the rows.
 
-A report's rows are the join of the readings that the base held when it was published, less the
-join of those that it held at the revision before. Chunks never change, so neither do the rows.
+Most answers are stored with their reports. The rows of a plain listing of pairs are the join of the
+readings that the base held when the report was published, less the join of those that it held at the
+revision before. Chunks never change, so neither do the rows.
 """
 
 import json
@@ -16,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.store import (
     Notice,
     QueryRecord,
@@ -27,9 +29,10 @@ from meshjoin.base.store import (
     unpack_readings,
 )
 from meshjoin.deployment import Deployment
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
-from meshjoin.query.join import Join
-from meshjoin.query.parse import parse
+from meshjoin.query.logical import plan_query
 
 PAGE_REPORTS = 1_000
 GROUP_ROWS = 250_000
@@ -58,7 +61,7 @@ class Archive:
         self._path = store_path
         self._deployment = deployment
         self._local = threading.local()
-        self._join = lru_cache(maxsize=512)(self._load_join)
+        self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
         self._window = lru_cache(maxsize=16)(self._load_window)
 
@@ -115,16 +118,32 @@ class Archive:
             "query_id = ? AND window_start = ? ORDER BY revision", [report.query_id, report.window_start]
         )
 
-    def rows(self, report: Report) -> pa.Table:
-        """The rows that this report adds to its window."""
-        return self._join(report.query_id).to_arrow(self._rows(report))
+    def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
+        """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
+        adds to its window, or else all that the window had by then."""
+        answerer = self.answerer(report.query_id)
+        if answerer.pair_listing:
+            report = report._replace(after_chunk=0) if whole_window else report
+            return answerer.pair_listing.to_arrow(self._pair_rows(answerer.pair_listing, report))
+        if not report.total_rows:
+            flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
+            return pa.schema([*answerer.schema, *flags]).empty_table()
+        [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report])
+        rows = unpacked(stored)
+        if answerer.query.is_summary:
+            return rows
+        return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
 
     def matched_nodes(self, report: Report) -> list[int]:
-        """The sources of the rows that its window had as of this report."""
-        readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
-        i, j = self._join(report.query_id).matches(readings, readings)
-        stations = np.unique(readings.station[np.union1d(i, j)])
-        return [self._deployment.stations[station].node for station in stations]
+        """The sources of the rows that its window had as of this report, as far as those rows tell."""
+        answerer = self.answerer(report.query_id)
+        if answerer.pair_listing:
+            readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
+            stations = answerer.pair_listing.matched_stations(readings)
+            return [self._deployment.stations[station].node for station in stations]
+        rows = self.rows(report, whole_window=True)
+        named = {node for name in answerer.columns_showing("node") for node in rows[name].to_pylist()}
+        return sorted(named & self._deployment.index_of.keys())
 
     def export(self, run_folder: Path) -> None:
         """Writes queries.json, admission.json, reports.parquet and rows/."""
@@ -145,7 +164,7 @@ class Archive:
                 fields = [report._asdict() | {"status": report.status} for report in page]
                 writer.write_table(pa.Table.from_pylist(fields, REPORT_COLUMNS))
                 for report in (report for report in page if report.rows):
-                    rows.add(self._join(report.query_id), report.report, self._rows(report))
+                    rows.add(report, self.rows(report))
         rows.close()
 
     def _pages(self) -> Iterator[list[Report]]:
@@ -154,16 +173,9 @@ class Archive:
             yield page
             page = self.reports(after=page[-1].report)
 
-    def _rows(self, report: Report) -> np.ndarray:
-        join = self._join(report.query_id)
+    def _pair_rows(self, listing: PairListing, report: Report) -> np.ndarray:
         readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
-        i, j = join.matches(readings, readings)
-        new = np.maximum(chunks[i], chunks[j]) > report.after_chunk
-        rows = join.project(readings, readings, i[new], j[new])
-        if join.query.distinct and not new.all():
-            earlier = set(map(tuple, join.project(readings, readings, i[~new], j[~new]).tolist()))
-            rows = rows[np.array([tuple(row) not in earlier for row in rows.tolist()], bool)]
-        return rows
+        return listing.rows(readings, is_new=chunks > report.after_chunk)
 
     def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int) -> tuple[Readings, np.ndarray]:
         sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
@@ -182,9 +194,9 @@ class Archive:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number])
         return unpack_readings(data, self._deployment.width)
 
-    def _load_join(self, query_id: int) -> Join:
+    def _load_answerer(self, query_id: int) -> Answerer:
         [(sql,)] = self._select("SELECT sql FROM queries WHERE id = ?", [query_id])
-        return Join(parse(sql, self._deployment), self._deployment)
+        return Answerer(plan_query(sql, self._deployment), self._deployment)
 
     def _reports(self, where: str, parameters: Sequence[object]) -> list[Report]:
         return [
@@ -219,11 +231,12 @@ class _RowFiles:
         folder.mkdir(exist_ok=True)
         self._folder = folder
         self._writers: dict[tuple[str, pa.Schema], pq.ParquetWriter] = {}
-        self._waiting: dict[Join, list[np.ndarray]] = {}
+        self._waiting: dict[tuple[str, int], list[pa.Table]] = {}
         self._waiting_rows = 0
 
-    def add(self, join: Join, report: int, rows: np.ndarray) -> None:
-        self._waiting.setdefault(join, []).append(np.column_stack([np.full(len(rows), report), rows]))
+    def add(self, report: Report, rows: pa.Table) -> None:
+        numbered = rows.add_column(0, "report", pa.array(np.full(len(rows), report.report)))
+        self._waiting.setdefault((report.query, report.query_id), []).append(numbered)
         self._waiting_rows += len(rows)
         if self._waiting_rows > GROUP_ROWS:
             self._flush()
@@ -234,9 +247,8 @@ class _RowFiles:
             writer.close()
 
     def _flush(self) -> None:
-        for join, parts in self._waiting.items():
-            rows, name = np.concatenate(parts), join.query.name
-            table = join.to_arrow(rows[:, 1:]).add_column(0, "report", pa.array(rows[:, 0]))
+        for (name, _), parts in self._waiting.items():
+            table = pa.concat_tables(parts).combine_chunks()
             if (name, table.schema) not in self._writers:
                 earlier = sum(other == name for other, _ in self._writers)
                 path = self._folder / (f"{name}.{earlier + 1}.parquet" if earlier else f"{name}.parquet")

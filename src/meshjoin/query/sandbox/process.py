@@ -14,8 +14,8 @@ from collections import deque
 from contextlib import suppress
 from typing import Any
 
-TIME_LIMIT_S = 5.0
-"""Of processor time, for one query over one window. Admission aims at a fifth of this."""
+TIME_LIMIT_S = 3.0
+"""Of processor time, for one query over one window. Admission aims at a third of this."""
 
 MOST_IDLE_WORKERS = 2
 

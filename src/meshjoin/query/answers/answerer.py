@@ -1,0 +1,88 @@
+"""One query bound to one deployment: its columns, and its answer for a window.
+
+The answer is the query's own SQL over the readings, or its rewriting over the partials. Nothing here
+keeps anything of a window, so any thread may ask, and asking twice gives the same rows.
+"""
+
+import re
+from collections.abc import Collection
+from functools import cached_property
+
+import pyarrow as pa
+from sqlglot import exp
+
+from meshjoin.deployment import Deployment
+from meshjoin.query.answers.influence import Influence
+from meshjoin.query.answers.pair_listing import PairListing
+from meshjoin.query.boxes import Readings
+from meshjoin.query.join import Join
+from meshjoin.query.logical import PARTIALS_TABLE, Matches, Partials, Query
+from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.constants import Constants
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.session import Prepared, Sandbox
+from meshjoin.query.sandbox.tables import partials_table
+from meshjoin.query.sql.scope import Scopes
+from meshjoin.query.sql.statement import read_statement
+
+
+class Answerer:
+    def __init__(self, query: Query, deployment: Deployment) -> None:
+        """Raises QueryError."""
+        self.query = query
+        self.joins = tuple(Join(block, deployment) for block in query.blocks)
+        self.sandbox = Sandbox(deployment)
+        self._deployment = deployment
+        self._tree = read_statement(query.sql).tree
+        self.scopes = Scopes(self._tree, deployment)
+        self._prepared = self.sandbox.prepare(query.select)
+        self.schema: pa.Schema = self._prepared.schema
+        self.pair_listing = self._as_pair_listing()
+        """If there is one, it gives the same rows as `answer`, faster."""
+
+    def answer(self, readings: Readings, partials: Partials | None = None) -> pa.Table:
+        """From the partials, if there are any. Raises QueryFailed."""
+        try:
+            if partials is None:
+                answer = self.sandbox.run(self._prepared, readings)
+            else:
+                answer = self.sandbox.run(self._over_partials, readings, self._as_tables(partials))
+            return answer.cast(self.schema)
+        except (QueryError, pa.ArrowInvalid) as error:
+            raise QueryFailed(str(error)) from None
+
+    def provisional(self, answer: pa.Table, excluded: Collection[int]) -> list[bool]:
+        """For each row, whether the readings of the nodes that were left out could change or remove it."""
+        return self._influence.could_change(answer, excluded) if excluded else [False] * len(answer)
+
+    def columns_showing(self, name: str) -> list[str]:
+        """The columns of the answer that are some table's `node`, or its `ts`."""
+        items = [item.unalias() for item in getattr(self._tree, "selects", [])]
+        if any(item.is_star for item in items) or len(items) != len(self.schema):
+            shown = [bool(re.fullmatch(rf"{name}(_\d+)?", column)) for column in self.schema.names]
+        else:
+            shown = [isinstance(item, exp.Column) and item.name.lower() == name for item in items]
+        return [f.name for f, shows in zip(self.schema, shown, strict=True) if shows and f.type == pa.int64()]
+
+    @cached_property
+    def _influence(self) -> Influence:
+        return Influence(self._tree, self.scopes, self.sandbox, self._prepared)
+
+    @cached_property
+    def _over_partials(self) -> Prepared:
+        assert self.query.over_partials, "only a query with flags or totals has partials"
+        prepared = self.sandbox.prepare(self.query.over_partials, more=self._as_tables({}))
+        return Prepared(prepared.select, prepared.tables, self.schema)
+
+    def _as_tables(self, partials: Partials) -> dict[str, pa.Table]:
+        result = self.query.blocks[0].result
+        assert not isinstance(result, Matches)
+        return {PARTIALS_TABLE: partials_table(result, self.sandbox.nodes, partials)}
+
+    def _as_pair_listing(self) -> PairListing | None:
+        query = self.query
+        if query.is_summary or query.over_partials or len(self.joins) != 1:
+            return None
+        scope = next((scope for scope in self.scopes if scope.select is self._tree), None)
+        constants = Constants(self._deployment, self.sandbox)
+        return PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None

@@ -1,0 +1,227 @@
+"""Which rows of a summary the readings of a node could change, whatever those readings are.
+
+A **key** is an item of the select list that is worked out from static columns alone, such as a catchment.
+If nothing in the SELECT lets rows with different keys affect each other, then a node can change only the
+rows whose keys it can meet. Which those are is a question about `nodes`: the same joins, with only their
+static conditions, and each sensor table replaced by its stations. DuckDB answers it once.
+
+Leaving out a condition, a table or a key can only put more rows in doubt. So whatever is not understood
+is left out, and a use of a sensor table that is not understood puts every row in doubt.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from dataclasses import dataclass, replace
+
+import pyarrow as pa
+from sqlglot import exp
+
+from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.filters import Conjunct, conjuncts_in, required_of
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.session import Prepared, Sandbox
+from meshjoin.query.sql.scalars import is_scalar
+from meshjoin.query.sql.scope import NODES, Role, Scope, Scopes, Source, has_only
+from meshjoin.query.sql.statement import printed
+
+# Each of these lets a row appear, vanish or change because of rows with other keys.
+_MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets, exp.Collate)
+
+
+@dataclass(frozen=True)
+class _Key:
+    position: int
+    name: str
+    sql: str
+
+
+@dataclass(frozen=True)
+class _Use:
+    """A use of a sensor table, and the FROM and WHERE that pair its stations with keys."""
+
+    source: Source
+    clauses: str
+
+
+class Influence:
+    def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
+        self._keys, uses = _trace(tree, scopes)
+        self._reach: dict[int, set[tuple[object, ...]]] = defaultdict(set)
+        traced = set()
+        for use in uses:
+            items = ", ".join([_column("node", use.source), *(key.sql for key in self._keys)])
+            try:
+                met = sandbox.run(
+                    sandbox.prepare(f"SELECT DISTINCT {items} {use.clauses}"), sandbox.no_readings
+                )
+            except (QueryError, QueryFailed):
+                continue
+            traced.add(id(use.source.node))
+            for node, key in zip(met[0].to_pylist(), _keys_of(met, range(1, met.num_columns)), strict=True):
+                self._reach[node].add(key)
+        seen = {table.name.lower() for _, table in scopes.uses()}
+        untraced = {table.name.lower() for node, table in scopes.uses() if id(node) not in traced}
+        untraced |= prepared.tables - seen  # DuckDB's own parser has the last word on which are read
+        stations = zip(sandbox.nodes["node"].to_pylist(), sandbox.nodes["kind"].to_pylist(), strict=True)
+        self._everywhere = {node for node, kind in stations if kind.lower() in untraced}
+
+    def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
+        """For each row of an answer that leaves these nodes out."""
+        if not self._everywhere.isdisjoint(nodes):
+            return [True] * len(answer)
+        in_doubt = set().union(*(self._reach.get(node, ()) for node in nodes))
+        return [key in in_doubt for key in _keys_of(answer, [key.position for key in self._keys])]
+
+
+def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[_Use]]:
+    scope = next((scope for scope in scopes if scope.select is select), None)
+    if scope is None or not scope.is_plain:
+        return [], []
+    if len(scope.sources) == 1 and (inner := _inner_select(scope.sources[0].node)):
+        keys, uses = _trace(inner, scopes)
+        return list(_passed_on(scope, keys)), uses
+    firm, clauses = _firm_tables(scope)
+    keys = [
+        _Key(position, item.alias_or_name.lower(), _qualified(each))
+        for position, item in _separating_items(scope)
+        for each in conjuncts_in(scope, [item.unalias()])
+        if each.references() and _is_static(each, firm)
+    ]
+    where = [_qualified(each) for each in required_of(scope) if _is_static(each, firm)]
+    uses = [_Use(source, clauses + _where(where)) for source in scope.sensors(Role.REQUIRED)]
+    for source, links in _other_uses(scope, scopes) if firm else ():
+        if source.alias not in [each.alias for each in firm]:
+            on = [_qualified(each) for each in links if _is_static(each, [*firm, source])]
+            uses.append(_Use(source, f"{clauses} CROSS JOIN {_stations(source)}{_where(where + on)}"))
+    return keys, uses
+
+
+def _firm_tables(scope: Scope) -> tuple[list[Source], str]:
+    """Those whose part in a row no other table's readings can change, and a FROM clause of them."""
+    firm = [source for source in scope.sources if source.role is Role.REQUIRED and source.columns]
+    clause = "FROM " + " CROSS JOIN ".join(map(_stations, firm))
+    for source in scope.sources:
+        if firm and source.role is Role.OPTIONAL and source.is_static and not source.filters_only:
+            on = conjuncts_in(scope, source.on)
+            if on and all(_is_static(each, [*firm, source]) for each in on):
+                firm.append(source)
+                clause += f" LEFT JOIN {_stations(source)} ON {' AND '.join(map(_qualified, on))}"
+    return firm, clause
+
+
+def _other_uses(scope: Scope, scopes: Scopes) -> Iterator[tuple[Source, list[Conjunct]]]:
+    """Sensor tables under an outer join or in a subquery of WHERE, with what a reading must meet to count."""
+    for source in scope.sensors(Role.OPTIONAL):
+        yield source, conjuncts_in(scope, source.on)
+    for inner in (each for each in scopes if scopes.outer(each) is scope):
+        for source in inner.sensors(Role.REQUIRED):
+            yield source, [*required_of(inner, scope), *_same_node(scope, inner, source)]
+
+
+def _same_node(outer: Scope, inner: Scope, source: Source) -> Iterator[Conjunct]:
+    """In `a.node IN (SELECT node FROM ...)`, only the readings of that same node count."""
+    test, items = inner.select.parent and inner.select.parent.parent, inner.select.expressions
+    is_plain = has_only(inner.select, "expressions", "distinct", "from_", "where") and len(items) == 1
+    if isinstance(test, exp.In) and is_plain and test.args.get("query") is inner.select.parent:
+        left = outer.resolve(test.this) if isinstance(test.this, exp.Column) else None
+        right = inner.resolve(items[0]) if isinstance(items[0], exp.Column) else None
+        is_never_null = (
+            left and left.source.role is Role.REQUIRED and (left.source.sensor or left.source.table == NODES)
+        )
+        if (
+            left
+            and right
+            and is_never_null
+            and has_only(test.args["query"], "this")
+            and left.name == right.name == "node"
+        ):
+            equal = exp.column("left").eq(exp.column("right"))
+            yield Conjunct(equal, lambda column: left if column.name == "left" else right)
+
+
+def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
+    """The items, with their positions, by which rows are never mixed. GROUP BY needs no check: DuckDB
+    accepts an item with no aggregate only if all the rows of a group agree in it."""
+    select = scope.select
+    own = list(select.walk(prune=lambda node: node is not select and isinstance(node, exp.Query)))
+    if any(isinstance(node, _MIXING) for node in own) or select.args.get("windows"):
+        return
+    partitions = [node.args.get("partition_by") or [] for node in own if isinstance(node, exp.Window)]
+    if (distinct := select.args.get("distinct")) and (on := distinct.args.get("on")):
+        partitions.append([key for key in on.expressions if key.name.lower() not in scope.aliases])
+    for position, item in enumerate(select.expressions):
+        if item.is_star or item.find(exp.Columns, exp.Explode, exp.Unnest):
+            return  # it may stand for several columns, so later positions are not known
+        if all(item.unalias() in partition for partition in partitions):
+            yield position, item
+
+
+def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:
+    """The keys of a subquery in FROM that the SELECT around it hands on."""
+    if has_only(scope.select, "with_", "expressions", "from_", "where", "order") and _is_only_star(scope):
+        yield from inner
+    by_name = {key.name: key for key in inner if key.name}
+    for position, item in _separating_items(scope):
+        column = item.unalias()
+        is_own = isinstance(column, exp.Column) and column.table.lower() in ("", scope.sources[0].alias)
+        if is_own and (key := by_name.get(column.name.lower())):
+            yield replace(key, position=position, name=item.alias_or_name.lower())
+
+
+def _is_only_star(scope: Scope) -> bool:
+    return scope.select.expressions == [exp.Star()]
+
+
+def _inner_select(table: exp.Expr) -> exp.Expr | None:
+    """What a subquery in FROM stands for, or a name that WITH defines and nothing else mentions."""
+    holder: exp.Expr | None = table if isinstance(table, exp.Subquery) else None
+    if isinstance(table, exp.Table) and (select := table.parent_select):
+        name = table.name.lower()
+        if sum(other.name.lower() == name for other in table.root().find_all(exp.Table)) == 1:
+            holder = next((common for common in select.ctes if common.alias.lower() == name), None)
+    if not holder or not all(
+        has_only(n, "this", "alias") and not n.alias_column_names for n in (table, holder)
+    ):
+        return None
+    names = (
+        [name.lower() for name in holder.this.named_selects] if isinstance(holder.this, exp.Select) else []
+    )
+    return holder.this if names and len(set(names)) == len(names) else None
+
+
+def _is_static(conjunct: Conjunct, tables: Collection[Source]) -> bool:
+    return is_scalar(conjunct.node) and all(
+        r and r.is_static and r.source in tables for r in conjunct.references()
+    )
+
+
+def _qualified(conjunct: Conjunct) -> str:
+    copy = exp.paren(conjunct.node)
+    for column, reference in zip(list(copy.find_all(exp.Column)), conjunct.references(), strict=True):
+        assert reference
+        column.replace(exp.column(reference.name, reference.source.alias, quoted=True))
+    return printed(copy)
+
+
+def _stations(source: Source) -> str:
+    alias, table = (printed(exp.to_identifier(name, quoted=True)) for name in (source.alias, source.table))
+    if source.sensor:
+        table = f"(SELECT * FROM {NODES} WHERE kind = {printed(exp.Literal.string(source.sensor.name))})"
+    return f"{table} AS {alias}"
+
+
+def _column(name: str, source: Source) -> str:
+    return printed(exp.column(name, source.alias, quoted=True))
+
+
+def _where(conditions: list[str]) -> str:
+    return f" WHERE {' AND '.join(conditions) or 'TRUE'}"
+
+
+def _keys_of(table: pa.Table, positions: Iterable[int]) -> list[tuple[object, ...]]:
+    """Lists and NaN are compared as text, since Python can neither hash the one nor match the other."""
+    columns = [
+        [repr(value) if isinstance(value, dict | list) or value != value else value for value in values]
+        for values in (table[position].to_pylist() for position in positions)
+    ]
+    return [tuple(column[row] for column in columns) for row in range(len(table))]

@@ -1,0 +1,146 @@
+"""Listings and summaries of every shape, through the publisher and back out of the archive."""
+
+from dataclasses import replace
+from decimal import Decimal
+
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.publisher import Evidence, Publisher, Statement
+from meshjoin.base.store import Store
+from tests.query.sandbox.basin import BASIN, readings
+
+START_MS = 120_000
+WEST, WEST_AGAIN, EAST, LATE = (1, 121_000, 90), (1, 131_000, 90), (3, 123_000, 120), (5, 125_000, 90)
+WEST_SOIL, EAST_SOIL = (2, 122_000, 970), (4, 124_000, 990)
+TOTALS = "SELECT catchment, sum(mm) AS mm FROM rain GROUP BY catchment ORDER BY mm"
+FLAGS = "SELECT DISTINCT s.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200) WHERE mm > 8"
+
+
+class Base:
+    """The durable half of a base, with no mesh. It is told what is known of each query's first window."""
+
+    def __init__(self, path, deployment=BASIN):
+        self.path, self.deployment = path, deployment
+        self.archive = Archive(path, deployment)
+        self.restart()
+
+    def restart(self):
+        self.store = Store(self.path, durable=False, now_ms=0)
+        self.catalog = Catalog(self.deployment, self.store)
+        self.api = CatalogApi(self.catalog, lambda query, others: [], enforces_season=True)
+        self.publisher = Publisher(self.store, self.catalog)
+
+    def submit(self, select, name="q", window="TUMBLING (SIZE 30 SECONDS)"):
+        return self.api.submit(0, f"CREATE QUERY {name} AS {select} WINDOW {window}")
+
+    def publish(self, *rows, missing=(), from_partials=False, **more):
+        held, statements = readings(*rows), []
+        for entry in self.catalog.running:
+            causes, previous = dict.fromkeys(missing, "unreachable"), self.archive.newest(entry.record.id)
+            statement = Statement(entry, START_MS, previous, causes, tuple(missing), (), False, held)
+            if from_partials:
+                statement = replace(statement, readings=readings(), partials=entry.joins[0].partials(held))
+            statements.append(replace(statement, **more))
+        return self.publisher.publish(
+            160_000, statements, Evidence(readings() if from_partials else held, (), 0)
+        )
+
+    def rows(self, report, **how):
+        return [tuple(row.values()) for row in self.archive.rows(report, **how).to_pylist()]
+
+
+@pytest.fixture
+def base(tmp_path):
+    return Base(tmp_path / "base.sqlite")
+
+
+@pytest.mark.parametrize("from_partials", [False, True])
+def test_each_report_of_a_summary_states_the_whole_answer_in_order(base, from_partials):
+    base.submit(TOTALS)
+    [first] = base.publish(WEST, WEST_AGAIN, EAST, missing=[5], from_partials=from_partials)
+    base.restart()
+    [second] = base.publish(WEST, WEST_AGAIN, EAST, LATE, from_partials=from_partials)
+    assert base.rows(first) == [(2, 12, True), (1, 18, False)]
+    assert base.rows(second) == [(1, 18, False), (2, 21, False)]
+    assert [(r.excluded, r.rows, r.total_rows, r.status) for r in (first, second)] == [
+        ((5,), 2, 2, "incomplete"),
+        ((), 2, 2, "complete"),
+    ]
+
+
+def test_an_excluded_node_is_wholly_left_out_and_one_with_a_hole_is_not(base):
+    base.submit(TOTALS)
+    [first] = base.publish(EAST, LATE, missing=[5])
+    [second] = base.publish(EAST, LATE, missing=[5], excluded=())
+    assert (base.rows(first), base.rows(second)) == ([(2, 12, True)], [(2, 21, False)])
+
+
+def test_a_summary_is_revised_when_only_a_value_changes_and_not_otherwise(base):
+    base.submit(TOTALS)
+    base.publish(WEST, missing=[5])
+    assert base.publish(WEST, missing=[5]) == [None]
+    assert base.rows(*base.publish(WEST, WEST_AGAIN, missing=[5])) == [(1, 18, False)]
+
+
+def test_a_revision_can_take_every_row_of_a_summary_away(base):
+    base.submit("SELECT node FROM nodes WHERE kind = 'rain' AND node NOT IN (SELECT node FROM rain)")
+    assert base.rows(*base.publish(WEST, EAST, missing=[5])) == [(5, True)]
+    [report] = base.publish(WEST, EAST, LATE)
+    assert (report.rows, base.archive.rows(report).column_names) == (0, ["node", "provisional"])
+
+
+@pytest.mark.parametrize(
+    ("distinct", "added", "in_all"),
+    [("", [(12,), (9,)], [(12,), (9,), (9,), (9,)]), ("DISTINCT", [(12,)], [(12,), (9,)])],
+)
+def test_a_revision_of_a_listing_adds_only_what_the_bag_lacked(base, distinct, added, in_all):
+    base.submit(f"SELECT {distinct} mm FROM rain ORDER BY mm DESC")
+    base.publish(WEST, WEST_AGAIN, missing=[3, 5])
+    base.restart()
+    [report] = base.publish(WEST, WEST_AGAIN, EAST, LATE)
+    assert (base.rows(report), base.rows(report, whole_window=True)) == (added, in_all)
+    assert (report.rows, report.total_rows) == (len(added), len(in_all))
+
+
+def test_a_flag_is_published_once_even_if_later_partials_lack_it_for_a_while(base):
+    base.submit(FLAGS)
+    reports = [
+        *base.publish(WEST, WEST_SOIL, missing=[3, 5], from_partials=True),
+        *base.publish(EAST, EAST_SOIL, missing=[1], from_partials=True),
+        *base.publish(WEST, WEST_SOIL, EAST, EAST_SOIL, from_partials=True),
+    ]
+    assert [base.rows(report) for report in reports] == [[(2,)], [(4,)], []]
+    assert [(report.excluded, base.archive.matched_nodes(report)) for report in reports[:2]] == [
+        ((), [2]),
+        ((), [2, 4]),
+    ]
+
+
+def test_a_query_that_fails_is_suspended_with_its_reason_and_the_others_go_on(base):
+    base.submit("SELECT (mm * 100)::TINYINT FROM rain", name="overflows")
+    base.submit("SELECT length(range((mm * 100000000)::BIGINT)) FROM rain", name="greedy")
+    base.submit(TOTALS)
+    overflows, greedy, totals = base.publish(WEST, missing=[5])
+    assert (overflows, greedy, base.rows(totals)) == (None, None, [(1, 9, False)])
+    base.restart()
+    assert [record.state for record in base.catalog.records] == ["suspended", "suspended", "running"]
+    reasons = [record.suspended for record in base.catalog.records]
+    assert "the window from 120 s to 150 s could not be answered" in reasons[0]
+    assert "memory" in reasons[1]
+
+
+def test_the_run_folder_has_the_select_list_and_for_a_summary_its_doubts(base, tmp_path):
+    base.submit(TOTALS, name="totals")
+    base.submit("SELECT kind, mm / 4 AS quarter FROM rain", name="quarters")
+    totals, quarters = base.publish(EAST, missing=[5])
+    base.archive.export(tmp_path)
+    assert pq.read_table(tmp_path / "reports.parquet")["excluded"].to_pylist() == [[5], []]
+    assert pq.read_table(tmp_path / "rows/totals.parquet").to_pylist() == [
+        {"report": totals.report, "catchment": 2, "mm": Decimal("12.0"), "provisional": True}
+    ]
+    assert pq.read_table(tmp_path / "rows/quarters.parquet").to_pylist() == [
+        {"report": quarters.report, "kind": "rain", "quarter": 3.0}
+    ]

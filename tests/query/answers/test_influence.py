@@ -1,0 +1,79 @@
+"""A row that is not provisional is a row of the truth, and as few rows as can be are provisional."""
+
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.logical import plan_query
+from meshjoin.query.model import QueryError
+from meshjoin.query.sandbox.process import QueryFailed
+from tests.query.pushdown import basin as awkward
+from tests.query.pushdown.random_sql import RandomSql
+from tests.query.sandbox.basin import BASIN, STORM
+
+NEAR = "ST_DWithin(r.pos, s.pos, 200)"
+PEAKS = "SELECT node, catchment, max(mm) AS peak FROM rain GROUP BY ALL"
+
+
+def without(readings, deployment, nodes):
+    return awkward.chosen(readings, ~np.isin(readings.station, [deployment.index_of[node] for node in nodes]))
+
+
+@pytest.mark.parametrize(
+    ("select", "dead", "firm", "in_doubt"),
+    [
+        ("SELECT catchment, sum(mm) FROM rain GROUP BY catchment", 5, [1], [2]),
+        ("SELECT catchment * 10 AS c, sum(mm) FROM rain GROUP BY c HAVING count(*) > 0", 5, [10], [20]),
+        ("SELECT node, max(mm) FROM rain GROUP BY node", 5, [1, 3], []),
+        ("SELECT count(*) FROM rain WHERE catchment = 1", 5, [2], []),
+        ("SELECT count(*) FROM rain", 5, [], [3]),
+        ("SELECT count(*) FROM rain", 4, [4], []),
+        ("SELECT catchment, count(*) FROM rain GROUP BY ROLLUP (catchment)", 5, [], [1, 2, None]),
+        ("SELECT node, max(mm) FROM rain GROUP BY node ORDER BY 2, 1 LIMIT 2", 5, [], [1, 3]),
+        (f"SELECT s.node, sum(r.mm) FROM rain r JOIN soil s ON {NEAR} GROUP BY s.node", 5, [2], [4]),
+        (f"SELECT r.node, count(s.ts) FROM rain r LEFT JOIN soil s ON {NEAR} GROUP BY 1", 2, [3, 5], [1]),
+        (f"SELECT node FROM soil s WHERE NOT EXISTS (FROM rain r WHERE {NEAR} AND mm > 20)", 5, [2], [4]),
+        ("SELECT node FROM nodes WHERE x = 100 AND node NOT IN (SELECT node FROM rain)", 1, [2], [1]),
+        ("SELECT node FROM soil WHERE saturation > (SELECT max(mm) FROM rain)", 5, [], [2, 4]),
+        (f"SELECT catchment, avg(peak) FROM ({PEAKS}) GROUP BY catchment", 5, [1], [2]),
+        (f"WITH peaks AS ({PEAKS}) SELECT * FROM peaks", 5, [1, 3], []),
+        (f"WITH p AS ({PEAKS}) SELECT node FROM p WHERE peak = (SELECT max(peak) FROM p)", 3, [], [1]),
+        ("SELECT DISTINCT catchment, max(mm) OVER (PARTITION BY catchment) FROM rain", 5, [1], [2]),
+        ("SELECT DISTINCT node, max(mm) OVER () FROM rain", 5, [], [1, 3]),
+        ("SELECT DISTINCT ON (catchment) node FROM rain ORDER BY catchment, mm, node", 5, [], [1, 3]),
+        ("SELECT district, sum(mm) FROM rain JOIN districts ON ST_Within(pos, geometry) GROUP BY 1",
+         5, ["West", "East"], []),
+    ],
+)  # fmt: skip
+def test_a_dead_node_puts_in_doubt_only_the_rows_that_it_could_change(select, dead, firm, in_doubt):
+    answerer = Answerer(plan_query(f"CREATE QUERY q AS {select} WINDOW TUMBLING (SIZE 1 HOUR)", BASIN), BASIN)
+    answer = answerer.answer(without(STORM, BASIN, [dead]))
+    found = Counter(zip(answer[0].to_pylist(), answerer.provisional(answer, [dead]), strict=True))
+    assert found == Counter([*((key, False) for key in firm), *((key, True) for key in in_doubt)])
+
+
+def as_text(table):
+    rounded = [[f"{v:.8g}" if isinstance(v, float) else v for v in c.to_pylist()] for c in table.columns]
+    return [repr(row) for row in zip(*rounded, strict=True)]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_firm_row_of_a_random_summary_is_changed_by_what_the_excluded_nodes_measured(seed):
+    random, deployment, telling = Random(seed), awkward.DEPLOYMENT, 0
+    for _ in range(60):
+        try:
+            answerer = Answerer(awkward.plan(RandomSql(random).select()), deployment)
+            for _ in range(4 * answerer.query.is_summary):
+                readings = awkward.random_readings(random)
+                excluded = random.sample(list(deployment.index_of), random.choice([1, 1, 2]))
+                truth, answer = map(answerer.answer, (readings, without(readings, deployment, excluded)))
+                flags = answerer.provisional(answer, excluded)
+                firm = Counter(row for row, flag in zip(as_text(answer), flags, strict=True) if not flag)
+                assert firm <= Counter(as_text(truth)), (answerer.query.select, excluded)
+                telling += bool(firm) and Counter(as_text(answer)) != Counter(as_text(truth))
+        except (QueryError, QueryFailed):
+            continue
+    assert telling
