@@ -1,17 +1,20 @@
 """Holds a record against each promise. docs/checks.md lists them, and says where each is made.
 
-It shares no code with the system or its verifier. Besides breaches it counts how often each promise
-was put to the test, so that a record in which nothing happened cannot pass for a good one.
+It shares no code with the engine, and only the oracle for the truth with the verifier. Besides breaches
+it counts how often each promise was put to the test, so that a record in which nothing happened cannot
+pass for a good one.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from enum import StrEnum
 
+from meshjoin.scenario.read import read_scenario
+from meshjoin.verify.question import Question
 from tests.outside.outages import SLACK_MS, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
-from tests.outside.truth import Fate, Match, Question, Truth
+from tests.outside.truth import Fate, Match, Matches
 
 CATCH_UP_MS = 600_000
 
@@ -38,7 +41,8 @@ class Check:
         self.breaches: dict[Promise, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
         self._record, self._outages = record, Outages(record)
-        self._truth, terms = Truth(record.scenario, self._outages), Terms(record, self._outages)
+        scenario = read_scenario(record.scenario)
+        self._truth, terms = Matches(scenario, self._outages), Terms(record, scenario)
         for breach in terms.breaches:
             self._demand(False, Promise.QUERIES_KEPT, breach)
         for query_id in {report["query_id"] for report in record.reports} - terms.by_id.keys():
@@ -63,10 +67,10 @@ class Check:
         windows = defaultdict(list)
         for report in reports:
             windows[report["window_start_ms"]].append(report)
-        matches, sources = self._truth.matches(question, list(windows)), self._truth.sources(question)
+        matches, sources = self._truth.by_window(question, list(windows)), self._truth.sources(question)
         for start_ms, revisions in windows.items():
             self._check_order(term, revisions)
-            self._check_rows(question.distinct, revisions, matches[start_ms])
+            self._check_rows(self._truth.meaning_of(question).distinct, revisions, matches[start_ms])
             self._check_naming(revisions, sources)
             self._check_causes(question, revisions)
             self.counts.update(windows=1, revisions=len(revisions) - 1)

@@ -6,9 +6,9 @@ request was sent and the moment when it was answered.
 
 from dataclasses import dataclass
 
-from tests.outside.outages import Outages
+from meshjoin.scenario.model import Scenario, ScheduledQuery
+from meshjoin.verify.question import Question, understand
 from tests.outside.record import Event, Record
-from tests.outside.truth import Question
 
 INSTALL_MS = 120_000
 STATE_AFTER = {
@@ -24,6 +24,7 @@ STATE_AFTER = {
 class Term:
     """One text's time in office. Replacing or resuming a query begins a new one."""
 
+    sql: str
     question: Question
     from_ms: int
     until_ms: int
@@ -39,14 +40,13 @@ class Term:
 
 
 class Terms:
-    def __init__(self, record: Record, outages: Outages) -> None:
+    def __init__(self, record: Record, scenario: Scenario) -> None:
         self.by_id: dict[int, Term] = {}
         self.breaches: list[str] = []
-        self._settings = outages.settings
+        self._settings = scenario.deployment.settings
         first, last = ({query["name"]: query for query in e["queries"]} for e in record.events["listing"])
-        for sql in (record.scenario / "queries.sql").read_text().split(";")[:-1]:
-            question = Question(sql)
-            self._begin(question, first[question.name], 0, 0)
+        for query in scenario.queries:
+            self._begin(query.name, query.sql, first[query.name], 0, 0)
         for order in record.events["order"]:
             self._follow(order)
         expected = first | {o["name"]: o["after"] for o in record.events["order"] if o["status"] < 300}
@@ -66,8 +66,9 @@ class Terms:
             return
         earlier = [term for term in self.by_id.values() if term.question.name == name]
         if STATE_AFTER[verb] == "running":
-            question = Question(order["sql"]) if order["sql"] else earlier[-1].question
-            successor = self._begin(question, after, order["sent_ms"], order["answered_ms"])
+            successor = self._begin(
+                name, order["sql"] or earlier[-1].sql, after, order["sent_ms"], order["answered_ms"]
+            )
             if verb == "replace":
                 earlier[-1].give_way_to(successor)
         else:
@@ -75,13 +76,14 @@ class Terms:
             for term in earlier:
                 term.until_ms = min(term.until_ms, after["dropped_ms"])
 
-    def _begin(self, question: Question, query: Event, sent_ms: int, answered_ms: int) -> Term:
-        if (query["sql"].strip(" \n;"), query["state"]) != (question.sql, "running"):
+    def _begin(self, name: str, sql: str, query: Event, sent_ms: int, answered_ms: int) -> Term:
+        question = understand(ScheduledQuery(name, sql), self._settings)
+        if (query["sql"].strip(" \n;"), query["state"]) != (sql.strip(" \n;"), "running"):
             self.breaches.append(f"{question.name} is not running the text that was sent")
         self._in_time(question.name, query["submitted_ms"], sent_ms, answered_ms)
-        ready_ms = max(self._settings["warmup_s"] * 1000, query["submitted_ms"] + INSTALL_MS)
+        ready_ms = max(self._settings.warmup_ms, query["submitted_ms"] + INSTALL_MS)
         from_ms = ready_ms + -ready_ms % question.advance_ms
-        term = self.by_id[query["query_id"]] = Term(question, from_ms, self._settings["duration_s"] * 1000)
+        term = self.by_id[query["query_id"]] = Term(sql, question, from_ms, self._settings.duration_ms)
         return term
 
     def _in_time(self, name: str, taken_ms: int, sent_ms: int, answered_ms: int) -> None:

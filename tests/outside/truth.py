@@ -1,27 +1,19 @@
-"""The true rows of each window: the client's own SQL, run by DuckDB over the scenario's readings.
+"""The true rows of each window, from the verifier's oracle, and what the faults did to their readings.
 
-A reading at the edge of a fault may or may not have been taken. It may be in a row, but is not owed.
+A client cannot see which readings were saved, so the oracle is given all that may have been. A reading
+at the edge of a fault may or may not have been taken. It may be in a row, but is not owed.
 """
 
-import re
 from collections import defaultdict
 from enum import IntEnum
-from pathlib import Path
+from functools import cache
 from typing import NamedTuple
 
-import duckdb
-import sqlglot
-from sqlglot import exp
-
+from meshjoin.scenario.model import Scenario
+from meshjoin.verify.question import Question
+from meshjoin.verify.truth import Truth
 from tests.outside.outages import NOT_SAMPLING, Outages
 from tests.outside.record import Row
-
-STATEMENT = re.compile(
-    r"CREATE QUERY (?P<name>\w+) AS\s+(?P<select>.*)WINDOW \w+ \(SIZE (?P<size>\d+) (?P<size_unit>\w+)"
-    r"(?:, ADVANCE BY (?P<advance>\d+) (?P<advance_unit>\w+))?\)",
-    re.DOTALL,
-)
-UNIT_MS = {"SECONDS": 1_000, "MINUTES": 60_000}
 
 
 class Fate(IntEnum):
@@ -38,48 +30,21 @@ class Match(NamedTuple):
     fate: int  # the worse of its two readings'
 
 
-class Question:
-    def __init__(self, sql: str) -> None:
-        parts = STATEMENT.search(sql)
-        assert parts, sql
-        self.name, self.sql = parts["name"], sql.strip()
-        self.size_ms = self.advance_ms = int(parts["size"]) * UNIT_MS[parts["size_unit"]]
-        if parts["advance"]:
-            self.advance_ms = int(parts["advance"]) * UNIT_MS[parts["advance_unit"]]
-        select = sqlglot.parse_one(parts["select"])
-        self.distinct = bool(select.args.get("distinct"))
-        self.items = ", ".join(item.sql() for item in select.expressions)
-        self.sides = [(table.name, table.alias) for table in select.find_all(exp.Table)]
-        self.conditions = list(
-            exp.and_(select.args["joins"][0].args["on"], select.args["where"].this).flatten()
-        )
+class Matches:
+    """For listings over two sensor tables, which are all that the clients ask."""
 
+    def __init__(self, scenario: Scenario, outages: Outages) -> None:
+        self._truth, self._outages = Truth(scenario, saved=None, threads=2), outages
+        self._tables = scenario.deployment.settings.tables
+        self.meaning_of = cache(self._truth.meaning_of)
 
-class Truth:
-    def __init__(self, scenario: Path, outages: Outages) -> None:
-        self._db = db = duckdb.connect(config={"threads": 2})
-        self._columns = {name: list(table["columns"]) for name, table in outages.settings["tables"].items()}
-        self._measured = {"ts"}.union(*(table["columns"] for table in outages.settings["tables"].values()))
-        db.sql("CREATE MACRO st_dwithin(a, b, m) AS (a.x-b.x) * (a.x-b.x) + (a.y-b.y) * (a.y-b.y) <= m * m")
-        db.sql(f"CREATE TABLE nodes AS SELECT *, {{x: x, y: y}} AS pos FROM '{scenario}/nodes.csv'")
-        for table in outages.settings["tables"]:
-            db.sql(
-                f"CREATE TABLE {table} AS SELECT *, {_fate(outages)} AS fate "
-                f"FROM '{scenario}/readings/{table}.parquet' JOIN nodes USING (node)"
-            )
-
-    def matches(self, question: Question, starts_ms: list[int]) -> dict[int, list[Match]]:
-        """By the start of the window."""
-        (_, a), (_, b) = question.sides
-        sides = ", ".join(
-            f"(FROM {table} JOIN unnest({starts_ms}::BIGINT[]) w(start) "
-            f"ON start <= ts AND ts < start + {question.size_ms} WHERE fate > 0) {alias}"
-            for table, alias in question.sides
-        )
-        found = self._db.sql(
-            f"SELECT {'DISTINCT' * question.distinct} {a}.start, {a}.node, {b}.node, "
-            f"least({a}.fate, {b}.fate), {question.items} FROM {sides} "
-            f"WHERE {a}.start = {b}.start AND {_all_of(question.conditions)}"
+    def by_window(self, question: Question, starts_ms: list[int]) -> dict[int, list[Match]]:
+        meaning = self.meaning_of(question)
+        self._truth.list_rows(meaning, range(min(starts_ms, default=0), max(starts_ms, default=0) + 1))
+        found = self._truth.db.sql(
+            f"SELECT {'DISTINCT' * meaning.distinct} window_start, node0, node1, "
+            f"least({self._fate('0')}, {self._fate('1')}) AS fate, COLUMNS('^c[0-9]+$') "
+            f"FROM truth WHERE fate > {Fate.NEVER_TAKEN:d}"
         )
         matches = defaultdict(list)
         for start_ms, left, right, fate, *row in found.fetchall():
@@ -89,56 +54,48 @@ class Truth:
     def could_have_matched(self, question: Question, start_ms: int, node: int) -> set[int]:
         """The partners that a reading which this node was down for could match, at some value of its table.
         A partner's readings are those that it saved, and any value at all for those that it was down for."""
+        meaning, partners = self.meaning_of(question), set()
         in_window = f"ts >= {start_ms} AND ts < {start_ms + question.size_ms}"
-        partners = set()
-        for (own, alias), (other, other_alias) in (question.sides, question.sides[::-1]):
-            found = self._db.sql(
-                f"SELECT DISTINCT {other_alias}.node "
-                f"FROM ({self._untaken(own, f'node = {node} AND {in_window}')}) {alias}, "
-                f"(FROM {other} WHERE fate >= {Fate.SAVED:d} AND {in_window} "
-                f"UNION ALL BY NAME {self._untaken(other, in_window)}) {other_alias} "
-                f"WHERE {_all_of(question.conditions)}"
+        for own, other in ((0, 1), (1, 0)):
+            saved = self._truth.readings(
+                meaning.sides[other], f"{self._fate()} >= {Fate.SAVED:d} AND {in_window}"
             )
-            partners |= {partner for (partner,) in found.fetchall()}
+            sides = {
+                own: self._untaken(meaning.sides[own], f"node = {node} AND {in_window}"),
+                other: f"{saved} UNION ALL BY NAME {self._untaken(meaning.sides[other], in_window)}",
+            }
+            self._truth.list_rows(meaning, range(start_ms, start_ms + 1), [sides[0], sides[1]])
+            partners |= {
+                n for (n,) in self._truth.db.sql(f"SELECT DISTINCT node{other} FROM truth").fetchall()
+            }
         return partners
+
+    def sources(self, question: Question) -> set[int]:
+        return set(self._truth.ids[self.meaning_of(question).sources].tolist())
 
     def _untaken(self, table: str, where: str) -> str:
         """As SQL: each node's first reading that was never taken, with every value that its table has."""
-        columns = ", ".join(self._columns[table])
+        columns = ", ".join(column.name for column in self._tables[table].columns)
+        untaken = self._truth.readings(table, f"{self._fate()} = {Fate.NEVER_TAKEN:d} AND {where}")
         return (
-            f"FROM (SELECT DISTINCT ON (node) * EXCLUDE ({columns}) FROM {table} "
-            f"WHERE fate = {Fate.NEVER_TAKEN:d} AND {where} ORDER BY ts), "
-            f"(SELECT DISTINCT {columns} FROM {table})"
+            f"FROM (SELECT DISTINCT ON (node) * EXCLUDE ({columns}) FROM ({untaken}) ORDER BY ts), "
+            f"(SELECT DISTINCT {columns} FROM ({self._truth.readings(table)}))"
         )
 
-    def sources(self, question: Question) -> set[int]:
-        (_, a), (_, b) = question.sides
-        sides = ", ".join(f"(FROM nodes WHERE kind = '{table}') {alias}" for table, alias in question.sides)
-        static = [
-            part
-            for condition in question.conditions
-            for part in (condition.flatten() if isinstance(condition, exp.And) else [condition])
-            if self._measured.isdisjoint(column.name for column in part.find_all(exp.Column))
+    def _fate(self, side: str = "") -> str:
+        """As SQL over the columns `node` and `ts`, or those of one side of the table `truth`."""
+        spans = [
+            (fate, sorted(o.nodes), from_ms, until_ms)
+            for o in self._outages.all
+            if o.kind in NOT_SAMPLING
+            for fate, from_ms, until_ms in (
+                (Fate.NEVER_TAKEN, o.surely_from_ms, o.surely_until_ms),
+                (Fate.PERHAPS_TAKEN, o.earliest_ms, o.latest_ms),
+                (Fate.SAVED, min(o.lost_from_ms, o.latest_ms), o.latest_ms),
+            )
         ]
-        pairs = self._db.sql(f"SELECT {a}.node, {b}.node FROM {sides} WHERE {_all_of(static)}").fetchall()
-        return {node for pair in pairs for node in pair}
-
-
-def _all_of(conditions: list[exp.Expr]) -> str:
-    return " AND ".join(["TRUE", *(f"({condition.sql()})" for condition in conditions)])
-
-
-def _fate(outages: Outages) -> str:
-    """As SQL over `node` and `ts`."""
-    spans = [
-        (fate, sorted(o.nodes), from_ms, until_ms)
-        for o in outages.all
-        if o.kind in NOT_SAMPLING
-        for fate, from_ms, until_ms in (
-            (Fate.NEVER_TAKEN, o.surely_from_ms, o.surely_until_ms),
-            (Fate.PERHAPS_TAKEN, o.earliest_ms, o.latest_ms),
-            (Fate.SAVED, min(o.lost_from_ms, o.latest_ms), o.latest_ms),
+        cases = (
+            f"WHEN node{side} IN {nodes} AND ts{side} BETWEEN {from_ms} AND {until_ms} THEN {fate:d}"
+            for fate, nodes, from_ms, until_ms in sorted(spans)
         )
-    ]
-    cases = (f"WHEN node IN {n} AND ts BETWEEN {a} AND {b} THEN {fate:d}" for fate, n, a, b in sorted(spans))
-    return f"CASE WHEN FALSE THEN 0 {' '.join(cases)} ELSE {Fate.SURVIVING:d} END"
+        return f"CASE WHEN FALSE THEN 0 {' '.join(cases)} ELSE {Fate.SURVIVING:d} END"
