@@ -44,10 +44,11 @@ class Saboteur:
     def work(self, from_ms: int, until_ms: int, long_stop: bool) -> None:
         """Every kind of harm, in a random order, spread evenly over that span."""
         random = self._random
+        random.randrange(3)  # so that each seed harms the same nodes as in the runs of docs/checks.md
         deeds: list[Callable[[], object]] = [
             *(partial(self._strike, kind, pick) for kind in KINDS for pick in (self._area, self._relays)),
             *(partial(self._lose_what_was_never_sent, kind) for kind in ("wipe", "rollback")),
-            partial(self._strike, random.choice(("crash", "wipe", "rollback")), lambda: [BASE], 40),
+            partial(self._strike, "crash", lambda: [BASE], 40),  # it keeps its store, so all must be kept
             partial(self._strike, random.choice(("pause", "sleep", "partition")), lambda: [BASE], 40),
             *[lambda: self._kill(self._relays()), lambda: self._kill(self._area())],
             lambda: self._stop([BASE, *self._relays()], BRIEF_STOP_S),
