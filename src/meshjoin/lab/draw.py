@@ -83,7 +83,7 @@ def _small(recipe: Recipe, dice: Random) -> Recipe:
         busy_share=_sometimes(dice, 0.2, 0.04),
         burst=dice.choice((3, 5, 10)),
         queries=dice.randint(1, 7),
-        workload=dice.choice((Workload.VARIED, Workload.VARIED, Workload.VARIED, *Workload)),
+        workload=dice.choice((*[Workload.VARIED] * 3, Workload.FLOOD, Workload.CROSSCHECK, Workload.VARIED)),
         repeated_rows=dice.random() < 0.15,
         faults=dice.choice((0, 1, 3, 6, 11)),
     )

@@ -13,8 +13,10 @@ from meshjoin.scenario.generate.faults import draw_faults
 from meshjoin.scenario.generate.layout import place_stations
 from meshjoin.scenario.generate.links import draw_links
 from meshjoin.scenario.generate.queries import draw_queries
-from meshjoin.scenario.generate.recipe import Recipe
+from meshjoin.scenario.generate.recipe import Recipe, Workload
 from meshjoin.scenario.generate.sensors import past_season, sample_sensors, tables_for
+from meshjoin.scenario.generate.shapes import draw_shaped_queries
+from meshjoin.scenario.generate.thresholds import draw_lookups, with_alarms
 from meshjoin.scenario.generate.weather import Ground, Stage, conditions
 from meshjoin.scenario.model import Scenario
 from meshjoin.scenario.topology import positions
@@ -34,6 +36,10 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         6
     )
     stations = place_stations(recipe, for_map)
+    lookups, draw = {}, draw_queries
+    if recipe.workload in (Workload.NEIGHBOURS, Workload.EVERYDAY):
+        stations, lookups = with_alarms(recipe, stations), draw_lookups(recipe, stations)
+        draw = draw_shaped_queries
     settings = Settings(
         name=recipe.name,
         tables=tables_for(recipe, stations),
@@ -47,14 +53,14 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
     stage, ground = _stage(recipe, stations), Ground.draw(len(stations), for_ground)
     world = conditions(recipe.weather, stage, ground, settings.finish_ms / 1000, for_sky)
     deployment = Deployment(
-        settings, stations, past_season(recipe, settings, stations, stage, ground, for_past)
+        settings, stations, past_season(recipe, settings, stations, stage, ground, for_past), lookups
     )
     return Scenario(
         folder=folder,
         deployment=deployment,
         seed=recipe.seed,
         may_refuse=frozenset(),
-        queries=draw_queries(recipe, stations),
+        queries=draw(recipe, stations),
         faults=draw_faults(recipe, deployment),
         links=draw_links(recipe, stations, for_links),
         readings=sample_sensors(recipe, settings, stations, world, ground, for_sensors),

@@ -32,13 +32,16 @@ class Draft:
     advance_s: int = 30
 
     def sql(self, name: str) -> str:
-        window = f"TUMBLING (SIZE {_span(self.size_s)})"
-        if self.advance_s != self.size_s:
-            window = f"HOPPING (SIZE {_span(self.size_s)}, ADVANCE BY {_span(self.advance_s)})"
         return (
             f"CREATE QUERY {name} AS\nSELECT {self.select}\nFROM {self.tables} ON {self.on}\n"
-            f"WHERE {self.where}\nWINDOW {window}"
+            f"WHERE {self.where}\n{window_clause(self.size_s, self.advance_s)}"
         )
+
+
+def window_clause(size_s: int, advance_s: int) -> str:
+    if advance_s == size_s:
+        return f"WINDOW TUMBLING (SIZE {_span(size_s)})"
+    return f"WINDOW HOPPING (SIZE {_span(size_s)}, ADVANCE BY {_span(advance_s)})"
 
 
 def _span(seconds: int) -> str:
@@ -211,7 +214,11 @@ def draw_queries(recipe: Recipe, stations: tuple[Station, ...]) -> tuple[Schedul
             size_s, advance_s = dice.choice(ODD_WINDOWS_S)
             draft = replace(draft, size_s=size_s, advance_s=advance_s)
         queries.append(ScheduledQuery(name, draft.sql(name)))
-    for number in dice.sample(range(len(queries)), math.ceil(recipe.scheduled_share * len(queries))):
+    return on_schedule(queries, dice)
+
+
+def on_schedule(queries: list[ScheduledQuery], dice: Dice) -> tuple[ScheduledQuery, ...]:
+    for number in dice.sample(range(len(queries)), math.ceil(dice.recipe.scheduled_share * len(queries))):
         queries[number] = _scheduled(queries[number], dice)
     return tuple(queries)
 

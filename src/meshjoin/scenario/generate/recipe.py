@@ -35,7 +35,9 @@ class Past(StrEnum):
 class Workload(StrEnum):
     FLOOD = "flood"  # what flood operators ask: rain against soil, near each other
     CROSSCHECK = "crosscheck"  # self-joins that no single-table filter helps
-    VARIED = "varied"  # every part of the SQL, and odd windows
+    VARIED = "varied"  # listings of pairs, with every kind of condition, and odd windows
+    NEIGHBOURS = "neighbours"  # mostly flags and totals over neighbouring pairs, in short tumbling windows
+    EVERYDAY = "everyday"  # queries of every shape, with lookup tables
 
 
 @dataclass(frozen=True)
