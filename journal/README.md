@@ -33,6 +33,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
 | [import.md](import.md) | field data that does not fit a node |
+| [verifying-any-query.md](verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [store.md](store.md) | a store that grows all season |
 | [lost-writes.md](lost-writes.md) | a store that fills up, is wiped or is restored |

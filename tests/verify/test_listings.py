@@ -25,6 +25,7 @@ THREE_SIDES = """SELECT DISTINCT r.node, a.node, b.node
         ("SELECT s.node FROM rain r JOIN soil s ON s.ts = r.ts + INTERVAL 23 SECONDS", [(PROBE,)]),
         ("SELECT DISTINCT y, s.node FROM rain JOIN soil s USING (y) WHERE y = 0 AND s.x = 400", [(0, PROBE)]),
         ("SELECT DISTINCT year(epoch_ms(ts) - INTERVAL 1 DAY) FROM rain", [(1969,)]),
+        ("SELECT DISTINCT epoch_ms(ts)::DATE FROM rain", [("1970-01-01",)]),
         (THREE_SIDES, [(GAUGE, PROBE, FAR_PROBE)]),
     ],
 )
@@ -36,6 +37,14 @@ def test_any_listing_is_judged(run, select, rows):
     assert list(broken) == [Promise.EXACT, Promise.NEVER_PARTIAL]
     assert "window to 210 s" in broken[Promise.EXACT][0]
     assert "window to 180 s" in broken[Promise.NEVER_PARTIAL][0]
+
+
+def test_a_star_stands_for_the_readings_own_columns_and_then_those_of_its_node(run):
+    run.asking("SELECT * FROM rain WHERE ts % 30000 < 5000", [])
+    for entry in run.entries:
+        static = ("rain", 200, 0, Decimal("9.25"), {"x": 200, "y": 0})
+        entry.rows = [(GAUGE, entry.start_ms + 3000, Decimal("9.5"), *static)]
+    assert run.holds()
 
 
 def test_a_row_of_three_nodes_may_wait_for_any_one_of_them(run):

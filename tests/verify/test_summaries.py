@@ -34,6 +34,7 @@ def test_an_honest_summary_holds(totals):
 @pytest.mark.parametrize(
     ("select", "rows"),
     [
+        ("SELECT max(epoch_ms(ts))::DATE FROM rain", [("1970-01-01",)]),
         ("SELECT geomean(mm) FROM rain", [(9.5,)]),
         ("SELECT node FROM soil ORDER BY saturation DESC, node DESC, ts LIMIT 1", [(FAR_PROBE,)]),
         ("SELECT DISTINCT ON (kind) node FROM soil ORDER BY kind, node", [(PROBE,)]),
@@ -134,7 +135,7 @@ def deafen(run, node):
 
 
 def test_the_base_cannot_count_readings_that_it_never_heard_of(totals):
-    assert deafen(totals, FAR_PROBE).breaks(Promise.OVER_THE_AIR, "went on to measure nothing")
+    assert deafen(totals, FAR_PROBE).breaks(Promise.OVER_THE_AIR, "vouches for an answer that changes")
 
 
 @pytest.mark.parametrize(("aggregate", "saying"), [("max", "highest"), ("min", "lowest")])

@@ -61,3 +61,12 @@ def test_comments_and_case_do_not_matter():
 def test_what_the_contract_does_not_define_has_no_truth(select):
     with pytest.raises(NotAQuestion):
         answer(f"CREATE QUERY q AS {select} {HALF_MINUTES}", [(GAUGE, 3000)])
+
+
+@pytest.mark.parametrize(
+    ("span", "size_ms"), [("1 SECOND", 1000), ("2 hours", 7_200_000), ("1 DAY", 86_400_000)]
+)
+def test_units_may_be_singular_or_plural(span, size_ms):
+    sql = f"CREATE QUERY q AS SELECT mm FROM rain WINDOW HOPPING (SIZE {span}, ADVANCE BY 1 MINUTE)"
+    question = understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings)
+    assert (question.size_ms, question.advance_ms) == (size_ms, 60_000)

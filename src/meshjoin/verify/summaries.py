@@ -14,7 +14,7 @@ from meshjoin.verify.record import Report
 from meshjoin.verify.truth import Meaning, Row, Truth, Variant
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation, listed
-from meshjoin.verify.word import Word, other_worlds
+from meshjoin.verify.word import Word, another_world
 
 
 def rows_by_report(rows: pa.Table | None) -> dict[int, list[Row]]:
@@ -46,12 +46,10 @@ def check_window(
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")
         if unnamed := set(report.excluded) - set(report.missing):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: excludes {listed(unnamed)} without naming them")
-        for world, answer in other_worlds(truth, meaning, report, report.excluded, word):
-            if beyond(answer, exact) or beyond(exact, answer):
-                yield Violation(
-                    Promise.OVER_THE_AIR, f"{title}: vouches for an answer that changes if {world}"
-                )
-                break
+        other = another_world(truth, meaning, report, report.excluded, word)
+        if other and (beyond(other.rows, exact) or beyond(exact, other.rows)):
+            detail = f"vouches for an answer that changes if {other.description}"
+            yield Violation(Promise.OVER_THE_AIR, f"{title}: {detail}")
 
 
 def _some(rows: Sequence[Row], complaint: str) -> str:

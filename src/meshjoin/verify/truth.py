@@ -29,6 +29,17 @@ Row = tuple[Any, ...]
 Pairs = tuple[Integers, Integers]
 LOWEST, HIGHEST = -1, 1
 
+_WRITTEN_AS_TEXT = {
+    "date",
+    "time",
+    "timestamp",
+    "timestamp with time zone",
+    "interval",
+    "enum",
+    "map",
+    "blob",
+}
+
 # Squares of whole metres are exact, where a square root would not be.
 _SPATIAL = """
     CREATE MACRO st_dwithin(a, b, m) AS
@@ -44,7 +55,6 @@ class Meaning:
     sql: str
     tree: exp.Query
     sides: tuple[str, ...]  # the sensor tables, once for each mention
-    columns: tuple[str, ...]
     types: tuple[str, ...]
     is_summary: bool
     pairs: Pairs | None  # of a listing over two sensor tables: those that pass its static predicates
@@ -112,7 +122,7 @@ class Truth:
                     self.db.sql(self._over(views, in_ms := shape.with_intervals_in_ms(tree), tree))
                     sql, tree = in_ms, shape.parse(in_ms)
             bound = self.db.sql(self._over(views, sql, tree))
-            columns, types = tuple(bound.columns), tuple(map(str, bound.types))
+            types = tuple("VARCHAR" if kind.id in _WRITTEN_AS_TEXT else str(kind) for kind in bound.types)
             is_summary = shape.has_summarising_clause(tree) or bool(
                 self.db.execute(self._over(views, shape.over_no_rows(tree), tree)).fetchall()
             )
@@ -121,7 +131,7 @@ class Truth:
         sources = np.array([station.kind in sides for station in self.deployment.stations])
         if pairs is not None:
             sources = np.isin(np.arange(len(self.ids)), np.concatenate(pairs))
-        return Meaning(question, sql, tree, tuple(sides), columns, types, is_summary, pairs, sources)
+        return Meaning(question, sql, tree, tuple(sides), types, is_summary, pairs, sources)
 
     def window_rows(self, meaning: Meaning, start_ms: int, variant: Variant | None = None) -> list[Row]:
         """Any thread may call this."""
@@ -135,8 +145,9 @@ class Truth:
                 views[name] += (
                     f" UNION ALL {_extreme_readings(self._tables[name], end_ms - 1, variant.extra)}"
                 )
+        items = _as_written(range(1, len(meaning.types) + 1), meaning)
         with _errors_as_no_answer(), self.db.cursor() as cursor:
-            return cursor.execute(self._over(views, meaning.sql, meaning.tree)).fetchall()
+            return cursor.execute(self._over(views, meaning.sql, meaning.tree, ", ".join(items))).fetchall()
 
     def list_rows(self, meaning: Meaning, starts_ms: range, sides: Sequence[str] = ()) -> None:
         """Fills the table `truth` with a listing's rows in those windows, as they are before DISTINCT.
@@ -163,7 +174,7 @@ class Truth:
         with _errors_as_no_answer():
             own = [n for n, name in enumerate(self.db.sql(sql).columns, 1) if not name.startswith(HIDDEN)]
             items = [f"#{n} AS {name}" for n, name in enumerate(origins, 1)]
-            items += [f"#{n} AS c{number}" for number, n in enumerate(own)]
+            items += [f"{item} AS c{number}" for number, item in enumerate(_as_written(own, meaning))]
             self.db.execute(f"CREATE OR REPLACE TABLE truth AS SELECT {', '.join(items)} FROM ({sql})")
         self.db.execute("RESET disabled_optimizers")
 
@@ -173,10 +184,18 @@ class Truth:
         one, other = (np.searchsorted(self.ids, integers(end)) for end in self.db.sql(sql).to_arrow_table())
         return one, other
 
-    def _over(self, views: Mapping[str, str], sql: str, tree: exp.Query) -> str:
+    def _over(self, views: Mapping[str, str], sql: str, tree: exp.Query, items: str = "*") -> str:
         """`sql`, in which these names stand for these views, and the others in `tree` for lookup tables."""
         views = {name: self._lookups[name] for name in shape.tables_in(tree, self._lookups)} | dict(views)
-        return f"WITH {', '.join(f'{quoted(name)} AS ({view})' for name, view in views.items())} FROM ({sql})"
+        definitions = ", ".join(f"{quoted(name)} AS ({view})" for name, view in views.items())
+        return f"WITH {definitions} SELECT {items} FROM ({sql})"
+
+
+def _as_written(positions: Sequence[int], meaning: Meaning) -> list[str]:
+    """As SQL: the columns of the select list, at these positions, with the types of a run's files."""
+    return [
+        f"#{n}" + "::VARCHAR" * (kind == "VARCHAR") for n, kind in zip(positions, meaning.types, strict=True)
+    ]
 
 
 @contextmanager

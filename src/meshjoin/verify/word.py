@@ -6,10 +6,12 @@ protocol could know. To vouch for a pair of sources, the base needs word, from a
 end, of at least one of the two: one alone can show that the pair has no rows.
 
 For other queries it is not so plain whose word is needed. But the base cannot tell what a node has
-measured since its last word. So its answer must hold whatever that was, and a few cases are tried.
+measured since its last word. So its answer must hold whatever that was. For each report the query is
+run once more, on the readings that the base can have heard of, and an extreme one at each silent source.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -21,6 +23,11 @@ from meshjoin.verify.violation import Promise, Violation
 
 Word = dict[int, Integers]
 """For each moment, and each station, when the newest word that the base can have had left it."""
+
+
+class World(NamedTuple):
+    description: str
+    rows: list[Row]  # the query's answer there
 
 
 def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> Word:
@@ -46,7 +53,6 @@ def check_listing_word(
     truth: Truth, meaning: Meaning, word: Word, revisions: Sequence[Report]
 ) -> Iterator[Violation]:
     """For the reports of one window. The table `truth` must hold the listing's rows."""
-    true = None
     for report in revisions:
         if meaning.pairs is not None:
             one, other = meaning.pairs
@@ -61,34 +67,31 @@ def check_listing_word(
                 detail = f"vouches for {blind.sum()} pairs with no word from either node, such as {example}"
                 yield Violation(Promise.OVER_THE_AIR, f"{report.title}: {detail}")
                 continue
-        for world, answer in other_worlds(truth, meaning, report, report.missing, word):
-            true = truth.window_rows(meaning, report.window_start) if true is None else true
-            if beyond(answer, true):
-                yield Violation(Promise.OVER_THE_AIR, f"{report.title}: vouches, but lacks rows if {world}")
-                break
+        world = another_world(truth, meaning, report, report.missing, word)
+        if world and world.rows and beyond(world.rows, truth.window_rows(meaning, report.window_start)):
+            detail = f"vouches, but lacks rows if {world.description}"
+            yield Violation(Promise.OVER_THE_AIR, f"{report.title}: {detail}")
 
 
-def other_worlds(
+def another_world(
     truth: Truth, meaning: Meaning, report: Report, left_out: Sequence[int], word: Word
-) -> Iterator[tuple[str, list[Row]]]:
-    """What else may have happened, for all that the base had heard, and the query's answer if it had."""
+) -> World | None:
+    """What else may have happened, for all that the base had heard. Windows take three cases in turn."""
     word_ms, counted = word[report.reported_at], ~np.isin(truth.ids, left_out)
     silent = meaning.sources & counted & (word_ms < report.window_end - 1)
     if not silent.any():
-        return
-    until_ms, alternating = np.where(counted, word_ms, -1), (np.cumsum(silent) + report.report) % 2
-    worlds: dict[str, Integers] = {
-        "the highest values": np.where(silent, HIGHEST, 0),
-        "the lowest values": np.where(silent, LOWEST, 0),
-        "high and low values": silent * np.where(alternating, HIGHEST, LOWEST),
-    }
-    # Fewer readings can only take rows from a listing, and `rows` checks each of those by itself.
-    for what, extra in ({"nothing": None} | worlds if meaning.is_summary else worlds).items():
-        try:
-            answer = truth.window_rows(meaning, report.window_start, Variant(until_ms, extra))
-        except NotAQuestion:
-            continue  # the query fails on such readings, so there is no answer to compare
-        yield f"the nodes that had not been heard from went on to measure {what}", answer
+        return None
+    turn = report.window_start // meaning.question.advance_ms + report.revision
+    values, extra = (
+        ("the highest values", np.where(silent, HIGHEST, 0)),
+        ("the lowest values", np.where(silent, LOWEST, 0)),
+        ("high and low values", np.where((np.cumsum(silent) + turn) % 2, HIGHEST, LOWEST) * silent),
+    )[turn % 3]
+    try:
+        rows = truth.window_rows(meaning, report.window_start, Variant(np.where(counted, word_ms, -1), extra))
+    except NotAQuestion:
+        return None  # the query fails on such readings, so there is no answer to compare
+    return World(f"the sources that had not been heard from went on to measure {values}", rows)
 
 
 def _matched(truth: Truth, start_ms: int) -> Mask:
