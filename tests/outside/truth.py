@@ -34,17 +34,27 @@ class Matches:
     """For listings over two sensor tables, which are all that the clients ask."""
 
     def __init__(self, scenario: Scenario, outages: Outages) -> None:
-        self._truth, self._outages = Truth(scenario, saved=None, threads=2), outages
-        self._tables = scenario.deployment.settings.tables
-        self.meaning_of = cache(self._truth.meaning_of)
+        self._truth = truth = Truth(scenario, saved=None, threads=2)
+        self._kinds = {station.node: station.kind for station in scenario.deployment.stations}
+        self._columns = {}
+        self.meaning_of = cache(truth.meaning_of)
+        for name, table in scenario.deployment.settings.tables.items():
+            columns = self._columns[name] = ", ".join(column.name for column in table.columns)
+            truth.db.execute(
+                f"CREATE TABLE fated_{name} AS SELECT *, {_fate(outages)} AS fate "
+                f"FROM ({truth.readings(name)});"
+                f"CREATE TABLE values_{name} AS SELECT DISTINCT {columns} FROM fated_{name}"
+            )
 
     def by_window(self, question: Question, starts_ms: list[int]) -> dict[int, list[Match]]:
         meaning = self.meaning_of(question)
         self._truth.list_rows(meaning, range(min(starts_ms, default=0), max(starts_ms, default=0) + 1))
-        found = self._truth.db.sql(
-            f"SELECT {'DISTINCT' * meaning.distinct} window_start, node0, node1, "
-            f"least({self._fate('0')}, {self._fate('1')}) AS fate, COLUMNS('^c[0-9]+$') "
-            f"FROM truth WHERE fate > {Fate.NEVER_TAKEN:d}"
+        found = self._truth.db.execute(
+            f"SELECT {'DISTINCT' * meaning.distinct} window_start, node0, node1, least(a.fate, b.fate), "
+            f"COLUMNS('^c[0-9]+$') FROM truth "
+            f"JOIN fated_{meaning.sides[0]} a ON a.node = node0 AND a.ts = ts0 "
+            f"JOIN fated_{meaning.sides[1]} b ON b.node = node1 AND b.ts = ts1 "
+            f"WHERE least(a.fate, b.fate) > {Fate.NEVER_TAKEN:d}"
         )
         matches = defaultdict(list)
         for start_ms, left, right, fate, *row in found.fetchall():
@@ -56,18 +66,16 @@ class Matches:
         A partner's readings are those that it saved, and any value at all for those that it was down for."""
         meaning, partners = self.meaning_of(question), set()
         in_window = f"ts >= {start_ms} AND ts < {start_ms + question.size_ms}"
-        for own, other in ((0, 1), (1, 0)):
-            saved = self._truth.readings(
-                meaning.sides[other], f"{self._fate()} >= {Fate.SAVED:d} AND {in_window}"
-            )
-            sides = {
-                own: self._untaken(meaning.sides[own], f"node = {node} AND {in_window}"),
-                other: f"{saved} UNION ALL BY NAME {self._untaken(meaning.sides[other], in_window)}",
-            }
-            self._truth.list_rows(meaning, range(start_ms, start_ms + 1), [sides[0], sides[1]])
-            partners |= {
-                n for (n,) in self._truth.db.sql(f"SELECT DISTINCT node{other} FROM truth").fetchall()
-            }
+        for own in (side for side, table in enumerate(meaning.sides) if table == self._kinds.get(node)):
+            other = meaning.sides[1 - own]
+            sides = [
+                self._untaken(meaning.sides[own], f"node = {node} AND {in_window}"),
+                f"FROM fated_{other} WHERE fate >= {Fate.SAVED:d} AND {in_window} "
+                f"UNION ALL BY NAME {self._untaken(other, in_window)}",
+            ]
+            self._truth.list_rows(meaning, range(start_ms, start_ms + 1), sides[::-1] if own else sides)
+            found = self._truth.db.execute(f"SELECT DISTINCT node{1 - own} FROM truth")
+            partners |= {partner for (partner,) in found.fetchall()}
         return partners
 
     def sources(self, question: Question) -> set[int]:
@@ -75,27 +83,23 @@ class Matches:
 
     def _untaken(self, table: str, where: str) -> str:
         """As SQL: each node's first reading that was never taken, with every value that its table has."""
-        columns = ", ".join(column.name for column in self._tables[table].columns)
-        untaken = self._truth.readings(table, f"{self._fate()} = {Fate.NEVER_TAKEN:d} AND {where}")
         return (
-            f"FROM (SELECT DISTINCT ON (node) * EXCLUDE ({columns}) FROM ({untaken}) ORDER BY ts), "
-            f"(SELECT DISTINCT {columns} FROM ({self._truth.readings(table)}))"
+            f"FROM (SELECT DISTINCT ON (node) * EXCLUDE ({self._columns[table]}) FROM fated_{table} "
+            f"WHERE fate = {Fate.NEVER_TAKEN:d} AND {where} ORDER BY ts), values_{table}"
         )
 
-    def _fate(self, side: str = "") -> str:
-        """As SQL over the columns `node` and `ts`, or those of one side of the table `truth`."""
-        spans = [
-            (fate, sorted(o.nodes), from_ms, until_ms)
-            for o in self._outages.all
-            if o.kind in NOT_SAMPLING
-            for fate, from_ms, until_ms in (
-                (Fate.NEVER_TAKEN, o.surely_from_ms, o.surely_until_ms),
-                (Fate.PERHAPS_TAKEN, o.earliest_ms, o.latest_ms),
-                (Fate.SAVED, min(o.lost_from_ms, o.latest_ms), o.latest_ms),
-            )
-        ]
-        cases = (
-            f"WHEN node{side} IN {nodes} AND ts{side} BETWEEN {from_ms} AND {until_ms} THEN {fate:d}"
-            for fate, nodes, from_ms, until_ms in sorted(spans)
+
+def _fate(outages: Outages) -> str:
+    """As SQL over `node` and `ts`."""
+    spans = [
+        (fate, sorted(o.nodes), from_ms, until_ms)
+        for o in outages.all
+        if o.kind in NOT_SAMPLING
+        for fate, from_ms, until_ms in (
+            (Fate.NEVER_TAKEN, o.surely_from_ms, o.surely_until_ms),
+            (Fate.PERHAPS_TAKEN, o.earliest_ms, o.latest_ms),
+            (Fate.SAVED, min(o.lost_from_ms, o.latest_ms), o.latest_ms),
         )
-        return f"CASE WHEN FALSE THEN 0 {' '.join(cases)} ELSE {Fate.SURVIVING:d} END"
+    ]
+    cases = (f"WHEN node IN {n} AND ts BETWEEN {a} AND {b} THEN {fate:d}" for fate, n, a, b in sorted(spans))
+    return f"CASE WHEN FALSE THEN 0 {' '.join(cases)} ELSE {Fate.SURVIVING:d} END"

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from decimal import Decimal
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import duckdb
@@ -63,6 +64,10 @@ class Meaning:
     @property
     def distinct(self) -> bool:
         return bool(self.tree.args.get("distinct"))
+
+    @cached_property
+    def traced(self) -> str:
+        return shape.traced(self.tree, self.sides, paired=self.pairs is not None)
 
 
 class Variant(NamedTuple):
@@ -145,7 +150,7 @@ class Truth:
                 views[name] += (
                     f" UNION ALL {_extreme_readings(self._tables[name], end_ms - 1, variant.extra)}"
                 )
-        items = _as_written(range(1, len(meaning.types) + 1), meaning)
+        items = _as_written(meaning, after=0)
         with _errors_as_no_answer(), self.db.cursor() as cursor:
             return cursor.execute(self._over(views, meaning.sql, meaning.tree, ", ".join(items))).fetchall()
 
@@ -165,16 +170,17 @@ class Truth:
             views[HIDDEN + "side 0"] = (
                 f"FROM ({views[HIDDEN + 'side 0']}) JOIN {hidden('static pairs')} ON node = {hidden('node')}"
             )
-        listing = shape.traced(meaning.tree, self._tables, paired=meaning.pairs is not None)
-        sql = self._over(views, listing, meaning.tree)
         origins = ["window_start", *(f"{c}{k}" for k in range(len(meaning.sides)) for c in ("node", "ts"))]
+        # A star in the select list repeats our own columns, so they are told from the query's by name.
+        items = [f"#{n}" for n in range(1, len(origins) + 1)] + [f"COLUMNS(lambda c: c NOT LIKE '{HIDDEN}%')"]
+        sql = self._over(views, meaning.traced, meaning.tree, ", ".join(items))
+        own = _as_written(meaning, after=len(origins))
+        items = [f"#{n} AS {name}" for n, name in enumerate(origins, 1)]
+        items += [f"{item} AS c{number}" for number, item in enumerate(own)]
         # The joins are written in their best order: pairs first, so that no window is crossed with itself.
         # Left to its estimates, the optimiser sometimes does just that.
         self.db.execute("SET disabled_optimizers = 'join_order'")
         with _errors_as_no_answer():
-            own = [n for n, name in enumerate(self.db.sql(sql).columns, 1) if not name.startswith(HIDDEN)]
-            items = [f"#{n} AS {name}" for n, name in enumerate(origins, 1)]
-            items += [f"{item} AS c{number}" for number, item in enumerate(_as_written(own, meaning))]
             self.db.execute(f"CREATE OR REPLACE TABLE truth AS SELECT {', '.join(items)} FROM ({sql})")
         self.db.execute("RESET disabled_optimizers")
 
@@ -191,11 +197,9 @@ class Truth:
         return f"WITH {definitions} SELECT {items} FROM ({sql})"
 
 
-def _as_written(positions: Sequence[int], meaning: Meaning) -> list[str]:
-    """As SQL: the columns of the select list, at these positions, with the types of a run's files."""
-    return [
-        f"#{n}" + "::VARCHAR" * (kind == "VARCHAR") for n, kind in zip(positions, meaning.types, strict=True)
-    ]
+def _as_written(meaning: Meaning, after: int) -> list[str]:
+    """As SQL: the select list's columns, which come `after` some others, with the types of a run's files."""
+    return [f"#{n}" + "::VARCHAR" * (kind == "VARCHAR") for n, kind in enumerate(meaning.types, after + 1)]
 
 
 @contextmanager
