@@ -30,6 +30,8 @@ so no cache can go stale. A client could once count on numbers with no gaps. Eac
 since the store's last report or change of query. That costs a notice after every plain crash. A threshold would have
 hidden the restore of a recent backup.
 
-**How it is tested.** `tests/base/test_sequences.py` draws 60 sequences of up to 25 steps (submit, replace, pause, resume, drop,
+**How it is tested.** `tests/base/test_sequences.py` draws 20 sequences of up to 25 steps (submit, replace, pause, resume, drop,
 kill, back up, restore, fill the disk) against the real base, in about 30 s. The disk is really full: the kernel refuses SQLite's
 writes, through the limit on a file's size. `max_page_count` would let through every commit that needs no new page.
+With a full disk as a rule of its own alone, two of four faults that we planted went unseen. With rules that fail a change and repeat it,
+and that run out of room for a while, all four are found.

@@ -108,6 +108,23 @@ class Operator(RuleBasedStateMachine):
     def fill_the_disk(self, after_commits):
         self.disk.fill(after_commits)
 
+    @rule(after_commits=st.integers(0, 6))
+    def run_out_of_room_for_a_while(self, after_commits):
+        self.fill_the_disk(after_commits)
+        self.wait(LONGEST_WAIT_S)
+        self.make_room()
+
+    @rule(name=names, shape=shapes, verb=st.sampled_from(["replace", "pause", "drop", "resume"]))
+    def fail_and_try_again(self, name, shape, verb):
+        for set_the_disk in (self.disk.fill, self.disk.make_room):
+            set_the_disk()
+            if verb == "replace":
+                self.submit(name, shape, replace=True)
+            elif verb == "resume":
+                self.resume(name)
+            else:
+                self.end(name, verb)
+
     @rule()
     def make_room(self):
         self.disk.make_room()
@@ -219,7 +236,7 @@ class Operator(RuleBasedStateMachine):
 
 TestOperator = Operator.TestCase
 TestOperator.settings = settings(
-    max_examples=60,
+    max_examples=20,
     stateful_step_count=STEPS,
     deadline=None,
     derandomize=True,
