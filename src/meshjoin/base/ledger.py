@@ -55,7 +55,8 @@ class Ledger:
             self._spans[station] = _overlay(self._spans[station], span)
             self._unsaved_spans.append((station, span))
             exact = (known for known in reversed(self._spans[station]) if not known.unseen)
-            if not span.unseen and (latest := next(exact)).end_ms >= self.exact_span_ms[station][1]:
+            latest = None if span.unseen else next(exact, None)
+            if latest and latest.end_ms >= self.exact_span_ms[station][1]:
                 self.exact_span_ms[station] = latest.start_ms, latest.end_ms
             self._touch(station)
 
