@@ -19,6 +19,9 @@ aggregates' names would have missed macros such as `geomean`.
 
 Judging a fault-free 900-node run of 40 listings took 6.4 s before and takes 9.0 s now, on one core.
 
+The base has its own way to the same answers. On 810 random queries, each answered first without a seventh of
+the sensors and then with them, the two agreed on every row. `tests/verify/test_results.py` keeps 40 of this kind.
+
 **Could the base have known?** For a pair, word from either node can be enough. For a ranking or a
 `NOT EXISTS` there is no such rule, short of redoing the engine's reasoning. So the query is run again on a
 world that the base cannot tell from the real one: without the readings that it cannot have heard of, and
