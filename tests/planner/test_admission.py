@@ -90,7 +90,9 @@ def test_a_query_that_needs_more_air_than_there_is_is_refused_only_if_the_season
         mesh = mesh_with(
             DRY_SEASON, CROWD, must_last=must_last, period_ms=100, hardware=Hardware(battery_j=1e7)
         )
-        return submit(mesh.running(until_s=1), EVERYTHING)
+        # DISTINCT needs the same readings, and spares the base nine million rows a window.
+        pairs = query("everything", select="DISTINCT r.node, s.node", where="s.saturation > r.mm")
+        return submit(mesh.running(until_s=1), pairs)
 
     refusal, warned = decide(must_last=True), decide(must_last=False)
     _, needed, _, available, cut = numbers(

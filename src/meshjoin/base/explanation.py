@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
-from meshjoin.base.catalog import Decision, Entry, decide
+from meshjoin.base.catalog import Decision, Entry, base_objections, decide
 from meshjoin.base.pacing import time_for_sites_ms
 from meshjoin.base.profiles import Profiles
 from meshjoin.base.steering import Steering
@@ -56,7 +56,8 @@ class Study:
         )
 
     def decision(self, enforces_season: bool) -> Decision:
-        found = objections(self.mesh, [self.profiles.of(entry) for entry in (*self.others, self.entry)])
+        profiles = [self.profiles.of(entry) for entry in (*self.others, self.entry)]
+        found = base_objections(self.entry, self.others) or objections(self.mesh, profiles)
         return decide(self.entry.record.name, found, enforces_season)
 
     def expected_plan(self) -> dict[str, Any]:

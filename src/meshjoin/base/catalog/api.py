@@ -9,6 +9,7 @@ that start at or after the new one's first. So no two texts of a name ever owe w
 from string import whitespace
 
 from meshjoin.base.catalog.admission import Admit, Decision, decide
+from meshjoin.base.catalog.budget import base_objections
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
 from meshjoin.base.store import QueryRecord
 from meshjoin.query.model import QueryError
@@ -93,7 +94,9 @@ class CatalogApi:
     def _judge(self, record: QueryRecord, override_energy: bool) -> tuple[Entry | None, Decision]:
         try:
             entry = self.catalog.draft(record)
-            objections = self._admit(entry.query, [other.query for other in self.beside(record.name)])
+            others = self.beside(record.name)
+            # What the base could not answer is not worth planning for the mesh.
+            objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         except QueryError as error:
             return None, Decision(record.name, False, str(error))
         decision = decide(record.name, objections, self.enforces_season, override_energy)

@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 from meshjoin.base.store import QueryRecord, Store
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query, plan_query
 from meshjoin.query.parse import parse
@@ -32,6 +33,11 @@ class Entry:
     @cached_property
     def answerer(self) -> Answerer:
         return Answerer(self.query, self.deployment)
+
+    @cached_property
+    def cost(self) -> Cost:
+        """To the base, of one window."""
+        return cost_of(self.answerer, self.deployment)
 
     @property
     def joins(self) -> tuple[Join, ...]:

@@ -2,8 +2,8 @@
 
 A **key** is an item of the select list that is worked out from static columns alone, such as a catchment.
 If nothing in the SELECT lets rows with different keys affect each other, then a node can change only the
-rows whose keys it can meet. Which those are is a question about `nodes`: the same joins, with only their
-static conditions, and each sensor table replaced by its stations. DuckDB answers it once.
+rows whose keys it can meet. Which those are is a question about `nodes`, which DuckDB answers once: see
+`station_joins`.
 
 Leaving out a condition, a table or a key can only put more rows in doubt. So whatever is not understood
 is left out, and a use of a sensor table that is not understood puts every row in doubt.
@@ -16,12 +16,12 @@ from dataclasses import dataclass, replace
 import pyarrow as pa
 from sqlglot import exp
 
+from meshjoin.query.answers.station_joins import StationJoin, Use, is_static, qualified
 from meshjoin.query.model import QueryError
-from meshjoin.query.pushdown.filters import Conjunct, conjuncts_in, required_of
+from meshjoin.query.pushdown.filters import conjuncts_in
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
-from meshjoin.query.sql.scalars import is_scalar
-from meshjoin.query.sql.scope import NODES, Role, Scope, Scopes, Source, has_only
+from meshjoin.query.sql.scope import Scope, Scopes, has_only
 from meshjoin.query.sql.statement import printed
 
 # Each of these lets a row appear, vanish or change because of rows with other keys.
@@ -35,21 +35,14 @@ class _Key:
     sql: str
 
 
-@dataclass(frozen=True)
-class _Use:
-    """A use of a sensor table, and the FROM and WHERE that pair its stations with keys."""
-
-    source: Source
-    clauses: str
-
-
 class Influence:
     def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
         self._keys, uses = _trace(tree, scopes)
         self._reach: dict[int, set[tuple[object, ...]]] = defaultdict(set)
         traced = set()
         for use in uses:
-            items = ", ".join([_column("node", use.source), *(key.sql for key in self._keys)])
+            own_node = printed(exp.column("node", use.source.alias, quoted=True))
+            items = ", ".join([own_node, *(key.sql for key in self._keys)])
             try:
                 met = sandbox.run(
                     sandbox.prepare(f"SELECT DISTINCT {items} {use.clauses}"), sandbox.no_readings
@@ -73,70 +66,21 @@ class Influence:
         return [key in in_doubt for key in _keys_of(answer, [key.position for key in self._keys])]
 
 
-def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[_Use]]:
+def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[Use]]:
     scope = next((scope for scope in scopes if scope.select is select), None)
     if scope is None or not scope.is_plain:
         return [], []
     if len(scope.sources) == 1 and (inner := _inner_select(scope.sources[0].node)):
         keys, uses = _trace(inner, scopes)
         return list(_passed_on(scope, keys)), uses
-    firm, clauses = _firm_tables(scope)
+    join = StationJoin(scope, scopes)
     keys = [
-        _Key(position, item.alias_or_name.lower(), _qualified(each))
+        _Key(position, item.alias_or_name.lower(), qualified(each))
         for position, item in _separating_items(scope)
         for each in conjuncts_in(scope, [item.unalias()])
-        if each.references() and _is_static(each, firm)
+        if each.references() and is_static(each, join.firm)
     ]
-    where = [_qualified(each) for each in required_of(scope) if _is_static(each, firm)]
-    uses = [_Use(source, clauses + _where(where)) for source in scope.sensors(Role.REQUIRED)]
-    for source, links in _other_uses(scope, scopes) if firm else ():
-        if source.alias not in [each.alias for each in firm]:
-            on = [_qualified(each) for each in links if _is_static(each, [*firm, source])]
-            uses.append(_Use(source, f"{clauses} CROSS JOIN {_stations(source)}{_where(where + on)}"))
-    return keys, uses
-
-
-def _firm_tables(scope: Scope) -> tuple[list[Source], str]:
-    """Those whose part in a row no other table's readings can change, and a FROM clause of them."""
-    firm = [source for source in scope.sources if source.role is Role.REQUIRED and source.columns]
-    clause = "FROM " + " CROSS JOIN ".join(map(_stations, firm))
-    for source in scope.sources:
-        if firm and source.role is Role.OPTIONAL and source.is_static and not source.filters_only:
-            on = conjuncts_in(scope, source.on)
-            if on and all(_is_static(each, [*firm, source]) for each in on):
-                firm.append(source)
-                clause += f" LEFT JOIN {_stations(source)} ON {' AND '.join(map(_qualified, on))}"
-    return firm, clause
-
-
-def _other_uses(scope: Scope, scopes: Scopes) -> Iterator[tuple[Source, list[Conjunct]]]:
-    """Sensor tables under an outer join or in a subquery of WHERE, with what a reading must meet to count."""
-    for source in scope.sensors(Role.OPTIONAL):
-        yield source, conjuncts_in(scope, source.on)
-    for inner in (each for each in scopes if scopes.outer(each) is scope):
-        for source in inner.sensors(Role.REQUIRED):
-            yield source, [*required_of(inner, scope), *_same_node(scope, inner, source)]
-
-
-def _same_node(outer: Scope, inner: Scope, source: Source) -> Iterator[Conjunct]:
-    """In `a.node IN (SELECT node FROM ...)`, only the readings of that same node count."""
-    test, items = inner.select.parent and inner.select.parent.parent, inner.select.expressions
-    is_plain = has_only(inner.select, "expressions", "distinct", "from_", "where") and len(items) == 1
-    if isinstance(test, exp.In) and is_plain and test.args.get("query") is inner.select.parent:
-        left = outer.resolve(test.this) if isinstance(test.this, exp.Column) else None
-        right = inner.resolve(items[0]) if isinstance(items[0], exp.Column) else None
-        is_never_null = (
-            left and left.source.role is Role.REQUIRED and (left.source.sensor or left.source.table == NODES)
-        )
-        if (
-            left
-            and right
-            and is_never_null
-            and has_only(test.args["query"], "this")
-            and left.name == right.name == "node"
-        ):
-            equal = exp.column("left").eq(exp.column("right"))
-            yield Conjunct(equal, lambda column: left if column.name == "left" else right)
+    return keys, list(join.uses())
 
 
 def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
@@ -187,35 +131,6 @@ def _inner_select(table: exp.Expr) -> exp.Expr | None:
         [name.lower() for name in holder.this.named_selects] if isinstance(holder.this, exp.Select) else []
     )
     return holder.this if names and len(set(names)) == len(names) else None
-
-
-def _is_static(conjunct: Conjunct, tables: Collection[Source]) -> bool:
-    return is_scalar(conjunct.node) and all(
-        r and r.is_static and r.source in tables for r in conjunct.references()
-    )
-
-
-def _qualified(conjunct: Conjunct) -> str:
-    copy = exp.paren(conjunct.node)
-    for column, reference in zip(list(copy.find_all(exp.Column)), conjunct.references(), strict=True):
-        assert reference
-        column.replace(exp.column(reference.name, reference.source.alias, quoted=True))
-    return printed(copy)
-
-
-def _stations(source: Source) -> str:
-    alias, table = (printed(exp.to_identifier(name, quoted=True)) for name in (source.alias, source.table))
-    if source.sensor:
-        table = f"(SELECT * FROM {NODES} WHERE kind = {printed(exp.Literal.string(source.sensor.name))})"
-    return f"{table} AS {alias}"
-
-
-def _column(name: str, source: Source) -> str:
-    return printed(exp.column(name, source.alias, quoted=True))
-
-
-def _where(conditions: list[str]) -> str:
-    return f" WHERE {' AND '.join(conditions) or 'TRUE'}"
 
 
 def _keys_of(table: pa.Table, positions: Iterable[int]) -> list[tuple[object, ...]]:

@@ -1,0 +1,43 @@
+"""The base's own budgets of memory and time, which no operator can override.
+
+The base answers its windows one after another, on the loop that also serves the radio. So one window
+must be quick, and all the queries together must leave most of the time free. Each budget is well below
+the limit at which a running query is suspended, since a cost is only an estimate.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from meshjoin.base.catalog.queries import Entry
+
+MEMORY, TIME = "the base's memory", "the base's time"
+
+WINDOW_BYTES = 256_000_000
+WINDOW_S = 1.0
+BUSY_SHARE = 0.25
+
+_ADVICE = "Shorten the window, join only nearby nodes, or filter each table by itself"
+
+
+class Overrun(NamedTuple):
+    budget: str
+    reason: str
+
+
+def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:
+    """To answering this query beside the others."""
+    cost, found = entry.cost, []
+    if cost.memory_bytes > WINDOW_BYTES:
+        needed = f"{cost.memory_bytes / 1e6:,.0f} MB for one window, and has {WINDOW_BYTES / 1e6:,.0f} MB"
+        found.append(Overrun(MEMORY, f"memory: the base (node 0) would need {needed}. {_ADVICE}"))
+    share = sum(each.cost.time_s * 1000 / each.query.advance_ms for each in (entry, *others))
+    if cost.time_s > WINDOW_S:
+        work = f"{cost.combinations:,.0f} combinations of readings in one window"
+        needed = f"{cost.time_s:,.1f} s for {work}, and has {WINDOW_S:g} s"
+        found.append(Overrun(TIME, f"time: the base (node 0) would need {needed}. {_ADVICE}"))
+    elif share > BUSY_SHARE:
+        needed = f"{share:.0%} of its time for all the queries, and has {BUSY_SHARE:.0%}"
+        found.append(
+            Overrun(TIME, f"time: the base (node 0) would need {needed}. Advance the window less often")
+        )
+    return found
