@@ -28,6 +28,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | around it | |
 |---|---|
 | [strict-sql.md](strict-sql.md), [query-evaluation.md](query-evaluation.md) | the SQL front end, and its three evaluators |
+| [pushdown.md](pushdown.md) | any SELECT: proving which readings can stay at home |
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |

@@ -66,6 +66,12 @@ def sources(block: Block, deployment=DEPLOYMENT) -> list[int]:
         ("FROM rain r(ts, node) WHERE r.ts > 5", ["rain"]),
         ("FROM rain r WHERE mm > (SELECT min(warn) FROM limits)", ["rain*"]),
         ("FROM rain r WHERE mm > (SELECT min(level) FROM river)", ["rain", "river"]),
+        ("FROM rain r JOIN crews USING (zone) WHERE mm >= size", ["rain"]),
+        (
+            f"FROM rain r LEFT JOIN soil s ON {NEAR} "
+            "WHERE EXISTS (FROM river WHERE temp IS NULL OR level > temp)",
+            ["rain", "rain-soil", "river"],
+        ),
         ("FROM nodes r", []),
     ],
 )
