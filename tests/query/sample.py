@@ -10,8 +10,7 @@ import pyarrow as pa
 from meshjoin.deployment import Column, Deployment, Settings, Station, Table
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.query.model import Query
-from meshjoin.query.parse import parse
+from meshjoin.query.logical import Block, Query, plan_query
 
 TABLES = {
     "rain": Table("rain", 10_000, 1, (Column("mm", 5, 1),)),
@@ -49,11 +48,16 @@ def statement(select: str) -> str:
 
 
 def query(select: str) -> Query:
-    return parse(statement(select), DEPLOYMENT)
+    return plan_query(statement(select), DEPLOYMENT)
+
+
+def block(select: str) -> Block:
+    (only,) = query(select).blocks
+    return only
 
 
 def join(select: str) -> Join:
-    return Join(query(select), DEPLOYMENT)
+    return Join(block(select), DEPLOYMENT)
 
 
 def readings(*rows: tuple[int, int, int, int]) -> Readings:

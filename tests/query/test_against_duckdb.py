@@ -3,7 +3,6 @@
 from itertools import product
 
 import numpy as np
-import pyarrow as pa
 import pytest
 from hypothesis import given, reject, settings
 from hypothesis import strategies as st
@@ -13,26 +12,25 @@ from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.code import Predicate
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.model import QueryError
 from tests.query import sample
 from tests.query.sample import STATIONS, bag, duckdb_answer, select_sql
-from tests.query.strategies import conditions, measurements, select_lists, table_pairs
+from tests.query.strategies import conditions, measurements, table_pairs
 
 predicates = table_pairs.flatmap(lambda tables: st.tuples(st.just(tables), conditions(tables)))
-projections = table_pairs.flatmap(lambda tables: st.tuples(st.just(tables), select_lists(tables)))
 thorough = settings(max_examples=200, deadline=None, derandomize=True)
 
 
 def admitted(select: str) -> Join:
-    try:
-        return sample.join(select)
-    except QueryError as error:
-        assert "overflow" in error.problem
+    """Of these conditions, only one that could overflow is left to the base, and that takes a product."""
+    query = sample.query(select)
+    if any("left to the base" in note for note in query.notes):
+        assert "*" in select or "ST_DWithin" in select
         reject()
+    return Join(query.blocks[0], sample.DEPLOYMENT)
 
 
 def matches_on_a_node(join: Join, measured: Readings) -> list[tuple[int, int]]:
-    whole = conjunction(join.query.static, *join.query.own, join.query.joint)
+    whole = conjunction(join.block.static, *join.block.own, join.block.joint)
     columns = static_columns_of(whole)
     predicate = Predicate(compile_predicate(whole, columns))
     rows = [
@@ -40,7 +38,7 @@ def matches_on_a_node(join: Join, measured: Readings) -> list[tuple[int, int]]:
         for station, ts, values in zip(*measured, strict=True)
     ]
     kinds = [STATIONS[station].kind for station in measured.station]
-    sides = ([i for i, kind in enumerate(kinds) if kind == table] for table in join.query.tables)
+    sides = ([i for i, kind in enumerate(kinds) if kind == table] for table in join.block.tables)
     return [(i, j) for i, j in product(*sides) if predicate.holds(rows[i], rows[j])]
 
 
@@ -63,21 +61,6 @@ def test_the_base_and_the_nodes_find_the_matches_that_duckdb_finds(predicate, me
     truth = sorted(bag(duckdb_answer(select_sql(where, "a.i, b.i", tables), measured)))
     assert pairs_of(*join.matches(measured, measured)) == truth
     assert matches_on_a_node(join, measured) == truth
-
-
-@thorough
-@given(projections, measurements)
-def test_rows_have_the_values_and_scales_that_duckdb_gives(projection, measured):
-    tables, items = projection
-    select = select_sql(select=items, tables=tables)
-    join = admitted(select)
-    ours = join.to_arrow(join.project(measured, measured, *join.matches(measured, measured)))
-    truth = duckdb_answer(select, measured)
-    ours.validate(full=True)
-    assert bag(ours) == bag(truth)
-    for our_type, true_type in zip(ours.schema.types, truth.schema.types, strict=True):
-        assert pa.types.is_integer(our_type) == pa.types.is_integer(true_type)
-        assert getattr(our_type, "scale", None) == getattr(true_type, "scale", None)
 
 
 @thorough

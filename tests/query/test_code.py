@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from meshjoin.query.algebra import disjunction, on_left
 from meshjoin.query.code import MAX_DEPTH, TAG_BITS, Op, Predicate, Tag
 from meshjoin.query.compile import compile_predicate, static_columns_of
-from tests.query.sample import query, select_sql
+from tests.query.sample import block, select_sql
 
 TS = bytes([Tag.LEFT])
 
@@ -18,13 +18,13 @@ def op(operator: int) -> bytes:
 
 
 def test_a_threshold_takes_four_bytes():
-    code = compile_predicate(query(select_sql("a.mm > 8")).own[0], ())
+    code = compile_predicate(block(select_sql("a.mm > 8")).own[0], ())
     assert len(code) == 4
     assert [Predicate(code).holds((0, mm), ()) for mm in (80, 81)] == [False, True]
 
 
 def test_the_filters_of_both_sides_merge_into_one_program_over_one_row():
-    own = query(select_sql("a.temp < a.y AND b.temp > b.elevation + 50", tables=("soil", "soil"))).own
+    own = block(select_sql("a.temp < a.y AND b.temp > b.elevation + 50", tables=("soil", "soil"))).own
     either = disjunction(*map(on_left, own))
     columns = static_columns_of(either)
     assert columns == ("elevation", "y")
@@ -34,7 +34,7 @@ def test_the_filters_of_both_sides_merge_into_one_program_over_one_row():
 
 def test_a_long_list_does_not_count_as_deep():
     evens = ", ".join(map(str, range(0, 1000, 2)))
-    predicate = Predicate(compile_predicate(query(select_sql(f"a.ts IN ({evens})")).own[0], ()))
+    predicate = Predicate(compile_predicate(block(select_sql(f"a.ts IN ({evens})")).own[0], ()))
     assert predicate.holds((998,), ()) and not predicate.holds((997,), ())
 
 

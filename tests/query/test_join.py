@@ -1,5 +1,4 @@
 import tracemalloc
-from decimal import Decimal
 
 import numpy as np
 import pytest
@@ -7,9 +6,7 @@ import pytest
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.join import CHUNK_PAIRS
 from meshjoin.query.rows import unique_rows
-from tests.query.sample import SENSORS, STATIONS, bag, duckdb_answer, join, readings, select_sql
-
-GAUGE, PROBE = 1, 2  # station indices
+from tests.query.sample import SENSORS, STATIONS, bag, duckdb_answer, join, select_sql
 
 
 def everywhere(lo: int, hi: int) -> Boxes:
@@ -73,21 +70,6 @@ def test_may_pass_asks_only_of_one_side_and_its_table():
     both = join(select_sql("a.mm > a.elevation AND b.temp > 99 AND a.mm > b.temp"))
     assert np.flatnonzero(both.may_pass(0, everywhere(0, 30))).tolist() == [4, 7]
     assert not both.may_pass(1, everywhere(0, 30)).any()
-
-
-def test_no_readings_make_an_empty_table_with_the_right_columns():
-    quiet = join(select_sql(select="DISTINCT a.mm, b.owner, b.node"))
-    nothing = readings()
-    table = quiet.to_arrow(quiet.project(nothing, nothing, *quiet.matches(nothing, nothing)))
-    assert table.num_rows == 0
-    assert [str(column) for column in table.schema.types] == ["decimal128(5, 1)", "string", "int64"]
-
-
-def test_the_two_sides_may_be_different_readings():
-    wet = join(select_sql("a.mm > 8", "a.mm * -0.5 AS half, b.owner"))
-    left, right = readings((GAUGE, 0, 80, 0), (GAUGE, 1, 81, 0)), readings((PROBE, 2, 0, 0))
-    table = wet.to_arrow(wet.project(left, right, *wet.matches(left, right)))
-    assert table.to_pylist() == [{"half": Decimal("-4.05"), "owner": "O'Neill"}]
 
 
 @pytest.mark.parametrize("where", ["a.mm > 5 * b.saturation + 50", "a.mm > 110", "b.ts - a.ts = b.temp"])

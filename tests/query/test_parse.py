@@ -1,5 +1,8 @@
+from decimal import Decimal
+
+import pyarrow as pa
 import pytest
-from hypothesis import given, settings
+from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
 from meshjoin.deployment import Deployment, Station
@@ -7,11 +10,32 @@ from meshjoin.query.algebra import conjunction
 from meshjoin.query.code import Op, Predicate
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.model import TRUE, Constant, Measured, Operation, QueryError
+from meshjoin.query.model import TRUE, Constant, Measured, Operation, Query, QueryError
 from meshjoin.query.parse import parse
-from tests.query.sample import DEPLOYMENT, STATIONS, query, select_sql, statement
+from tests.query.sample import DEPLOYMENT, STATIONS, bag, duckdb_answer, readings, select_sql, statement
+from tests.query.strategies import measurements, select_lists, table_pairs
 
 HEAD = "CREATE QUERY q AS SELECT a.node FROM rain a JOIN soil b ON TRUE"
+GAUGE, PROBE = 1, 2  # station indices
+
+projections = table_pairs.flatmap(lambda tables: st.tuples(st.just(tables), select_lists(tables)))
+thorough = settings(max_examples=200, deadline=None, derandomize=True)
+
+
+def query(select: str) -> Query:
+    return parse(statement(select), DEPLOYMENT)
+
+
+def join(select: str) -> Join:
+    return Join(query(select), DEPLOYMENT)
+
+
+def admitted(select: str) -> Join:
+    try:
+        return join(select)
+    except QueryError as error:
+        assert "overflow" in error.problem
+        reject()
 
 
 def where(condition: str) -> str:
@@ -192,3 +216,33 @@ def test_binary_junk_is_refused(junk):
 )
 def test_deep_nesting_is_refused_or_runs(opening, closing, repeats):
     assert_refused_or_runnable(where(f"{opening * repeats}a.mm{closing * repeats} > 1"))
+
+
+def test_no_readings_make_an_empty_table_with_the_right_columns():
+    quiet = join(select_sql(select="DISTINCT a.mm, b.owner, b.node"))
+    nothing = readings()
+    table = quiet.to_arrow(quiet.project(nothing, nothing, *quiet.matches(nothing, nothing)))
+    assert table.num_rows == 0
+    assert [str(column) for column in table.schema.types] == ["decimal128(5, 1)", "string", "int64"]
+
+
+def test_the_two_sides_may_be_different_readings():
+    wet = join(select_sql("a.mm > 8", "a.mm * -0.5 AS half, b.owner"))
+    left, right = readings((GAUGE, 0, 80, 0), (GAUGE, 1, 81, 0)), readings((PROBE, 2, 0, 0))
+    table = wet.to_arrow(wet.project(left, right, *wet.matches(left, right)))
+    assert table.to_pylist() == [{"half": Decimal("-4.05"), "owner": "O'Neill"}]
+
+
+@thorough
+@given(projections, measurements)
+def test_rows_have_the_values_and_scales_that_duckdb_gives(projection, measured):
+    tables, items = projection
+    select = select_sql(select=items, tables=tables)
+    join = admitted(select)
+    ours = join.to_arrow(join.project(measured, measured, *join.matches(measured, measured)))
+    truth = duckdb_answer(select, measured)
+    ours.validate(full=True)
+    assert bag(ours) == bag(truth)
+    for our_type, true_type in zip(ours.schema.types, truth.schema.types, strict=True):
+        assert pa.types.is_integer(our_type) == pa.types.is_integer(true_type)
+        assert getattr(our_type, "scale", None) == getattr(true_type, "scale", None)
