@@ -17,7 +17,7 @@ through Python. So there are two ways:
 An aggregate is recognised by asking DuckDB whether the query makes a row out of no rows. A list of
 aggregates' names would have missed macros such as `geomean`.
 
-Judging a fault-free 900-node run of 40 listings took 6.4 s before and takes 9.0 s now, on one core.
+Judging a fault-free 900-node run of 40 listings took 6.4 s before and takes 9 to 10 s now, on one core.
 
 The base has its own way to the same answers. On 810 random queries, each answered first without a seventh of
 the sensors and then with them, the two agreed on every row. `tests/verify/test_results.py` keeps 40 of this kind.

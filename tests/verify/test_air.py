@@ -1,6 +1,9 @@
+from dataclasses import replace
+
 import pytest
 
 from meshjoin.deployment import Radio
+from meshjoin.scenario.model import Air
 from meshjoin.verify.violation import Promise
 from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE, Transmission, hop
 
@@ -62,6 +65,14 @@ def test_a_medium_that_forgets_to_lose_frames_is_caught(run):
     run.set(radio=Radio(loss=0.15))
     run.frames += [frame for turn in range(300) for frame in hop(QUIET_US + 100_000 * turn, GAUGE, 0)]
     assert run.breaks(Promise.OVER_THE_AIR, "unicasts were heard")
+
+
+@pytest.mark.parametrize(("on_the_data_sheet", "in_the_air"), [(0.15, 0), (0, 0.15)])
+def test_the_medium_is_held_to_the_true_loss_and_not_the_data_sheet(run, on_the_data_sheet, in_the_air):
+    run.set(radio=Radio(loss=on_the_data_sheet))
+    run.scenario = replace(run.scenario, air=Air(loss=in_the_air))
+    run.frames += [frame for turn in range(300) for frame in hop(QUIET_US + 100_000 * turn, GAUGE, 0)]
+    assert run.breaks(Promise.OVER_THE_AIR, "unicasts were heard") if in_the_air else run.holds()
 
 
 def test_the_base_cannot_vouch_before_word_arrives(run):
