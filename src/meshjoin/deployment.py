@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cached_property
+from typing import Any
 
 BASE = 0
 MAX_NODE_ID = 65_534
@@ -104,6 +105,18 @@ class Lookup:
 
     columns: tuple[str, ...]
     rows: tuple[tuple[StaticValue, ...], ...]
+
+    def as_json(self) -> dict[str, Any]:
+        """JSON has no exact decimals, so each is written as {"decimal": its digits}."""
+        rows = [[{"decimal": str(v)} if isinstance(v, Decimal) else v for v in row] for row in self.rows]
+        return {"columns": list(self.columns), "rows": rows}
+
+    @classmethod
+    def of_json(cls, plain: Mapping[str, Any]) -> "Lookup":
+        rows = (
+            tuple(Decimal(v["decimal"]) if isinstance(v, dict) else v for v in row) for row in plain["rows"]
+        )
+        return cls(tuple(plain["columns"]), tuple(rows))
 
 
 @dataclass(frozen=True)

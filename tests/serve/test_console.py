@@ -6,8 +6,9 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.serve.meshes import PATIENCE_S, flood
+from tests.serve.meshes import PATIENCE_S, WARMUP_S, flood
 from tests.serve.programs import program
+from tests.serve.summaries import Peaks
 
 OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 MATCH, MISSING = (255, 84, 104), (255, 178, 36)
@@ -134,3 +135,21 @@ def test_a_viewer_cannot_act_and_never_takes_a_dead_base_for_a_dry_night(live, p
         page.locator("button.query").click()
         expect(page.locator("#panel .window").nth(len(list(client.reports())))).to_be_visible()
         expect(page.locator("#panel .window.nodata")).to_have_count(0)
+
+
+def test_a_summary_shows_its_doubts_and_then_its_final_answer(mesh):
+    mesh.advance(WARMUP_S + 110)
+    peaks = Peaks(mesh)
+    peaks.publish(is_complete=False)
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        page.locator("button.query", has_text="peaks").click()
+        window = page.get_by_role("region", name="Window")
+        expect(window).to_contain_text("Incomplete · 2 rows, 1 provisional")
+        expect(window).to_contain_text("Left out of this answer")
+        expect(window.locator("tr.provisional td").nth(1)).to_have_text("NULL")
+        expect(window.locator(".rows tbody tr").first).to_contain_text("[9,6.5]")
+        peaks.publish(is_complete=True)
+        expect(window).to_contain_text("Complete · 2 rows")
+        expect(window).not_to_contain_text("provisional")
+        expect(tile(page, "Matches")).to_have_text("See summaries")

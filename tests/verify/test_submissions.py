@@ -1,9 +1,11 @@
 """Queries that operators add, replace, pause and resume while the mesh runs."""
 
+import json
 from dataclasses import replace
 
 import pytest
 
+from meshjoin.deployment import Lookup
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
@@ -136,3 +138,16 @@ def test_an_honest_run_of_the_engine_with_live_changes_holds(tmp_path):
     verdict = verify(scenario, tmp_path / "run", operated=True)
     assert (verdict.violations, verdict.live_changes) == ((), 6)
     assert len(list((tmp_path / "run" / "rows").iterdir())) == 3
+
+
+@pytest.mark.parametrize(("tables_version", "holds"), [(7, True), (0, False)])
+def test_each_version_is_held_to_the_lookup_tables_that_it_was_admitted_with(run, tables_version, holds):
+    run.asking("SELECT DISTINCT note FROM soil JOIN reports USING (kind)", [("wet",)])
+    with_history(run, (0, 450_000), (310_000, None))
+    run.history[1]["tables_version"] = tables_version
+    for entry in run.entries:
+        entry.rows = [("sodden",)] if entry.start_ms >= 450_000 else entry.rows
+    lookup = Lookup(("kind", "note"), (("soil", "sodden"),)).as_json()
+    run.write()
+    (run.folder / "tables.json").write_text(json.dumps([{"version": 7, "name": "Reports", "lookup": lookup}]))
+    assert (Promise.EXACT not in reported(run, (0, 450_000), (450_000, 990_000)).verdict().broken()) == holds

@@ -23,17 +23,19 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
+from meshjoin.deployment import Lookup
 
 SCHEMA_VERSION = 2
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
-    submitted_ms INT, dropped_ms INT, paused INT, suspended TEXT, overridden TEXT);
+    submitted_ms INT, dropped_ms INT, paused INT, suspended TEXT, overridden TEXT, tables_version INT);
+CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
-    UNIQUE (query_id, window_start, revision));
+    provisional_rows INT, UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
@@ -66,6 +68,7 @@ class QueryRecord(NamedTuple):
     paused: bool = False  # dropped, but meant to be resumed
     suspended: str | None = None  # why the base itself stopped it. It then reports nothing more
     overridden: str | None = None  # the objection over which an operator had it admitted
+    tables_version: int = 0  # the newest `TableVersion` that it sees
 
     @property
     def state(self) -> str:
@@ -96,10 +99,15 @@ class Report(NamedTuple):
     excluded: tuple[int, ...] = ()  # the missing nodes whose readings a summary leaves out
     no_reading: tuple[int, ...] = ()  # the sources that are known to have taken none in the window
     follows: int = 0  # the number of the report before it in the store, of any query
+    provisional_rows: int | None = None  # of a summary's rows, those that the excluded could change
 
     @property
     def status(self) -> str:
         return "incomplete" if self.missing else "complete"
+
+    @property
+    def is_summary(self) -> bool:
+        return self.provisional_rows is not None
 
     def as_row(self) -> list[Any]:
         return [json.dumps(value) if isinstance(value, list | tuple) else value for value in self]
@@ -120,6 +128,15 @@ class Total(NamedTuple):
     revised: bool
     reports: int
     rows: int
+
+
+class TableVersion(NamedTuple):
+    """A lookup table as an operator loaded it. Versions rise across all tables."""
+
+    version: int
+    name: str
+    loaded_ms: int
+    lookup: Lookup
 
 
 class Notice(NamedTuple):
@@ -149,6 +166,14 @@ def has_schema(db: sqlite3.Connection, path: Path) -> bool:
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
     return [record._replace(admitted=bool(record.admitted), paused=bool(record.paused)) for record in records]
+
+
+def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
+    rows = db.execute("SELECT * FROM lookups ORDER BY version")
+    return [
+        TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
+        for version, name, at_ms, data in rows
+    ]
 
 
 def recent_notices(db: sqlite3.Connection) -> list[Notice]:
@@ -229,6 +254,16 @@ class Store:
 
     def put_query(self, record: QueryRecord) -> None:
         self._put("INSERT OR REPLACE INTO queries", record)
+
+    @property
+    def next_table_version(self) -> int:
+        return max(self._highest("version", "lookups") + 1, self.first_number)
+
+    def table_versions(self) -> list[TableVersion]:
+        return table_versions(self._db)
+
+    def add_table(self, table: TableVersion) -> None:
+        self._put("INSERT INTO lookups", (*table[:3], json.dumps(table.lookup.as_json())))
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():

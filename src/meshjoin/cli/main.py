@@ -10,7 +10,20 @@ import sys
 import typer
 
 from meshjoin.base.errors import StoreError, UnreadableStore
-from meshjoin.cli import bench, explain, fault, query, review, run, scenario, soak, status, swarm, verify
+from meshjoin.cli import (
+    bench,
+    explain,
+    fault,
+    query,
+    review,
+    run,
+    scenario,
+    soak,
+    status,
+    swarm,
+    table,
+    verify,
+)
 from meshjoin.lab.spread import use_one_thread_for_arrays
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
@@ -30,6 +43,7 @@ app.add_typer(scenario.app, name="scenario")
 app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")
+app.add_typer(table.app, name="table")
 app.command()(explain.explain)
 app.command()(status.status)
 app.command()(fault.fault)

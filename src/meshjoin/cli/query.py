@@ -12,7 +12,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json, print_table
+from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements
 from meshjoin.serve.errors import Refused
 
@@ -87,7 +87,9 @@ def watch(
         int | None, Option(min=0, help="Start after this report.", show_default="the last")
     ] = None,
     count: Annotated[int | None, Option(min=1, help="Stop after this many reports.")] = None,
-    rows: Annotated[bool, Option("--rows", help="Print the rows that each report adds.")] = False,
+    rows: Annotated[
+        bool, Option("--rows", help="Print the rows that each report adds, or all a summary's.")
+    ] = False,
     run: Run = None,
     as_json: Json = False,
 ) -> None:
@@ -108,7 +110,7 @@ def watch(
                 continue
             print(f"#{report.report}  {report.query}  {_describe(report)}")
             if added:
-                print_table(list(added[0]), (list(row.values()) for row in added), indent="    ")
+                print_rows(list(added[0]), (row.values() for row in added), indent="    ")
             sys.stdout.flush()
 
 
@@ -167,9 +169,14 @@ def _describe(report: Report) -> str:
     window = f"{clock(report.window_start_ms)} to {clock(report.window_end_ms)}"
     if report.window_start and report.window_end:
         window = f"{report.window_start.isoformat()} to {report.window_end:%H:%M:%S}"
-    revision = f"  (revision {report.revision} adds {report.rows:,})" if report.revision else ""
+    effect = "replaces the answer" if report.kind == "summary" else f"adds {report.rows:,}"
+    revision = f"  (revision {report.revision} {effect})" if report.revision else ""
     blind = f", NO READING from {listed(report.no_reading, most=4)}" if report.no_reading else ""
     if not report.missing:
         return f"{window}  complete, {report.total_rows:,} rows{blind}{revision}"
     missing = listed([f"{missing.node} ({missing.cause})" for missing in report.missing], most=4)
-    return f"{window}  INCOMPLETE, {report.total_rows:,} rows so far, missing {missing}{blind}{revision}"
+    rows = f"{report.total_rows:,} rows so far"
+    if report.kind == "summary":
+        rows = f"{report.total_rows:,} rows ({report.provisional_rows:,} provisional)"
+        missing += f", leaving out {listed(report.excluded, most=4)}" if report.excluded else ""
+    return f"{window}  INCOMPLETE, {rows}, missing {missing}{blind}{revision}"

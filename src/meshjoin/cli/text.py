@@ -20,6 +20,16 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]], indent:
         print(indent + "  ".join(map(str.ljust, line, widths)).rstrip())
 
 
+def print_rows(header: Sequence[str], rows: Iterable[Iterable[object]], indent: str = "") -> None:
+    """Values as the API gives them. Text is escaped only if it would not stay on its line."""
+
+    def cell(value: object) -> str:
+        is_text = isinstance(value, str) and value.isprintable()
+        return "NULL" if value is None else str(value) if is_text else json.dumps(value)
+
+    print_table(header, ([cell(value) for value in row] for row in rows), indent)
+
+
 def listed(names: Sequence[object], most: int = MOST_LISTED) -> str:
     more = f" and {len(names) - most} more" if len(names) > most else ""
     return ", ".join(map(str, names[:most])) + more

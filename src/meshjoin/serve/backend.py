@@ -134,7 +134,7 @@ class Backend:
         return [self._describe(record) for record in latest.values()]
 
     def _describe(self, record: QueryRecord) -> schemas.Query:
-        parsed = self.results.query(record.id) if record.admitted else None
+        parsed = self.archive.answerer(record.id).query if record.admitted else None
         newest = self.tally.newest(record.name)
         return schemas.Query.model_validate(
             record._asdict()

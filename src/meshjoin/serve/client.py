@@ -83,6 +83,17 @@ class Client:
     def explain(self, name: str) -> schemas.Explanation:
         return self._get(schemas.Explanation, f"{_query_path(name)}/plan")
 
+    def tables(self) -> list[schemas.LookupTable]:
+        return self._get(list[schemas.LookupTable], "/tables")
+
+    def table(self, name: str) -> schemas.LookupTable:
+        return self._get(schemas.LookupTable, f"/tables/{quote(name, safe='')}")
+
+    def load_table(self, name: str, text: str, format: schemas.TableFormat = "csv") -> schemas.TableChange:
+        return self._send(
+            schemas.TableChange, "PUT", f"/tables/{quote(name, safe='')}", text=text, format=format
+        )
+
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""
         while page := self._get(list[schemas.Report], "/reports", query=query, after=after, limit=1_000):

@@ -2,6 +2,7 @@
 
 import io
 import json
+import math
 from collections.abc import Callable, Iterator
 from datetime import datetime
 from decimal import Decimal
@@ -34,13 +35,28 @@ def file_name(report: Report, extension: Format) -> str:
 
 
 def _plain(value: Any) -> Value:
-    if isinstance(value, datetime):
-        return value.isoformat(timespec="milliseconds")
-    return float(value) if isinstance(value, Decimal) else value
+    """JSON has no NaN or infinity, so they are spelt out as DuckDB does."""
+    match value:
+        case datetime():
+            return value.isoformat(timespec="milliseconds")
+        case Decimal():
+            return int(value) if value.as_tuple().exponent == 0 else float(value)
+        case float() if not math.isfinite(value):
+            return str(value)
+        case list():
+            return [_plain(item) for item in value]
+        case dict():
+            return {key: _plain(item) for key, item in value.items()}
+    return value
 
 
 def _csv(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
+    """A list or a position is written as JSON."""
     out = io.BytesIO()
+    for position, field in enumerate(table.schema):
+        if pa.types.is_nested(field.type):
+            texts = [None if v is None else json.dumps(_plain(v)) for v in table[position].to_pylist()]
+            table = table.set_column(position, field.name, pa.array(texts, pa.string()))
     pyarrow.csv.write_csv(table.append_column("window_status", pa.repeat(report.status, len(table))), out)
     yield out.getvalue()
 
@@ -65,14 +81,16 @@ def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[byte
 
 def _features(results: Results, report: Report, table: pa.Table) -> Iterator[list[dict[str, Any]]]:
     def feature(nodes: list[Any], properties: dict[str, Any]) -> dict[str, Any]:
-        points = [results.position(node) for node in nodes]
+        points = [results.position(node) for node in nodes if results.is_node(node)]
         return {
             "type": "Feature",
             "geometry": {"type": "MultiPoint", "coordinates": points} if points else None,
             "properties": properties | {"window_status": report.status},
         }
 
-    yield [feature([m.node], {"missing_node": m.node, "cause": m.cause}) for m in report.missing]
+    for missing in report.missing:
+        excluded = {"excluded": missing.node in report.excluded} if report.kind == "summary" else {}
+        yield [feature([missing.node], {"missing_node": missing.node, "cause": missing.cause} | excluded)]
     yield [feature([node], {"no_reading_node": node}) for node in report.no_reading]
     node_columns = results.node_columns(report.query_id)
     for batch in table.to_batches(BATCH_ROWS):

@@ -75,6 +75,7 @@ class Metrics(Collector):
         yield _family(CounterMetricFamily, "rows", "Rows published.", ["query"], tally.rows())
         for name, meaning, figure in (
             ("window_rows", "Rows in the newest window.", lambda report: report.total_rows),
+            ("window_provisional_rows", "Of those, the rows in doubt.", lambda r: r.provisional_rows or 0),
             (
                 "window_missing_nodes",
                 "Nodes that the newest window lacks.",

@@ -7,12 +7,12 @@ round, and gives the same answer after a restart. A report never changes, so it 
 from functools import lru_cache
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from meshjoin.base import store
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Deployment
-from meshjoin.query.model import Query, Static, Time
-from meshjoin.query.parse import parse
+from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 
@@ -26,7 +26,6 @@ class Results:
         self.archive, self.origin, self.run_id = archive, origin, run_id
         self._deployment = deployment
         self._encoded: dict[int, str] = {}
-        self.query = lru_cache(CACHED_QUERIES)(self._parse)
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
         self.table = lru_cache(CACHED_TABLES)(self._build_table)
 
@@ -43,6 +42,8 @@ class Results:
             | {
                 "id": f"{self.run_id}-{report.report}",
                 "status": report.status,
+                "kind": "summary" if report.is_summary else "listing",
+                "provisional_rows": report.provisional_rows or 0,
                 "missing": [
                     {"node": n, "cause": c} for n, c in zip(report.missing, report.causes, strict=True)
                 ],
@@ -59,8 +60,11 @@ class Results:
 
     def node_columns(self, query_id: int) -> list[str]:
         """The items of the select list that say which node a reading came from."""
-        outputs = self.query(query_id).outputs
-        return [o.name for o in outputs if isinstance(o.expr, Static) and o.expr.name == "node"]
+        return self.archive.answerer(query_id).columns_showing("node")
+
+    def is_node(self, value: object) -> bool:
+        """A column of nodes may also hold NULL, or whatever a subquery has given that name."""
+        return value in self._deployment.index_of
 
     def position(self, node: int) -> tuple[float, float]:
         """East, then north: in degrees if the scenario has an origin, and otherwise in metres."""
@@ -69,9 +73,6 @@ class Results:
             return station.x, station.y
         latitude, longitude = self.origin.lat_lon_of(station.x, station.y)
         return round(longitude, 6), round(latitude, 6)
-
-    def _parse(self, query_id: int) -> Query:
-        return parse(self.archive.query(query_id).sql, self._deployment)
 
     def _stored(self, number: int) -> store.Report:
         report = self.archive.report(number)
@@ -96,14 +97,16 @@ class Results:
         if self.origin is None:
             return {}
         columns, start_ms = {}, round(self.origin.start.timestamp() * 1000)
-        for output in self.query(query_id).outputs:
-            if isinstance(output.expr, Time):
-                times_ms = table[output.name].to_numpy() + start_ms
-                columns[f"{output.name}_utc"] = pa.array(times_ms, pa.timestamp("ms", "UTC"))
+        for name in self.archive.answerer(query_id).columns_showing("ts"):
+            is_time = pc.less(pc.abs(table[name]), TS_LIMIT_MS)
+            times_ms = pc.if_else(is_time, pc.add(table[name], start_ms), None)
+            columns[f"{name}_utc"] = times_ms.cast(pa.timestamp("ms", "UTC"))
         for name in self.node_columns(query_id):
             nodes = table[name].combine_chunks().dictionary_encode()
-            places = [self.position(node) for node in nodes.dictionary.to_pylist()]
+            places = [
+                self.position(node) if self.is_node(node) else None for node in nodes.dictionary.to_pylist()
+            ]
             for suffix, axis in (("latitude", 1), ("longitude", 0)):
-                degrees = pa.array([place[axis] for place in places], pa.float64())
+                degrees = pa.array([place and place[axis] for place in places], pa.float64())
                 columns[f"{name}_{suffix}"] = degrees.take(nodes.indices)
         return columns

@@ -7,7 +7,7 @@ times and coordinates stand beside them.
 from datetime import datetime
 from typing import Annotated, Literal
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, JsonValue
 
 from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.serve.access import Role
@@ -27,7 +27,8 @@ FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
 QueryState = Literal["running", "paused", "suspended", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
-Value = int | float | str
+TableFormat = Literal["csv", "geojson"]
+Value = JsonValue
 
 
 class _Request(BaseModel):
@@ -139,13 +140,18 @@ class Report(BaseModel):
     report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
     follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
     query: str
-    query_id: int = Field(description="Changes when the query is replaced or resumed. Never used again.")
+    query_id: int = Field(
+        description="Changes when it is replaced, resumed or given a new table. Never used again."
+    )
     window_start_ms: int
     window_end_ms: int
     reported_at_ms: int
     window_start: datetime | None
     window_end: datetime | None
     reported_at: datetime | None
+    kind: Literal["listing", "summary"] = Field(
+        description="A revision adds rows to a listing, and replaces all the rows of a summary."
+    )
     revision: int
     status: Literal["complete", "incomplete"]
     missing: list[Missing]
@@ -153,8 +159,9 @@ class Report(BaseModel):
     no_reading: list[int] = Field(
         description="Sources that are known to have taken no reading. They hide no row, but saw nothing."
     )
-    rows: int = Field(description="How many rows this revision adds.")
+    rows: int = Field(description="How many rows this revision adds, or all of a summary's.")
     total_rows: int = Field(description="How many the window has so far.")
+    provisional_rows: int = Field(description="How many of a summary's the excluded nodes could change.")
 
 
 class Rows(BaseModel):
@@ -211,6 +218,27 @@ class Query(BaseModel):
     size_ms: int | None
     advance_ms: int | None
     latest: Report | None = Field(description="The last word on its newest window.")
+
+
+class TableFile(_Request):
+    text: str = Field(description="The whole table, as it would stand in a scenario's tables/ folder.")
+    format: TableFormat = "csv"
+
+
+class LookupTable(BaseModel):
+    name: str
+    version: int = Field(description="Rises with each load of any table. The scenario's own have 0.")
+    loaded_ms: int
+    columns: list[str]
+    rows: list[list[Value]]
+
+
+class TableChange(BaseModel):
+    name: str
+    version: int
+    first_windows_ms: dict[str, int] = Field(
+        description="For each running query that reads it, the start of the first window that uses it."
+    )
 
 
 class SqlError(BaseModel):

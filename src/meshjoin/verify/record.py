@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import Deployment, Lookup
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_rows, read_text
 from meshjoin.verify.violation import seconds
@@ -62,6 +62,7 @@ class Submission(NamedTuple):
     dropped_ms: int | None
     suspended: str | None = None  # the reason
     overridden: str | None = None  # the objection over which an operator had it admitted
+    tables_version: int = 0  # the newest entry of tables.json that it sees
 
 
 @dataclass(frozen=True, eq=False)
@@ -89,6 +90,11 @@ class Record:
     reports: list[Report]  # in order of publication
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
+
+    def lookups(self, version: int) -> dict[str, Lookup]:
+        """The tables that operators had loaded by then, by their names in lower case."""
+        loaded = (entry for entry in _read_json(self.folder / "tables.json") if entry["version"] <= version)
+        return {entry["name"].lower(): Lookup.of_json(entry["lookup"]) for entry in loaded}
 
     def rows(self, query: str) -> list[pa.Table]:
         """A replacement with another select list has a file of its own, such as q.2.parquet."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 import pyarrow as pa
@@ -25,7 +26,8 @@ class ResultCheck:
         self, scenario: Scenario, record: Record, frames: Frames, outages: Outages, threads: int
     ) -> None:
         self._record, self._outages, self._threads = record, outages, threads
-        self._deployment = scenario.deployment
+        self._scenario, self._deployment = scenario, scenario.deployment
+        self._tables_version = 0
         self._truth = Truth(scenario, record.saved, threads)
         moments_ms = {report.reported_at for report in record.reports}
         self._word = word_at_base(frames, len(self._deployment.stations), moments_ms)
@@ -44,11 +46,23 @@ class ResultCheck:
             yield from windows.check_order(version)
             yield from windows.check_revisions(version.reports)
             yield from windows.check_deadlines(version.question, version.reports, settings, self._outages)
+            self._use_tables(version.tables_version)
             try:
                 yield from self._check_answers(self._truth.meaning_of(version.question), version)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"
                 yield Violation(Promise.EXACT, detail)
+
+    def _use_tables(self, version: int) -> None:
+        """The truth of a query is over the lookup tables that there were when it was admitted."""
+        if version != self._tables_version:
+            loaded = self._record.lookups(version)
+            kept = {
+                name: each for name, each in self._deployment.lookups.items() if name.lower() not in loaded
+            }
+            scenario = replace(self._scenario, deployment=replace(self._deployment, lookups=kept | loaded))
+            self._truth, self._tables_version = Truth(scenario, self._record.saved, self._threads), version
+            self._rows = RowCheck(self._truth, self._outages, self._word)
 
     def _check_answers(self, meaning: Meaning, version: Version) -> Iterator[Violation]:
         truth, name, reports = self._truth, version.question.name, version.reports

@@ -30,6 +30,7 @@ class Version:
     allowed_starts_ms: range
     reports: Sequence[Report]
     revised_until_ms: int
+    tables_version: int = 0
 
 
 class History:
@@ -113,7 +114,8 @@ class History:
             # The window that it failed on, and those that were waiting behind it, are no longer owed.
             owed = _before(owed, max((report.window_start for report in reports), default=-1) + 1)
             until_ms = max((report.reported_at for report in reports), default=0)
-        return Version(replace(question, owed_starts_ms=owed), allowed, reports, until_ms)
+        tables_version = submission.tables_version if self._operated else 0
+        return Version(replace(question, owed_starts_ms=owed), allowed, reports, until_ms, tables_version)
 
     def _asked(self, submission: Submission, until_ms: int | None) -> Question:
         query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)

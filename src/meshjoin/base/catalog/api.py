@@ -1,4 +1,4 @@
-"""What an operator can do to queries: submit, replace, drop, pause and resume them.
+"""What an operator can do to queries: submit, replace, drop, pause and resume them, and change their tables.
 
 Each change is one commit, made before it is confirmed. If that raises StoreError, nothing has changed.
 
@@ -6,12 +6,15 @@ One name may have had many texts. Whenever a new one is admitted, *every* earlie
 that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
 """
 
+from collections.abc import Sequence
 from string import whitespace
 
 from meshjoin.base.catalog.admission import Admit, Decision, decide
 from meshjoin.base.catalog.budget import base_objections
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
-from meshjoin.base.store import QueryRecord
+from meshjoin.base.catalog.tables import TableChange
+from meshjoin.base.store import QueryRecord, TableVersion
+from meshjoin.deployment import Lookup
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name
 
@@ -46,14 +49,9 @@ class CatalogApi:
             if not replace:
                 reason = f"a query named {known.name} is already running: drop or replace it"
                 return Decision(record.name, False, reason)
-        entry, decision = self._judge(record, override_energy)
-        record = record._replace(
-            admitted=decision.admitted,
-            reason=decision.reason,
-            warning=decision.warning,
-            overridden=decision.overridden,
-        )
-        self.catalog.commit(now_ms, [*(self._making_way_for(entry) if entry else ()), record], entry)
+        entry, decision = self._judge(record, self.beside(record.name), override_energy)
+        ended = self._making_way_for(entry) if entry else []
+        self.catalog.commit(now_ms, [*ended, _decided(record, decision)], [entry] if entry else [])
         return decision
 
     def replace(self, now_ms: int, sql: str, override_energy: bool = False) -> Decision:
@@ -75,6 +73,24 @@ class CatalogApi:
     def suspend(self, now_ms: int, name: str, reason: str) -> None:
         self.catalog.suspend(now_ms, self.admitted(name).id, reason)
 
+    def load_table(self, now_ms: int, name: str, lookup: Lookup) -> TableChange:
+        """Adds a lookup table or a new version of one, and replaces each running query that reads it by the
+        same text over the new version. If any of them is refused, so is the table. One that runs by an
+        override keeps it: the operator has asked for nothing new of that query."""
+        table = self.catalog.next_version(now_ms, name, lookup)
+        running, records, entries = self.catalog.running, [], list[Entry]()
+        for old in [entry for entry in running if name.lower() in entry.answerer.tables]:
+            record = self.record_of(old.record.sql, now_ms)
+            record = record._replace(id=record.id + len(entries), tables_version=table.version)
+            running.remove(old)
+            entry, decision = self._judge(record, [*running, *entries], bool(old.record.overridden), table)
+            if not entry:
+                return TableChange(0, {}, f"{record.name} could not run with this table: {decision.reason}")
+            records += [*self._making_way_for(entry), _decided(record, decision)]
+            entries.append(entry)
+        self.catalog.commit(now_ms, records, entries, table)
+        return TableChange(table.version, {entry.record.name: entry.next_start_ms for entry in entries})
+
     def admitted(self, name: str) -> QueryRecord:
         """The last query that was admitted under this name."""
         record = self.catalog.latest(name)
@@ -85,16 +101,22 @@ class CatalogApi:
     def record_of(self, sql: str, submitted_ms: int) -> QueryRecord:
         """The record that this text would get, before it is judged."""
         name = statement_name(sql) or f"statement_{len(self.catalog.records) + 1}"
-        return QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
+        record = QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
+        return record._replace(tables_version=self.catalog.tables_version)
 
     def beside(self, name: str) -> list[Entry]:
         """The running queries that one of this name would share the mesh with."""
         return [entry for entry in self.catalog.running if entry.record.name.lower() != name.lower()]
 
-    def _judge(self, record: QueryRecord, override_energy: bool) -> tuple[Entry | None, Decision]:
+    def _judge(
+        self,
+        record: QueryRecord,
+        others: Sequence[Entry],
+        override_energy: bool,
+        table: TableVersion | None = None,
+    ) -> tuple[Entry | None, Decision]:
         try:
-            entry = self.catalog.draft(record)
-            others = self.beside(record.name)
+            entry = self.catalog.draft(record, table)
             # What the base could not answer is not worth planning for the mesh.
             objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         except QueryError as error:
@@ -121,6 +143,15 @@ class CatalogApi:
         if (record := self.admitted(name)).state == "dropped":
             raise NoSuchQuery(f"{name} was dropped, not paused")
         return record
+
+
+def _decided(record: QueryRecord, decision: Decision) -> QueryRecord:
+    return record._replace(
+        admitted=decision.admitted,
+        reason=decision.reason,
+        warning=decision.warning,
+        overridden=decision.overridden,
+    )
 
 
 def decision_on(record: QueryRecord) -> Decision:

@@ -9,8 +9,9 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from weakref import WeakValueDictionary
 
-from meshjoin.base.store import QueryRecord, Store
-from meshjoin.deployment import Deployment
+from meshjoin.base.catalog.tables import with_tables
+from meshjoin.base.store import QueryRecord, Store, TableVersion
+from meshjoin.deployment import Deployment, Lookup
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
@@ -28,7 +29,7 @@ class Entry:
     record: QueryRecord
     query: Query
     next_start_ms: int  # of the first window that has no report yet
-    deployment: Deployment = field(repr=False)
+    deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
 
     @cached_property
     def answerer(self) -> Answerer:
@@ -55,6 +56,8 @@ class Catalog:
         self._deployment = deployment
         self._store = store
         self._records = {record.id: record for record in store.queries()}
+        self._tables = store.table_versions()
+        self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
         admitted = (record for record in self.records if record.admitted and not record.suspended)
         self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
@@ -73,18 +76,34 @@ class Catalog:
     def next_id(self) -> int:
         return self._store.next_query_id
 
+    @property
+    def tables_version(self) -> int:
+        return self._tables[-1].version if self._tables else 0
+
+    def next_version(self, now_ms: int, name: str, lookup: Lookup) -> TableVersion:
+        """One that the catalog does not hold."""
+        return TableVersion(self._store.next_table_version, name, now_ms, lookup)
+
     def entry(self, query_id: int) -> Entry:
         """The same object, for as long as anybody holds it."""
         entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
         return entry
 
-    def draft(self, record: QueryRecord) -> Entry:
-        """An entry that the catalog does not hold. Raises QueryError."""
-        query = plan_query(record.sql, self._deployment)
+    def draft(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
+        """An entry that the catalog does not hold, perhaps over a new table. Raises QueryError."""
+        version = record.tables_version
+        if table:
+            deployment = with_tables(self._deployment, [*self._tables, table], version)
+        else:
+            deployment = self._deployments.get(version) or with_tables(
+                self._deployment, self._tables, version
+            )
+            self._deployments[version] = deployment
+        query = plan_query(record.sql, deployment)
         reported_ms = self._store.last_window_start(record.id)
         start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
         start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
-        return Entry(record, query, start_ms, self._deployment)
+        return Entry(record, query, start_ms, deployment)
 
     def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
         return (
@@ -110,14 +129,24 @@ class Catalog:
             entry for entry in self.owing if self._may_owe(entry) or now_ms < (entry.record.dropped_ms or 0)
         ]
 
-    def commit(self, now_ms: int, records: Sequence[QueryRecord], admitted: Entry | None = None) -> None:
-        """Adds or changes all the records, or raises StoreError and changes nothing."""
+    def commit(
+        self,
+        now_ms: int,
+        records: Sequence[QueryRecord],
+        admitted: Sequence[Entry] = (),
+        table: TableVersion | None = None,
+    ) -> None:
+        """Adds or changes all the records, and adds the table, or raises StoreError and changes nothing."""
         with self._store.transaction(now_ms):
             for record in records:
                 self._store.put_query(record)
+            if table:
+                self._store.add_table(table)
+        if table:
+            self._tables.append(table)
         if admitted:
-            self._entries[admitted.record.id] = admitted
-            self.owing = [*self.owing, admitted]
+            self._entries.update({entry.record.id: entry for entry in admitted})
+            self.owing = [*self.owing, *admitted]
         for record in records:
             self._records[record.id] = record
             if entry := self._entries.get(record.id):

@@ -28,6 +28,7 @@ class Answer:
     total_rows: int
     stored: bytes | None = None  # None if it has no rows, or they can be made again
     is_changed: bool = False  # since the window's last report, in more than the number of rows
+    provisional_rows: int | None = None  # None for a listing
 
 
 def summary(
@@ -44,9 +45,10 @@ def summary(
         is_kept = ~np.isin(answerer.sandbox.nodes["node"].to_numpy()[readings.station], list(excluded))
         readings = Readings(*(column[is_kept] for column in readings))
     rows = answerer.answer(readings, partials)
-    rows = rows.append_column(PROVISIONAL, pa.array(answerer.provisional(rows, excluded), pa.bool_()))
+    in_doubt = answerer.provisional(rows, excluded)
+    rows = rows.append_column(PROVISIONAL, pa.array(in_doubt, pa.bool_()))
     is_changed = bool(before) and Counter(_as_text(unpacked(before))) != Counter(_as_text(rows))
-    return Answer(len(rows), _packed(rows), is_changed)
+    return Answer(len(rows), _packed(rows), is_changed, sum(in_doubt))
 
 
 def listing(

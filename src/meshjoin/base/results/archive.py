@@ -17,15 +17,18 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.store import (
     Notice,
     QueryRecord,
     Report,
+    TableVersion,
     Total,
     has_schema,
     query_records,
     recent_notices,
+    table_versions,
     unpack_readings,
 )
 from meshjoin.deployment import Deployment
@@ -72,6 +75,11 @@ class Archive:
 
     def query(self, query_id: int) -> QueryRecord:
         return next(record for record in self.queries() if record.id == query_id)
+
+    def table_versions(self) -> list[TableVersion]:
+        """Every lookup table that an operator has loaded, oldest first."""
+        db = self._db()
+        return table_versions(db) if db else []
 
     def notices(self) -> list[Notice]:
         db = self._db()
@@ -146,9 +154,11 @@ class Archive:
         return sorted(named & self._deployment.index_of.keys())
 
     def export(self, run_folder: Path) -> None:
-        """Writes queries.json, admission.json, reports.parquet and rows/."""
+        """Writes queries.json, tables.json, admission.json, reports.parquet and rows/."""
         history = [record._asdict() for record in self.queries()]
         (run_folder / "queries.json").write_text(json.dumps(history, indent=1) + "\n")
+        tables = [each._asdict() | {"lookup": each.lookup.as_json()} for each in self.table_versions()]
+        (run_folder / "tables.json").write_text(json.dumps(tables) + "\n")
         latest = {
             record.name: record for record in sorted(self.queries(), key=lambda record: record.admitted)
         }
@@ -195,8 +205,9 @@ class Archive:
         return unpack_readings(data, self._deployment.width)
 
     def _load_answerer(self, query_id: int) -> Answerer:
-        [(sql,)] = self._select("SELECT sql FROM queries WHERE id = ?", [query_id])
-        return Answerer(plan_query(sql, self._deployment), self._deployment)
+        [(sql, version)] = self._select("SELECT sql, tables_version FROM queries WHERE id = ?", [query_id])
+        deployment = with_tables(self._deployment, self.table_versions(), version)
+        return Answerer(plan_query(sql, deployment), deployment)
 
     def _reports(self, where: str, parameters: Sequence[object]) -> list[Report]:
         return [

@@ -120,6 +120,7 @@ class Publisher:
             excluded=tuple(sorted(statement.excluded)) if is_summary else (),
             no_reading=tuple(sorted(statement.no_reading)),
             follows=self._store.last_report,
+            provisional_rows=answer.provisional_rows,
         )
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
 

@@ -37,6 +37,7 @@ class Answerer:
         self.scopes = Scopes(self._tree, deployment)
         self._prepared = self.sandbox.prepare(query.select)
         self.schema: pa.Schema = self._prepared.schema
+        self.tables = self._prepared.tables  # that it reads, in lower case
         self.is_distinct = bool(self._tree.args.get("distinct"))
         self.pair_listing = self._as_pair_listing()
         """If there is one, it gives the same rows as `answer`, faster."""

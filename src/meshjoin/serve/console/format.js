@@ -8,6 +8,13 @@ export const days = (value) => number(Math.floor(value));
 export const seconds = (spanMs) => `${+(spanMs / 1000).toFixed(1)} s`;
 export const percent = (share) => `${Math.floor(share * 1000) / 10}%`; // never rounded up to 100
 
+// Any value of a row. Doubles are cut to what a person can read: downloads have all their digits.
+export function cell(value) {
+  if (value === null) return "NULL";
+  if (typeof value === "number") return `${Number.isInteger(value) ? value : +value.toPrecision(10)}`;
+  return typeof value === "string" ? value : JSON.stringify(value);
+}
+
 // The time of day in UTC if the scenario says when it began, and otherwise the time since it did.
 export function clock(timeMs) {
   const { start } = state.deployment;

@@ -2,8 +2,10 @@
 //
 // Only a complete window with no rows, in which every source took readings, is ever called "no matches".
 // Anything less sure is "incomplete", "no reading" or "no data", in other words and other colours.
+// A summary, such as a total for each catchment, may have rows on any day, so they raise no alarm. More
+// readings can take its rows away, so an incomplete one is never said to have "at least" so many.
 
-import { count } from "./format.js";
+import { count, number } from "./format.js";
 import { state } from "./state.js";
 
 export const KEPT_WINDOWS = 120;
@@ -34,7 +36,13 @@ export function windowsOf(name) {
   return [...(byQuery.get(name)?.values() ?? [])].sort((a, b) => a.window_start_ms - b.window_start_ms);
 }
 
+export const isSummary = (report) => report.kind === "summary";
+
 export function verdictOf(report) {
+  if (report.status !== "complete" && isSummary(report)) {
+    const rows = `${count(report.total_rows, "row")}, ${number(report.provisional_rows)} provisional`;
+    return { kind: "incomplete", text: `Incomplete · ${report.total_rows ? rows : "answer unknown"}` };
+  }
   if (report.status !== "complete") {
     const rows = report.total_rows ? `at least ${count(report.total_rows, "row")}` : "matches unknown";
     return { kind: "incomplete", text: `Incomplete · ${rows}` };
@@ -42,7 +50,8 @@ export function verdictOf(report) {
   const blind = report.no_reading.length && `No reading from ${count(report.no_reading.length, "source")}`;
   if (report.total_rows) {
     const rows = count(report.total_rows, "row");
-    return { kind: "matches", text: blind ? `${rows} · ${blind.toLowerCase()}` : rows };
+    const kind = isSummary(report) ? "summary" : "matches";
+    return { kind, text: blind ? `${rows} · ${blind.toLowerCase()}` : rows };
   }
   return blind ? { kind: "blind", text: blind } : { kind: "clear", text: "No matches" };
 }

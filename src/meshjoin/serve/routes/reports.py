@@ -34,7 +34,8 @@ After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports 
 Limit = Annotated[int, Query(ge=1, le=PAGE_REPORTS)]
 OfQuery = Annotated[str, Query(pattern=f"^({NAME.pattern})?$", description="Only this query's.")]
 ScopeOfRows = Annotated[
-    Scope, Query(description="`window`: all its rows as of this report. `report`: only those that it adds.")
+    Scope,
+    Query(description="`window`: all its rows as of this report. `report`: those that it adds to a listing."),
 ]
 
 

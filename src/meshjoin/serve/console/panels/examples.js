@@ -23,11 +23,19 @@ JOIN ${table} b ON ST_DWithin(a.pos, b.pos, 150)
 WHERE a.${column} - b.${column} > 10
 WINDOW TUMBLING (SIZE 60 SECONDS)`;
 
+const extremes = (table, column) => `CREATE QUERY highest_${table} AS
+SELECT node, max(${column}) AS highest, avg(${column}) AS mean
+FROM ${table}
+GROUP BY node
+ORDER BY highest DESC, node
+LIMIT 10
+WINDOW TUMBLING (SIZE 5 MINUTES)`;
+
 export function examplesFor(tables) {
   const isFloodMesh = tables.rain?.includes("mm") && tables.soil?.includes("saturation");
-  const checks = Object.entries(tables).map(([table, [column]]) => [
-    `Check ${table}`,
-    crosscheck(table, column),
+  const checks = Object.entries(tables).flatMap(([table, [column]]) => [
+    [`Check ${table}`, crosscheck(table, column)],
+    [`Highest ${table}`, extremes(table, column)],
   ]);
   return { ...(isFloodMesh ? FLOOD : {}), ...Object.fromEntries(checks) };
 }

@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { clock, count, nodeName, number } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
 import { deadSensors, runningQueries, state, update } from "../state.js";
-import { presentOf } from "../windows.js";
+import { isSummary, presentOf } from "../windows.js";
 
 const tile = (label, kind, value, detail) =>
   h(
@@ -63,7 +63,7 @@ function phase() {
 }
 
 function matchesTile(present) {
-  const matching = present.filter(({ report }) => report?.total_rows).length;
+  const matching = present.filter(({ report }) => report?.total_rows && !isSummary(report)).length;
   if (matching) {
     const nodes = matchesByNode().size; // which the next poll brings, a moment after the reports
     const where = nodes ? `at ${count(nodes, "node")} ` : "";
@@ -76,6 +76,11 @@ function matchesTile(present) {
   }
   if (present.length && present.every(({ kind }) => kind === "clear")) {
     return tile("Matches", "clear", "None", "proved, in every query's newest window");
+  }
+  const summaries = present.filter(({ kind, report }) => kind === "summary" && !report.no_reading.length);
+  if (summaries.length && present.every((each) => each.kind === "clear" || summaries.includes(each))) {
+    const rows = `rows in ${count(summaries.length, "summary", "summaries")}`;
+    return tile("Matches", "summary", "See summaries", `${rows}, and in no other query`);
   }
   return tile("Matches", "nodata", "Unknown", "matches cannot be ruled out");
 }

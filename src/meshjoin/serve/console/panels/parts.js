@@ -3,20 +3,20 @@
 import { h } from "../dom.js";
 import { clock, nodeName, span } from "../format.js";
 import { isOperator, update } from "../state.js";
-import { keyOf, verdictOf } from "../windows.js";
+import { isSummary, keyOf, verdictOf } from "../windows.js";
 
 export const section = (title, ...children) => h("section", h("h3", title), children);
 export const notice = (kind, ...children) => h(`.notice.${kind}`, children);
 export const figure = (value, label) => h(".figure", h("b", value), h("span", label));
 
-export function table(header, rows) {
+export function table(header, rows, classOf = () => "") {
   const cells = (tag, row) => row.map((cell) => h(tag, cell));
   return h(
     "table",
     h("thead", h("tr", cells("th", header))),
     h(
       "tbody",
-      rows.map((row) => h("tr", cells("td", row))),
+      rows.map((row, index) => h(`tr.${classOf(index)}`, cells("td", row))),
     ),
   );
 }
@@ -51,7 +51,8 @@ export function timeline(windows, { chosen, choose } = {}) {
   return windows.map((report, index) => {
     const { kind, text } = verdictOf(report);
     const lastEndMs = windows[index - 1]?.window_end_ms;
-    const classes = `window.${kind}.${report.revision ? "revised" : ""}.${report.total_rows ? "has-rows" : ""}`;
+    const hasMatches = report.total_rows > 0 && !isSummary(report);
+    const classes = `window.${kind}.${report.revision ? "revised" : ""}.${hasMatches ? "has-rows" : ""}`;
     const title = `${span(report)}: ${text}${report.revision ? `, revision ${report.revision}` : ""}`;
     const isChosen = Boolean(chosen) && keyOf(report) === keyOf(chosen);
     return [

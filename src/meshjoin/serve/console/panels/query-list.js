@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { number } from "../format.js";
 import { select } from "../selection.js";
 import { state } from "../state.js";
-import { presentOf, windowsOf } from "../windows.js";
+import { isSummary, presentOf, windowsOf } from "../windows.js";
 import { openEditor } from "./editor.js";
 import { operatorButton, timeline } from "./parts.js";
 
@@ -25,6 +25,7 @@ export function queryList() {
       [
         ["clear", "no matches"],
         ["matches", "matches"],
+        ["summary", "summary"],
         ["incomplete", "incomplete"],
         ["blind", "no reading"],
         ["clear.revised", "revised"],
@@ -36,7 +37,8 @@ export function queryList() {
 
 function entry(query) {
   const { kind, text, report } = presentOf(query);
-  const partial = report?.total_rows ? `≥ ${number(report.total_rows)} · incomplete` : "Incomplete";
+  const hasAtLeast = report?.total_rows && !isSummary(report);
+  const partial = hasAtLeast ? `≥ ${number(report.total_rows)} · incomplete` : "Incomplete";
   const short = { incomplete: partial, blind: "No reading" }[kind] ?? text;
   const isSelected = query.name === state.selected;
   const onclick = () => select(isSelected ? null : query.name);

@@ -2,10 +2,10 @@
 
 import { download } from "../api.js";
 import { h } from "../dom.js";
-import { clock, count, number, seconds, span } from "../format.js";
+import { cell, clock, count, number, seconds, span } from "../format.js";
 import { PAGE_ROWS, pin } from "../selection.js";
 import { attempt } from "../state.js";
-import { verdictOf } from "../windows.js";
+import { isSummary, verdictOf } from "../windows.js";
 import { nodeChip, notice, section, table } from "./parts.js";
 
 const FORMATS = { csv: "CSV", geojson: "GeoJSON", parquet: "Parquet" };
@@ -16,15 +16,17 @@ const CAUSES = {
 };
 
 export function windowView({ report, page, offset, revisions }) {
+  const rowsHeading = isSummary(report) ? "rows" : "rows added";
   return h(
     ".stack",
     { role: "region", "aria-label": "Window" },
     verdict(report),
     report.missing.length > 0 && section("Missing nodes", missing(report)),
+    report.excluded.length > 0 && section("Left out of this answer", excluded(report)),
     report.no_reading.length > 0 && section("Sources that took no reading", blind(report)),
     section(
       "Reports",
-      table(["revision", "at", "delay", "status", "rows added"], revisions.map(revisionRow)),
+      table(["revision", "at", "delay", "status", rowsHeading], revisions.map(revisionRow)),
     ),
     page.total > 0 && rows(report, page, offset),
   );
@@ -35,9 +37,14 @@ function verdict(report) {
   const accounted = report.no_reading.length
     ? "Nothing is known of the places where no reading was taken."
     : "Every source is accounted for.";
+  const doubt = !isSummary(report)
+    ? "there may be matches that are not shown."
+    : report.excluded.length
+      ? "provisional rows may change or go, and others may come."
+      : "all that they measured is counted.";
   const [title, meaning] =
     kind === "incomplete"
-      ? [text, `${count(report.missing.length, "node")} missing: there may be matches that are not shown.`]
+      ? [text, `${count(report.missing.length, "node")} missing: ${doubt}`]
       : [kind === "blind" ? text : `Complete · ${text.toLowerCase()}`, accounted];
   return notice(kind, h("b", title), `${span(report)}. ${meaning}`);
 }
@@ -50,6 +57,16 @@ function missing(report) {
       sources.map(({ node }) => nodeChip(node, "incomplete")),
     ),
   ]);
+}
+
+function excluded(report) {
+  return [
+    h("p.faint", "None of their readings count here. Each revision replaces the whole answer."),
+    h(
+      ".chips",
+      report.excluded.map((node) => nodeChip(node, "incomplete")),
+    ),
+  ];
 }
 
 function blind(report) {
@@ -72,6 +89,18 @@ function revisionRow(report) {
   return [report.revision || "first", clock(report.reported_at_ms), delay, status, number(report.rows)];
 }
 
+// A summary's column `provisional` is shown only where it is true of some row.
+function answer(report, { columns, rows }) {
+  const flag = isSummary(report) ? columns.indexOf("provisional") : -1;
+  const isShown = (_, column) => column !== flag || report.provisional_rows > 0;
+  const text = (value, column) => (column === flag ? (value ? "may change" : "") : cell(value));
+  return table(
+    columns.filter(isShown),
+    rows.map((row) => row.map(text).filter(isShown)),
+    (index) => (rows[index][flag] ? "provisional" : ""),
+  );
+}
+
 function rows(report, page, offset) {
   const turn = (label, to, name) =>
     h(
@@ -86,10 +115,10 @@ function rows(report, page, offset) {
     "section",
     h(
       ".row.spread",
-      h("h3", report.missing.length ? "Rows so far" : "Rows"),
+      h("h3", report.missing.length && !isSummary(report) ? "Rows so far" : "Rows"),
       h(".row", Object.entries(FORMATS).map(save)),
     ),
-    h(".rows", table(page.columns, page.rows)),
+    h(".rows", answer(report, page)),
     h(
       ".row.spread",
       h("span.faint", shown),

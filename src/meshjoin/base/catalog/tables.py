@@ -1,0 +1,32 @@
+"""Lookup tables that an operator has loaded or changed while the mesh was running.
+
+A table is never changed in place. Each load is a new version, and a query is bound for good to the
+versions that there were when it was admitted. So every revision of a window sees the same table, and so
+does whatever was pushed down to the nodes from it.
+"""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import NamedTuple
+
+from meshjoin.base.store import TableVersion
+from meshjoin.deployment import Deployment
+
+
+class TableChange(NamedTuple):
+    """With a `reason` it was refused, and nothing has changed."""
+
+    version: int
+    first_windows_ms: dict[str, int]  # by query: the start of its first window with the new table
+    reason: str | None = None
+
+
+def with_tables(deployment: Deployment, versions: Iterable[TableVersion], upto: int) -> Deployment:
+    """As it was once that version had been loaded. The versions come oldest first."""
+    for loaded in versions:
+        if loaded.version <= upto:
+            others = {
+                name: each for name, each in deployment.lookups.items() if name.lower() != loaded.name.lower()
+            }
+            deployment = replace(deployment, lookups=others | {loaded.name: loaded.lookup})
+    return deployment

@@ -1,0 +1,77 @@
+"""Read, load and change lookup tables. A change is durable before it is confirmed."""
+
+import os
+from pathlib import Path as File
+from tempfile import TemporaryDirectory
+from typing import Annotated
+
+from fastapi import APIRouter, HTTPException, Path
+
+from meshjoin.base.catalog.tables import with_tables
+from meshjoin.base.errors import StoreError
+from meshjoin.deployment import Lookup
+from meshjoin.query.sandbox.tables import lookup_table
+from meshjoin.query.statements import NAME
+from meshjoin.scenario.lookups import read_lookups
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.downloads import plain_rows
+from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.schemas import LookupTable, TableChange, TableFile
+
+router = APIRouter(tags=["tables"])
+
+Name = Annotated[str, Path(pattern=f"^{NAME.pattern}$")]
+
+
+@router.get("/tables")
+def list_tables(backend: Served) -> list[LookupTable]:
+    """The newest version of each."""
+    versions = backend.archive.table_versions()
+    newest = {loaded.name: loaded for loaded in versions}
+    lookups = with_tables(backend.host.deployment, versions, versions[-1].version if versions else 0).lookups
+    return [
+        LookupTable(
+            name=name,
+            version=newest[name].version if name in newest else 0,
+            loaded_ms=newest[name].loaded_ms if name in newest else 0,
+            columns=list(lookup.columns),
+            rows=plain_rows(lookup_table(lookup)),
+        )
+        for name, lookup in lookups.items()
+    ]
+
+
+@router.get("/tables/{name}", responses=problems(http_404="No lookup table has this name."))
+def get_table(backend: Served, name: Name) -> LookupTable:
+    for table in list_tables(backend):
+        if table.name.lower() == name.lower():
+            return table
+    raise HTTPException(404, f"there is no lookup table named {name}")
+
+
+@router.put(
+    "/tables/{name}",
+    dependencies=[OPERATOR],
+    responses=problems(http_409="Refused, and nothing has changed. The reason names the line or the query."),
+)
+def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
+    """Each running query that reads the table is admitted anew, and uses it from the window that the answer
+    states. Earlier windows, and all their revisions, keep the table that they had."""
+    lookup = _parsed(backend, name, body)
+    change = backend.change(lambda base, now_ms: base.desk.load_table(now_ms, name, lookup))
+    if change.reason:
+        raise HTTPException(409, change.reason)
+    return TableChange(name=name, version=change.version, first_windows_ms=change.first_windows_ms)
+
+
+def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
+    """By the very code that reads a scenario's tables/ folder, so that the two cannot differ."""
+    try:
+        with TemporaryDirectory() as folder:
+            File(folder, f"{name}.{body.format}").write_bytes(body.text.encode(errors="surrogatepass"))
+            return read_lookups(File(folder), backend.host.deployment.settings.tables)[name]
+    except ScenarioError as error:
+        raise HTTPException(409, str(error).removeprefix(folder + os.sep)) from None
+    except OSError as error:
+        raise StoreError(f"the table cannot be written to a temporary file: {error.strerror}") from error

@@ -1,0 +1,82 @@
+"""Changing a lookup table under running queries."""
+
+from decimal import Decimal
+
+import pytest
+
+from meshjoin.base.errors import StoreError
+from meshjoin.base.results.publisher import Evidence, Statement
+from meshjoin.deployment import Lookup
+from tests.base.results.test_answers import TOTALS, Base
+from tests.query.sandbox.basin import readings
+
+WARNINGS = "SELECT node, warning_mm FROM rain JOIN thresholds USING (catchment) WHERE mm > warning_mm"
+LOWER = Lookup(("catchment", "warning_mm"), ((1, Decimal("1.500")), (2, None)))
+
+
+@pytest.fixture
+def base(tmp_path, disk):
+    base = Base(tmp_path / "base.sqlite")
+    base.submit(WARNINGS, name="warnings")
+    base.submit(TOTALS, name="totals")
+    return base
+
+
+def owed(base, start_ms):
+    owing = (entry for entry in base.catalog.owing if entry.record.name == "warnings")
+    [entry] = [each for each in owing if each.next_start_ms <= start_ms and base.catalog.owes(each, start_ms)]
+    return entry
+
+
+def publish(base, entry, start_ms, tenths, previous=None):
+    held = readings(*((1, start_ms + 1_000 * n, value) for n, value in enumerate(tenths)))
+    statement = Statement(entry, start_ms, previous, {3: "late"}, (), (), False, held)
+    return base.publisher.publish(start_ms + 40_000, [statement], Evidence(held, (), 0))[0]
+
+
+def test_a_change_applies_from_the_stated_window_and_never_to_an_earlier_one(base):
+    first = publish(base, owed(base, 120_000), 120_000, [50, 70])
+    change = base.api.load_table(170_000, "Thresholds", LOWER)
+    assert change.first_windows_ms == {"warnings": 300_000}
+    base.restart()
+    revision = publish(base, base.catalog.entry(first.query_id), 120_000, [50, 70, 60, 80], previous=first)
+    before, after = (publish(base, owed(base, start_ms), start_ms, [50]) for start_ms in (270_000, 300_000))
+    assert [base.rows(report) for report in (first, revision, before, after)] == [
+        [(1, 6.5)],
+        [(1, 6.5)],
+        [],
+        [(1, 1.5)],
+    ]
+    assert [record.name for record in base.catalog.records] == ["warnings", "totals", "warnings"]
+
+
+def test_a_table_that_a_running_query_could_not_use_is_refused_and_nothing_changes(base):
+    base.submit("SELECT count(*) FROM rain JOIN thresholds USING (catchment)", name="counts")
+    base.submit(WARNINGS, name="last")
+    base.api.drop(0, "warnings")
+    records = base.catalog.records
+    change = base.api.load_table(10_000, "thresholds", Lookup(("catchment",), ((1,),)))
+    assert change.reason.startswith("last could not run with this table: line 1, column")
+    base.restart()
+    assert (base.catalog.records, base.archive.table_versions()) == (records, [])
+
+
+def test_a_load_that_finds_the_disk_full_changes_nothing(base, disk):
+    records = base.catalog.records
+    disk.fill()
+    with pytest.raises(StoreError):
+        base.api.load_table(10_000, "thresholds", LOWER)
+    disk.make_room()
+    assert (base.catalog.records, base.catalog.tables_version, len(base.catalog.owing)) == (records, 0, 2)
+    assert base.api.load_table(10_000, "thresholds", LOWER).first_windows_ms == {"warnings": 150_000}
+
+
+def test_later_and_resumed_queries_see_the_newest_tables(base):
+    base.api.pause(0, "warnings")
+    assert "there is no table crews" in base.submit("SELECT crew FROM rain, crews", name="calls").reason
+    assert base.api.load_table(0, "crews", Lookup(("crew",), (("A",),))).first_windows_ms == {}
+    assert base.api.load_table(0, "thresholds", LOWER).first_windows_ms == {}
+    base.restart()
+    assert base.submit("SELECT crew FROM rain, crews", name="calls").admitted
+    base.api.resume(0, "warnings")
+    assert base.rows(publish(base, owed(base, 120_000), 120_000, [50])) == [(1, 1.5)]

@@ -1,0 +1,65 @@
+"""A summary with columns of many types, as each kind of consumer gets it."""
+
+import csv
+import io
+import json
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.cli.test_scenario import meshjoin
+from tests.serve.summaries import Peaks
+
+
+@pytest.fixture
+def peaks(flooded):
+    peaks = Peaks(flooded)
+    peaks.first, peaks.last = peaks.publish(is_complete=False), peaks.publish(is_complete=True)
+    return peaks
+
+
+def test_each_report_gives_the_whole_answer_and_says_what_is_in_doubt(peaks, client):
+    watched = client.watch("peaks")
+    first, last = next(watched), next(watched)
+    assert [(r.kind, r.excluded, r.rows, r.provisional_rows) for r in (first, last)] == [
+        ("summary", peaks.gauges[1:], 2, 1),
+        ("summary", [], 2, 0),
+    ]
+    assert (client.latest("flood")[0].kind, client.query("peaks").size_ms) == ("listing", 30_000)
+    firm, doubted = client.rows(first.report)
+    assert (
+        firm.items() >= {"peak": 9.0, "mean": 7.75, "heavy": True, "each": [9.0, 6.5], "ratio": "inf"}.items()
+    )
+    assert (firm["provisional"], doubted["provisional"], set(firm["pos"])) == (False, True, {"x", "y"})
+    assert (doubted["peak"], doubted["node_latitude"], doubted["ratio"]) == (None, None, "nan")
+    assert [row["peak"] for row in client.rows(last.report, scope="report")] == [9.0, 1.0]
+
+
+def test_every_download_keeps_the_doubts(peaks, client):
+    lines = list(csv.DictReader(io.StringIO(client.download(peaks.first, "csv").decode())))
+    assert [(line["provisional"], json.loads(line["each"])) for line in lines] == [
+        ("false", [9.0, 6.5]),
+        ("true", [None]),
+    ]
+    table = pq.read_table(io.BytesIO(client.download(peaks.first, "parquet")))
+    assert table["provisional"].to_pylist() == [False, True]
+    assert json.loads(table.schema.metadata[b"report"])["excluded"] == peaks.gauges[1:]
+    lacking, *rows = json.loads(client.download(peaks.first, "geojson"), parse_constant=pytest.fail)[
+        "features"
+    ]
+    assert lacking["properties"]["excluded"]
+    assert [(row["properties"]["provisional"], len(row["geometry"]["coordinates"])) for row in rows] == [
+        (False, 2),
+        (True, 1),
+    ]
+
+
+def test_the_command_says_that_a_revision_replaces_the_answer(peaks, flooded, monkeypatch):
+    monkeypatch.setenv("MESHJOIN_TOKEN", flooded.access.viewer_token)
+    options = "--after", "0", "--count", "2", "--rows", "--run", flooded.access.url
+    first, _, _, doubted, second, *_ = meshjoin("query", "watch", "peaks", *options).stdout.splitlines()
+    assert (
+        "INCOMPLETE, 2 rows (1 provisional), missing" in first and f"leaving out {peaks.gauges[1]}" in first
+    )
+    assert doubted.split()[:2] == ["NULL", "NULL"]
+    assert second.endswith("complete, 2 rows  (revision 1 replaces the answer)")

@@ -1,0 +1,51 @@
+import json
+
+import pytest
+
+from meshjoin.serve.errors import Refused
+from tests.cli.test_scenario import meshjoin
+from tests.query.sandbox.basin import square
+
+THRESHOLDS = "catchment,district,warning_mm\n1,North,6.5\n2,,7\n"
+
+
+def test_a_table_is_typed_like_a_scenarios_and_outlives_a_crash(mesh, client):
+    first, second = (client.load_table("limits", text) for text in ("a\n1\n", THRESHOLDS))
+    mesh.strike_base("crash", for_s=5)
+    table = client.table("LIMITS")
+    assert first.version < second.version == table.version
+    assert (table.columns, table.rows) == (
+        ["catchment", "district", "warning_mm"],
+        [[1, "North", 6.5], [2, None, 7.0]],
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "format", "reason"),
+    [
+        ("limits", "a,b\n1,2,3\n", "csv", "^limits.csv:2: 3 cells for 2 columns"),
+        ("limits", "", "csv", "at least one column"),
+        ("rain", THRESHOLDS, "csv", "there is already a table called rain"),
+        ("zones", "{}", "geojson", "must be a GeoJSON FeatureCollection"),
+    ],
+)
+def test_a_mistake_is_refused_with_its_line(client, name, text, format, reason):
+    before = client.tables()
+    with pytest.raises(Refused, match=reason):
+        client.load_table(name, text, format)
+    assert client.tables() == before
+
+
+def test_only_an_operator_may_load_one(mesh):
+    answer = mesh.http("PUT", "/api/v1/tables/limits", mesh.access.viewer_token, json={"text": THRESHOLDS})
+    assert answer.status_code == 403
+
+
+def test_the_commands_load_list_and_show(mesh, tmp_path, monkeypatch):
+    monkeypatch.setenv("MESHJOIN_RUN", mesh.access.url)
+    monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.operator_token)
+    feature = {"properties": {"zone": "West"}, "geometry": json.loads(square(0, 500))}
+    (tmp_path / "areas.geojson").write_text(json.dumps({"features": [feature]}))
+    assert meshjoin("table", "load", tmp_path / "areas.geojson").stdout == "Loaded areas.\n"
+    assert "zone, geometry" in meshjoin("table", "list").stdout
+    assert meshjoin("table", "show", "areas").stdout.splitlines()[1].startswith('West  {"type":"Polygon"')
