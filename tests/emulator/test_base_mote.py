@@ -62,3 +62,12 @@ def test_a_rollback_to_before_the_start_leaves_nothing_but_owes_everything(tmp_p
     planned(fault("rollback", 200, 210, 0), tmp_path)
     assert noted(tmp_path, "boot") == [(210_000,)]
     assert noted(tmp_path, "submit")[:2] == [(210_000, "OLD", 0), (210_000, "KEPT", 0)]
+
+
+def test_a_query_that_the_scenario_never_scheduled_is_repeated_too(tmp_path):
+    mesh = Simulation(line(1, 100, [fault("wipe", 50, 60, 0)]), tmp_path, software=RELAYS)
+    mesh.run_until(20_000)
+    mesh.base.submit(20_000, "LIVE", 20_000)
+    mesh.run_until(70_000)
+    mesh.finish()
+    assert noted(tmp_path, "submit") == [(60_000, "LIVE", 60_000)]

@@ -1,0 +1,32 @@
+# A base that loses its disk
+
+**The problem.** The emulator treated a `wipe` or a `rollback` of the base as a crash, and so hid two faults in the
+engine. An empty base numbered the slots anew while sleeping nodes kept theirs: on `creek-empty-disk`, seed 1, it
+published 487 false rows. An old store believed in bands that the sources had since given up, and called windows
+complete that lacked rows.
+
+**Going back exactly 600 s, without warning.** A rollback can be injected live, so every run has to keep history.
+
+| option | why not |
+|---|---|
+| a copy every minute | the checks allow 2 s around a fault's edges. An older copy makes reports late, and a newer one keeps reports from a time when the base counts as down |
+| a copy every second | the cost grows with the store: up to 1.7 MB, 8,220 times, on `tarrow` |
+| an open read transaction for each second | SQLite could then never restart its write-ahead log |
+| undo triggers | they would have to live in the base's own schema |
+| **a copy whenever the write-ahead log restarts, and its new bytes each second** | chosen. It knows nothing of the schema, and SQLite itself does the recovery |
+
+It takes 0.09 s of `creek`'s 5.2 s, and 0.9 s of `tarrow`'s 96 s. A full copy is still made for each 4 MB that is
+written, so a store of gigabytes would need more thought.
+
+**The mend.** Nothing in a store can show that it is old, so every restart is taken for a restore.
+
+- Slots are numbered from the map alone, so every life of the base gives the same ones.
+- Serials of watches, cells and duties start from the time of the boot, so none is ever used twice.
+- "All within my band" counts only if it names a watch that the store knows, or once the source has confirmed one of
+  this life.
+
+Sending every watch again at once was tried first. Those orders ran into damage that the base had not yet heard of,
+and it named sources that a rally was about to fetch. Now a source gets its watch when it is next heard from.
+
+The referee finds every promise kept on `creek-empty-disk` and `creek-old-disk`, seeds 1 to 20. Without faults, `creek`
+still lasts 630 days.
