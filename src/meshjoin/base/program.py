@@ -5,6 +5,7 @@ collect what the sources say unasked; re-plan; ask for whatever the live windows
 they are published; and with the time that is left, catch up on older windows.
 """
 
+import json
 from pathlib import Path
 from random import Random
 
@@ -21,7 +22,7 @@ from meshjoin.base.repair import Repair
 from meshjoin.base.reporter import Reporter
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, Deployment, Lookup
 from meshjoin.node.beacons import Beacons
 from meshjoin.node.link import Link
 from meshjoin.node.pools import Memory
@@ -86,8 +87,17 @@ class Base:
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self._orders.submit(now_ms, sql, submitted_ms)
 
+    def submit_with_override(self, now_ms: int, sql: str, submitted_ms: int) -> None:
+        self._orders.submit(now_ms, sql, submitted_ms, override_energy=True)
+
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
         self._orders.drop(now_ms, name, dropped_ms)
+
+    def pause(self, now_ms: int, name: str, paused_ms: int) -> None:
+        self._orders.pause(now_ms, name, paused_ms)
+
+    def load_table(self, now_ms: int, name: str, as_json: str, loaded_ms: int) -> None:
+        self._orders.load_table(now_ms, name, Lookup.of_json(json.loads(as_json)), loaded_ms)
 
     def close(self) -> None:
         self.store.close()
