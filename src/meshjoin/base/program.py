@@ -64,7 +64,7 @@ class Base:
         self._trust = Trust(self._link, self._porter, self._neighbours, cadence, memory.neighbours)
         self.store = store = Store(store_path, durable, now_ms)
         self._catalog = Catalog(deployment, store)
-        self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy), now_ms)
+        self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy))
         self.reporter = Reporter(deployment, store, self._catalog, steering, now_ms)
         self.desk = Desk(deployment, self._catalog, steering, self.reporter.ledger)
         self._orders = Orders(self.desk)

@@ -1,8 +1,7 @@
 """The plan as each node is meant to hold it, and which nodes have yet to be told.
 
 Every part of an order states a whole value, never a change, so any may be sent again at any time.
-The plan is saved before it is sent. A store can be lost or old all the same, so serials start from the
-time of the base's boot, which no earlier life has reached.
+The plan is saved before it is sent: a base that restarts must know every band that a source may hold.
 """
 
 import numpy as np
@@ -14,13 +13,13 @@ from meshjoin.node.pools import Budget
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import ISSUE_STEP_MS, Address, DutyPart, Hello, Order, Place, Watch
+from meshjoin.wire.messages import Address, DutyPart, Hello, Order, Place, Watch
 
 DUTY_PART_BYTES = 150
 
 
 class Rollout:
-    def __init__(self, deployment: Deployment, store: Store, now_ms: int) -> None:
+    def __init__(self, deployment: Deployment, store: Store) -> None:
         self._deployment = deployment
         self._store = store
         size, saved = len(deployment.stations), store.state("plan") or {}
@@ -35,11 +34,9 @@ class Rollout:
         self.bands: Bands = [
             b if b is None else tuple(map(tuple, b)) for b in saved.get("bands", [None] * size)
         ]
-        self.watches = [
-            Watches(state, now_ms // ISSUE_STEP_MS) for state in saved.get("watches", [()] * size)
-        ]
+        self.watches = [Watches(state) for state in saved.get("watches", [()] * size)]
         self.watch_sent_ms = np.zeros(size, int)
-        self.serial: int = max(saved.get("serial", 0), now_ms)  # for cells and duties: never used twice
+        self.serial: int = saved.get("serial", 0)  # for cells and duties: never used twice
         # Cells do not outlive the base, so whoever had a duty needs another, if only an empty one.
         self.duties: dict[int, tuple[int, bytes]] = {
             station: (0, b"") for station in saved.get("on_duty", ())
@@ -56,9 +53,6 @@ class Rollout:
         reassembly_bytes = Budget.of(deployment.settings.hardware.ram_bytes).reassembly_bytes
         self._part_bytes = min(DUTY_PART_BYTES, reassembly_bytes // 2)
         self._unsaved = self._unsaved_hellos = False
-        for station, band in enumerate(self.bands):  # the store may be old, so no source's watch is certain
-            if band is not None:
-                self.watches[station].give(now_ms, band)  # sent once the source is heard from
 
     @property
     def commissioned(self) -> bool:

@@ -41,11 +41,9 @@ MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the re
 
 
 class Steering:
-    def __init__(
-        self, deployment: Deployment, store: Store, catalog: Catalog, strategy: Strategy, now_ms: int
-    ) -> None:
+    def __init__(self, deployment: Deployment, store: Store, catalog: Catalog, strategy: Strategy) -> None:
         self.strategy = strategy
-        self.rollout = Rollout(deployment, store, now_ms)
+        self.rollout = Rollout(deployment, store)
         self.mesh = Mesh.surveyed(deployment, self.rollout.hellos)
         self.reach = Reach(self.mesh)
         self.batteries = Batteries(deployment, store)
@@ -107,9 +105,7 @@ class Steering:
             self.mesh, shortest, usual.bits * (usual.speaks > 0.5), self.batteries.spent_mj(now_ms), ()
         )
         tree.grow()
-        # By the map alone, so that a base with an empty store gives each node the slot that it already has.
-        by_map = Mesh.surveyed(self._deployment, {})
-        self.rollout.commission(number_slots(by_map, by_map.tree(BASE, by_map.tries)[1].tolist()))
+        self.rollout.commission(number_slots(self.mesh, tree.parent))
         self._pacing.collect_ms = collect_ms(self.mesh, np.array(tree.parent), round_bits)
         self.rollout.set_parents(tree.parent)
         self.rollout.set_bands(now_ms, bands, round_ms)

@@ -20,7 +20,7 @@ from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import PACKET_LIFE_MS, frame_ms, retry_pause_ms
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import Opened, Seal
+from meshjoin.wire.seal import Seal
 
 TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
@@ -155,7 +155,7 @@ class Link:
         """Returns the packets from this sender that are now whole, in the order that they were sent."""
         opened = self._seal.open(now_ms, frame)
         if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
-            self.rejected_frames += not (opened and self._is_retry(frame, opened))
+            self.rejected_frames += not (opened and opened.behind < (MAX_FRAMES if self._is_bursty else 1))
             return []
         if opened.payload[0] == GAP_LIST:
             self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
@@ -171,11 +171,6 @@ class Link:
         self.wake_at_ms = NEVER
         for flow in list(self._flows.values()):
             self._retry(now_ms, flow)
-
-    def _is_retry(self, frame: Frame, opened: Opened) -> bool:
-        """Whether a lost acknowledgement explains this copy. One that filled a gap is older than the rest."""
-        filled_a_gap = frame.wants_ack and not opened.payload[0] & (LAST | GAP_LIST)
-        return filled_a_gap or opened.behind < (MAX_FRAMES if self._is_bursty else 1)
 
     def _is_worth_a_try(self, now_ms: int, flow: _Flow) -> bool:
         """Tries at a dead neighbour take air from the living. In bursty air, what counts is their time."""
