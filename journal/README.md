@@ -9,6 +9,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 
 | the engine | |
 |---|---|
+| [redesign.md](redesign.md) | the second engine: what it does, where it is, and why it is held back |
 | [first-end-to-end.md](first-end-to-end.md) | the version that later ones are measured against |
 | [bands.md](bands.md) | what keeps readings at home, and what proves a window complete |
 | [placement.md](placement.md) | when a path, a region or a centroid beats the base |
