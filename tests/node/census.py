@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from meshjoin.emulator.flash import Chip
 from meshjoin.node.log import _Ring
-from meshjoin.node.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
-from meshjoin.node.ports import NEVER
+from meshjoin.net.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
+from meshjoin.net.ports import NEVER
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import Call, Topic
 from meshjoin.wire.series import Series

@@ -6,8 +6,8 @@ import pytest
 
 from meshjoin.deployment import Radio
 from meshjoin.node.link import Link
-from meshjoin.node.pools import Memory
-from meshjoin.node.ports import NEVER
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.seal import COUNTS_PER_MS
 

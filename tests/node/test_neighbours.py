@@ -4,7 +4,7 @@ from random import Random
 
 from meshjoin.deployment import Radio
 from meshjoin.node.beacons import Beacons
-from meshjoin.node.pools import Memory
+from meshjoin.net.pools import Memory
 from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.messages import QUALITY_STEPS, Beacon
 from tests.stories.mesh import deployment_of

@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.deployment import Hardware, Radio
 from meshjoin.node.link import Link
-from meshjoin.node.pools import SMALLEST_RAM_BYTES, Memory, Pool
+from meshjoin.net.pools import SMALLEST_RAM_BYTES, Memory, Pool
 from tests.node.census import overdrafts, weigh
 from tests.stories.mesh import STORM, WETTER, columns_of
 

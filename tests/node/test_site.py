@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from meshjoin.node.pools import Memory
+from meshjoin.net.pools import Memory
 from meshjoin.node.site import TO_BASE, Share, batch_bytes
 from meshjoin.query.compile import compile_predicate
 from meshjoin.query.parse import parse

@@ -11,7 +11,7 @@ from meshjoin.base.store import Report
 from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.node.link import Link
-from meshjoin.node.pools import Memory
+from meshjoin.net.pools import Memory
 from meshjoin.node.porter import Porter
 from meshjoin.query.statements import statement_name
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from meshjoin.node.link import Link
-from meshjoin.node.pools import Memory
+from meshjoin.net.pools import Memory
 from meshjoin.wire import messages as m
 from meshjoin.wire import packet, series
 from meshjoin.wire.cadence import Cadence

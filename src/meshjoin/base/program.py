@@ -1,44 +1,56 @@
 """The base station: events in, frames out, like a node, but with mains power and a disk.
 
-It first listens to the survey and commissions the mesh. Then every round has the same four steps:
-collect what the sources say unasked; re-plan; ask for whatever the live windows still lack, until
-they are published; and with the time that is left, catch up on older windows.
+It owns the parts, and passes values between them. Every round has the same steps: collect what the mesh sends unasked,
+publish what that proves, request whatever the live windows still lack, and with the air that is left catch up on
+older windows and bring the mesh to its plan.
 """
 
+import zlib
+from contextlib import suppress
 from pathlib import Path
-from random import Random
 
 import numpy as np
 
-from meshjoin.base.catalog import Catalog, Decision, Orders
-from meshjoin.base.collection import Collection
-from meshjoin.base.courier import Courier
-from meshjoin.base.desk import Desk
-from meshjoin.base.intake import Intake
-from meshjoin.base.muster import Muster
-from meshjoin.base.rally import Rallies
-from meshjoin.base.repair import Repair
-from meshjoin.base.reporter import Reporter
-from meshjoin.base.steering import Steering
-from meshjoin.base.store import Store
+from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.needs import Need, Needs, Rechecks, orders_for
+from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Orders
+from meshjoin.base.control.controller import Controller, MeshState
+from meshjoin.base.control.runner import Delayed, Subprocess
+from meshjoin.base.evidence.intake import Edition, Intake
+from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roll_call import QUIET_TRIES, RollCall
+from meshjoin.base.health.topology import Topology
+from meshjoin.base.radio import Arrival, Radio
+from meshjoin.base.results.publisher import Publisher
+from meshjoin.base.results.windows import Standing, Windows
+from meshjoin.base.store import Store, StoreError
 from meshjoin.deployment import BASE, Deployment
-from meshjoin.node.beacons import Beacons
-from meshjoin.node.link import Link
-from meshjoin.node.pools import Memory
-from meshjoin.node.porter import Porter
-from meshjoin.node.trust import Trust
+from meshjoin.net.ports import Outbox
+from meshjoin.net.timing import Timing, next_multiple
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
-from meshjoin.wire.bits import Malformed
-from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Beacon, Bundle, Enrol, Lane, Message
+from meshjoin.planner.workload import Workload
+from meshjoin.wire import messages as m
+from meshjoin.wire.batch import Batch, read_batch
+from meshjoin.wire.bits import BitReader, Malformed
+from meshjoin.wire.codec import PLAN_CHECK_BITS
+from meshjoin.wire.frame import Frame
+from meshjoin.wire.plan import Mode
 
-RAM_BYTES = 1 << 26
-BUSY_STEP_MS = 200
-IDLE_STEP_MS = 1_000
+BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
-SURVEY_QUIET_MS = 6_000
+COLLECTING_SHARE = (
+    0.5  # of the time to the deadline, after which requests go out whatever is still on its way
+)
+LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
+CATCH_UP_MS = 2_000
+HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
+ORDER_MJ = 3.0  # that a dispatch costs each node on its way, for the accounts
 
 
 class Base:
@@ -52,36 +64,43 @@ class Base:
         seed: int,
         durable: bool = True,
     ) -> None:
-        self._deployment = deployment
-        self._cadence = cadence = Cadence.of(deployment.settings)
-        memory = Memory(RAM_BYTES)
-        self._beacons = Beacons(BASE, memory, cadence, Random(f"{seed}/{now_ms}"), now_ms)
-        self._neighbours = self._beacons.neighbours
-        self._link = Link(BASE, key, deployment.settings.radio, memory, now_ms, self._neighbours.is_poor)
-        self.outbox = self._link.outbox
-        self._porter = Porter(self._link, memory, cadence, now_ms)
-        self._trust = Trust(self._link, self._porter, self._neighbours, cadence, memory.neighbours)
+        """A base that is not `durable` runs in virtual time: it does not wait for its disk, or plan in another process."""
+        settings, size = deployment.settings, len(deployment.stations)
+        self._deployment, self._timing = deployment, Timing.of(settings)
         self.store = store = Store(store_path, durable, now_ms)
-        self._catalog = Catalog(deployment, store)
-        self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy), now_ms)
-        self.reporter = Reporter(deployment, store, self._catalog, steering, now_ms)
-        self.desk = Desk(deployment, self._catalog, steering, self.reporter.ledger)
+        self.workload = workload = Workload(deployment)
+        self.catalog = Catalog(deployment, store)
+        self.desk = CatalogApi(
+            self.catalog, lambda query, others: [], settings.must_last_season and strategy == Strategy.AUTO
+        )
         self._orders = Orders(self.desk)
-        courier = Courier(steering, self.reporter.ledger)
-        self._intake = Intake(deployment, self.reporter.ledger, steering, courier)
-        self._collection = Collection(steering, self._trust, cadence, memory.neighbours)
-        self._muster = Muster(0, cadence.tick_ms, np.zeros(len(deployment.stations), bool))
-        self._collection.last_frame_ms = self._listening_ms = self._step_at_ms = self.wake_at_ms = now_ms
-        self._due = self._muster.due
-        self._schedule = self._neighbours.schedule
-        self._rallies = Rallies(self._beacons, steering, store)
-        self._repair = Repair(self.reporter, steering, courier, self._rallies, now_ms)
-        if not steering.rollout.commissioned:
-            self._beacons.rally(now_ms, None)
+        self.windows = Windows(workload, store, self.catalog, Publisher(store, self.catalog), now_ms)
+        self._subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
+        runner = Subprocess(deployment) if durable else Delayed(workload)
+        self.controller = Controller(
+            workload, store, self.catalog, Strategy(strategy), runner, self._subscriptions
+        )
+        self.topology = Topology(deployment, store.state("hellos"))
+        self.monitor = Monitor(self.topology, size, now_ms)
+        self.batteries = Batteries(deployment, store.state("batteries"))
+        self._intake = Intake(
+            deployment, self.windows.dossier, self._subscriptions, self.monitor.detector.was_away
+        )
+        self.outbox = Outbox()
+        self._radio = Radio(settings, key, self.outbox, now_ms, seed, self._note_later_life)
+        self._radio.known_checksums.add(zlib.crc32(self.controller.log))
+        self._downlink, self._rechecks = Downlink(deployment), Rechecks(size, now_ms)
+        self._roll_call = RollCall(self._timing, size, max(now_ms, self._timing.surveyed_ms))
+        self._end_ms = self._listening_ms = self._step_at_ms = self._catch_up_at_ms = self.wake_at_ms = now_ms
+        self._end_ms, self._is_collecting, self._is_replan_due = -1, False, False
+        self._due, self._failed_ms = np.zeros(size, bool), np.full(size, -1)
+        self._backlog: Needs = {}
+        self._unread: Needs = {}
+        self._uninvited: set[int] = set()
 
     @property
     def rejected_frames(self) -> int:
-        return self._link.rejected_frames
+        return self._radio.rejected_frames
 
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self._orders.submit(now_ms, sql, submitted_ms)
@@ -90,133 +109,284 @@ class Base:
         self._orders.drop(now_ms, name, dropped_ms)
 
     def close(self) -> None:
+        self.controller.close()
         self.store.close()
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
-        if self._link.wake_at_ms <= now_ms:
-            self._link.on_timer(now_ms)
-        if self._beacons.wake_at_ms <= now_ms and (beacon := self._beacons.next_beacon(now_ms)):
-            self._porter.send(now_ms, BROADCAST, beacon)
-        if self._trust.wake_at_ms <= now_ms:
-            self._trust.on_timer(now_ms)
+        self._radio.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
             if not (is_free := self._orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
-                self.reporter.back_ms = self._listening_ms = now_ms
-            busy = is_free and self._step(now_ms)
-            next_round_ms = self._schedule.next_end_ms(now_ms, self.steering.rollout.round_ms)
-            self._step_at_ms = min(now_ms + (BUSY_STEP_MS if busy else IDLE_STEP_MS), next_round_ms)
+                self.windows.back_ms = self._listening_ms = now_ms
+            step_ms = BUSY_STEP_MS if is_free and self._step(now_ms) else IDLE_STEP_MS
+            self._step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
         self._rearm()
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        rejected = self._link.rejected_frames
-        packets = self._link.on_frame(now_ms, frame)
-        if self._link.rejected_frames != rejected or frame.src not in self._deployment.index_of:
-            return
-        self._collection.last_frame_ms = now_ms
-        self.steering.reach.heard(now_ms, self._deployment.index_of[frame.src])
-        for data in packets:
-            try:
-                self._on_message(now_ms, frame.src, self._porter.read(now_ms, frame.src, data))
-            except Malformed:
-                self._link.rejected_frames += 1
+        if (arrival := self._radio.on_frame(now_ms, frame)) and frame.src in self._deployment.index_of:
+            self._on_arrival(now_ms, self._deployment.index_of[frame.src], arrival)
         self._rearm()
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
-        if self._link.on_sent(now_ms, dst, acked):
-            self._collection.enrol(now_ms, dst, None)
-            self._intake.take_broken(now_ms, BASE, self._deployment.index_of[dst], True, self._muster)
-            self._repair.note_news()
+        for broken in self._radio.on_sent(now_ms, dst, acked):
+            self._on_fact(now_ms, BASE, broken)
         self._rearm()
 
     def _rearm(self) -> None:
-        self.wake_at_ms = min(
-            self._step_at_ms, self._beacons.wake_at_ms, self._link.wake_at_ms, self._trust.wake_at_ms
+        self.wake_at_ms = min(self._step_at_ms, self._radio.wake_at_ms)
+
+    def _note_later_life(self) -> None:
+        self.store.note_lost(
+            "The mesh runs a plan that this store does not know: the store is an old copy, or a new one."
         )
 
-    def _on_message(self, now_ms: int, src: int, message: Message | None) -> None:
-        if isinstance(message, Beacon):
-            self._beacons.on_beacon(now_ms, src, message)
-        elif isinstance(message, Enrol):
-            self._collection.enrol(now_ms, src, message.height)
-        elif isinstance(message, Bundle):
-            self._on_bundle(now_ms, src, message)
+    # What arrives
 
-    def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
-        self._collection.on_bundle(now_ms, src, bundle)
-        for fact in bundle.facts:
+    def _on_arrival(self, now_ms: int, sender: int, arrival: Arrival) -> None:
+        index_of, heard = self._deployment.index_of, {sender}
+        facts = [fact for fact in arrival.facts if fact.node in index_of]
+        for fact in sorted(facts, key=lambda fact: not isinstance(fact, m.Confirm)):
+            if isinstance(fact, m.Confirm):
+                self._subscriptions.confirm(index_of[fact.node], fact.issued_ms, fact.end_ms)
+        batches = [(arrival.batch, self.controller.edition)] if arrival.batch else []
+        for packed in (fact for fact in facts if isinstance(fact, m.Packed)):
+            if edition := self.controller.editions.get(packed.checksum):
+                try:
+                    batches.append(
+                        (read_batch(BitReader.of(packed.data), packed.end_ms, edition.plan, None), edition)
+                    )
+                except Malformed:
+                    self._radio.note_rejected()
+        for batch, edition in batches:
+            heard.update(self._on_batch(now_ms, batch, edition))
+        heard.update(index_of[fact.node] for fact in facts)
+        if arrival.reply:
+            heard |= self._downlink.hops_of(
+                arrival.reply.issued_ms, (index_of[f.node] for f in facts if not isinstance(f, m.Broken))
+            )
+        self.monitor.heard(now_ms, sorted(heard))
+        for fact in facts:
             try:
-                self._intake.take(now_ms, fact, self._muster, bundle.lane)
+                self._on_fact(now_ms, index_of[fact.node], fact)
             except Malformed:  # the other facts are other nodes' words
-                self._link.rejected_frames += 1
-        if bundle.lane == Lane.DETOUR:
-            self._rallies.note_answer(now_ms, bundle)
-        self._repair.note_news()
+                self._radio.note_rejected()
+        if arrival.reply and arrival.reply.last:
+            self._downlink.finished(now_ms, arrival.reply.issued_ms)
+
+    def _on_batch(self, now_ms: int, batch: Batch, edition: Edition) -> tuple[int, ...]:
+        try:
+            taken = self._intake.take_batch(now_ms, batch, edition)
+        except Malformed:
+            self._radio.note_rejected()
+            return ()
+        coverage = taken.coverage
+        self.controller.statistics.note_batch(
+            taken, is_banded=any(mode == Mode.BAND for mode, _ in coverage.blocks.values())
+        )
+        # Until these readings are here, those that continue them cannot be read either.
+        self._unread |= dict.fromkeys(coverage.unread, Need(coverage.start_ms, coverage.end_ms, frozenset()))
+        return coverage.covered
+
+    def _on_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
+        index_of, controller = self._deployment.index_of, self.controller
+        match fact:
+            case m.Logged() | m.Bounded() | m.Hole():
+                readings = self._intake.take_fact(station, fact)
+                is_round = fact.end_ms == self._end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
+                controller.statistics.note_readings(
+                    station,
+                    fact.start_ms,
+                    fact.end_ms,
+                    readings,
+                    is_round and bool(controller.plan and controller.plan.bands),
+                )
+            case m.Status(values=values):
+                controller.statistics.note_status(
+                    now_ms, station, values if values and len(values) <= self._deployment.width else None
+                )
+            case m.Hello():
+                self.topology.add_hello(station, fact)
+            case m.Unplaced():
+                controller.reconciler.on_unplaced(now_ms, station)
+                self._uninvited.discard(station)
+            case m.Battery(level_mj=level_mj):
+                self.batteries.read_gauge(now_ms, station, level_mj)
+            case m.Degraded(neighbour=node, quality=quality) if node in index_of:
+                self.topology.degrade(now_ms, station, index_of[node], quality)
+            case m.Broken(neighbour=node, probed=probed) if node in index_of:
+                self.monitor.broken(now_ms, station, index_of[node], probed)
+                controller.reconciler.note_lost(self._downlink.broken(station, index_of[node]))
+                controller.reconciler.note_broken(station, index_of[node])
+        if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
+            self._downlink.answered(now_ms, station)
+
+    # What is done about it
 
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
-        steering, reporter = self.steering, self.reporter
-        if not steering.rollout.commissioned:
-            if not self._survey_is_over(now_ms):
-                return False
-            steering.rollout.add_hello(BASE, self._neighbours.hello(placed=True))
-            steering.commission(now_ms)
-            self._listening_ms = now_ms + 1
-        if self._schedule.round_at(now_ms, steering.rollout.round_ms)[1] > self._muster.end_ms:
+        controller = self.controller
+        if controller.take_up_plan(now_ms, self._end_ms) and controller.edition:
+            self._radio.publish(now_ms, controller.edition.plan, controller.log)
+        self._call_roll(now_ms)
+        if now_ms // controller.round_ms * controller.round_ms > self._end_ms:
             self._begin_round(now_ms)
-        self._muster.next_end_ms = self._schedule.next_end_ms(now_ms, steering.rollout.round_ms)
-        muster = self._muster
-        if muster.collecting:
-            self._rallies.while_collecting(now_ms, muster, self._repair.urgent_needs)
-            self._collect(now_ms)
-            if muster.collecting and not reporter.waiting:
-                return True
-        dispatches = self._repair.step(now_ms, muster, self._collection.last_frame_ms)
-        if dispatches and steering.rollout.save():  # otherwise they are as good as lost on the air
-            for node, dispatch in dispatches:
-                self._porter.send(now_ms, node, dispatch)
-        return muster.collecting or self._repair.is_busy(now_ms)
-
-    def _collect(self, now_ms: int) -> None:
-        steering, muster = self.steering, self._muster
-        if not self._collection.is_over(
-            now_ms, muster, self.reporter.waiting, self._rallies.newly_failed > 0
+        if self._is_collecting and self._has_collected(now_ms):
+            self._is_collecting, self._is_replan_due = False, True
+            controller.end_round(self._end_ms, self.monitor.detector.state == ALIVE)
+            self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
+        controller.reconciler.note_lost(self._downlink.expire(now_ms))
+        is_waiting = self.windows.next_deadline_ms is not None
+        urgent = self.windows.settle(now_ms, self._standing(now_ms)) if is_waiting else {}
+        if self._roll_call.is_pending:
+            return True
+        is_fetching = bool(urgent) and self._fetch(now_ms, urgent)
+        if (
+            is_fetching
+            and now_ms - self._end_ms > LATE_SHARE * self._time_left_ms
+            and self._listening_ms <= self._end_ms
         ):
-            return
-        muster.collecting = False
-        self._rallies.after_collecting(now_ms, muster)
-        steering.revise(now_ms, muster, self._schedule.cautious_for_ms(now_ms) > 0)
-        self._open_windows(now_ms)
+            controller.hurry(now_ms)
+        if not self._is_collecting and not is_fetching:
+            self._use_spare_time(now_ms)
+        elif controller.plan is None:
+            controller.replan(now_ms, self._end_ms, self._mesh_state(), Effort.KEEP)
+        return self._is_collecting or bool(urgent or self._downlink.awaited)
 
-    def _survey_is_over(self, now_ms: int) -> bool:
-        everyone = len(self.steering.rollout.hellos) >= len(self._deployment.stations) - 1
-        quiet = now_ms > max(self._cadence.hellos_until_ms, self._collection.last_frame_ms) + SURVEY_QUIET_MS
-        needed = any(now_ms >= entry.next_start_ms for entry in self._catalog.owing)
-        return everyone or quiet or needed
+    @property
+    def _time_left_ms(self) -> int:
+        return time_left_ms(
+            self._deployment.settings, list(self.controller.queries.values()), self.controller.round_ms
+        )
+
+    def _call_roll(self, now_ms: int) -> None:
+        roll_call, monitor, topology = self._roll_call, self.monitor, self.topology
+        if roll_call.is_due(now_ms, monitor.new_failures) and not self._radio.is_soliciting:
+            wants_hellos = 2 * len(topology.hellos) < len(self._deployment.stations)
+            if BASE not in topology.hellos:
+                topology.add_hello(BASE, self._radio.hello())
+            hops = (Mesh.mapped(self._deployment) if wants_hellos else topology.mesh).deepest
+            self._radio.flood(now_ms, roll_call.begin(now_ms, hops, wants_hellos))
+        elif roll_call.called_ms is not None:
+            have_all_answered = (monitor.detector.heard_ms[1:] >= roll_call.called_ms).all() and len(
+                topology.hellos
+            ) == len(self._due)
+            if (called_ms := roll_call.end(now_ms, self._radio.last_frame_ms, have_all_answered)) is not None:
+                monitor.end_roll_call(now_ms, called_ms)
 
     def _begin_round(self, now_ms: int) -> None:
-        """If the base was not listening when the round ended, nobody's silence means anything."""
-        steering = self.steering
-        start_ms, end_ms = self._schedule.round_at(now_ms, steering.rollout.round_ms)
-        round_ms, listening = end_ms - start_ms, self._listening_ms <= end_ms
-        due = steering.rollout.watching
-        queries = [entry.join.query for entry in self._catalog.owing]
-        # Sites keep to their own rounds, so their windows may have waited longer than this one.
-        rounds_ms = {round_ms, *(cell.timing.round_ms for cell in steering.siting.cells.values())}
-        left_ms = min(
-            3 * round_ms // 2, *(time_left_ms(self._deployment.settings, queries, ms) for ms in rounds_ms)
-        )
-        self._collection.begin(end_ms, left_ms, self._muster)
-        self._muster = Muster(end_ms, round_ms, due & listening)
-        self._muster.collecting = listening
-        self._rallies.begin_round()
-        steering.reach.begin_round(end_ms)
-        steering.siting.begin_round(end_ms, steering.reach.doubted)
-        self._due = due
-        if not listening:
-            self._open_windows(now_ms)
-        if not listening and self._listening_ms <= now_ms:
-            self._rallies.after_outage(now_ms, self._muster, self.reporter.unheard(due, start_ms, end_ms))
+        controller, round_ms = self.controller, self.controller.round_ms
+        if self._is_collecting:
+            self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
+        self._due = controller.statistics.spoke_ms >= max(self._end_ms, 0)
+        self._end_ms, self._is_collecting = now_ms // round_ms * round_ms, True
+        self.monitor.begin_round(now_ms, controller.leads)
+        self._uninvited.clear()
+        if controller.plan:
+            self.batteries.charge(now_ms, controller.plan.energy_mj)
+        with suppress(StoreError), self.store.transaction():
+            self.store.put_state("batteries", self.batteries.state)
+            if not self.topology.is_saved and not self._roll_call.is_pending:
+                self.store.put_state("hellos", self.topology.state)
+                self.topology.is_saved = True
 
-    def _open_windows(self, now_ms: int) -> None:
-        self._repair.note_news()
-        self.reporter.open_windows(now_ms, self._muster.end_ms, self._due)
+    def _has_collected(self, now_ms: int) -> bool:
+        """The children have delivered, and whoever else should have spoken has had time to come by a detour."""
+        elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
+        if elapsed_ms >= COLLECTING_SHARE * min(self._time_left_ms, self.controller.round_ms):
+            return True
+        if self._roll_call.is_pending or self._radio.due_ms(self._end_ms) is not None:
+            return False
+        spoke = self.controller.statistics.spoke_ms >= self._end_ms
+        if not ((self._due | self.controller.leads) & ~spoke & self.monitor.reach.reachable).any():
+            return True
+        is_time = (
+            spoke.any() and self._due.any()
+        ) or elapsed_ms > TRIES_PER_LEVEL * try_ms * self.topology.mesh.deepest
+        return is_time and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
+
+    def _standing(self, now_ms: int) -> Standing:
+        if not self.topology.hellos or (
+            self._roll_call.is_pending
+            and self.windows.next_deadline_ms is None
+            and not self.windows.incomplete_windows
+        ):
+            return Standing(~np.zeros_like(self._due), np.zeros_like(self._due), self._failed_ms, self._due)
+        reach = self.monitor.reach
+        self._failed_ms[~reach.reachable] = now_ms
+        return Standing(reach.reachable, reach.cut_off, self._failed_ms, self._due | self.controller.leads)
+
+    def _fetch(self, now_ms: int, needs: Needs) -> bool:
+        """Returns whether anything is awaited from a node that can be reached."""
+        reach = self.monitor.reach
+        self._send(now_ms, orders_for(needs, reach, self.workload))
+        return bool(reach.reachable[list(needs)].any())
+
+    def _use_spare_time(self, now_ms: int) -> None:
+        controller, until_end_ms = self.controller, next_multiple(now_ms, self.controller.round_ms) - now_ms
+        is_pressing = controller.plan is None or (controller.is_out_of_date and until_end_ms > 45_000)
+        if self._is_replan_due or is_pressing:
+            controller.replan(
+                now_ms,
+                self._end_ms,
+                self._mesh_state(),
+                Effort.ADJUST if self._is_replan_due else Effort.KEEP,
+            )
+            self._is_replan_due = False
+        if now_ms < self._catch_up_at_ms or until_end_ms < HUSH_MS:
+            return
+        self._catch_up_at_ms, reach = now_ms + CATCH_UP_MS, self.monitor.reach
+        backlog = (
+            self.windows.catch_up(now_ms, self._standing(now_ms)) if self.windows.incomplete_windows else {}
+        )
+        ledger = self.windows.dossier.ledger
+        self._unread = {
+            station: need
+            for station, need in self._unread.items()
+            if ledger.unseen(station, *need[:2]) and need.end_ms >= self._end_ms
+        }
+        is_owing = np.isin(np.arange(len(self._due)), list(backlog))
+        is_due = self._rechecks.due(now_ms, self.monitor.detector, is_owing) & ~reach.cut_off
+        is_due[BASE] = False
+        needs = {
+            station: need
+            for station, need in (self._unread | backlog).items()
+            if reach.reachable[station] or is_due[station]
+        }
+        pings = dict.fromkeys(
+            np.flatnonzero(is_due & (reach.reachable | reach.border)).tolist(), m.Order(ping=True)
+        )
+        strangers = [
+            s
+            for s in range(1, len(is_due))
+            if s not in self.topology.hellos
+            and s not in self._uninvited
+            and self.monitor.detector.state[s] == ALIVE
+            and reach.reachable[s]
+        ]
+        owed = {
+            s: order
+            for s, order in controller.reconciler.owed.items()
+            if reach.reachable[s] and not controller.is_planning
+        }
+        self._send(
+            now_ms,
+            owed
+            | pings
+            | dict.fromkeys(strangers, m.Order(introduce=True))
+            | orders_for(needs, reach, self.workload),
+        )
+
+    def _send(self, now_ms: int, orders: dict[int, m.Order]) -> None:
+        controller, awaited = self.controller, self._downlink.awaited
+        orders = controller.reconciler.added_to({s: order for s, order in orders.items() if s not in awaited})
+        price = controller.plan.price if controller.plan else np.ones(len(self._due))
+        plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0
+        for outgoing in self._downlink.send(now_ms, orders, self.monitor.reach, price, plan_check):
+            controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
+            self._rechecks.note_try(now_ms, list(outgoing.orders))
+            self.batteries.charge(now_ms, ORDER_MJ * np.isin(np.arange(len(price)), outgoing.hops))
+            self._radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
+
+    def _mesh_state(self) -> MeshState:
+        return MeshState(
+            self.topology.mesh.quality, self.monitor.detector.state == ALIVE, self.batteries.spent_mj
+        )

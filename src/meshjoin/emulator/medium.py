@@ -44,7 +44,7 @@ class Transceiver:
         "partitions",
         "resets",
         "spent_mj",
-        "train",
+        "trains",
     )
     listener: Listener
 
@@ -57,7 +57,7 @@ class Transceiver:
         self.spent_mj = 0.0
         self.interruptions = 0
         self.resets = 0
-        self.train: tuple[int, int] | None = None  # whom its latest frame is for, and when that ends
+        self.trains: dict[int, int] = {}  # by addressee: when its latest frame ends
 
     def switch(self, on: bool, now_us: int) -> None:
         if on != self.on:
@@ -101,10 +101,9 @@ class Medium:
             agenda.at(ready_us, self._report, sender, sender.resets, frame.dst, False)
             return
         airtime_us = self._airtime_us[size]
-        if sender.train and sender.train[0] == frame.dst:
-            ready_us = max(ready_us, sender.train[1])  # a short frame must not overtake its train
+        ready_us = max(ready_us, sender.trains.get(frame.dst, 0))  # a short frame must not overtake its train
         start_us = self.timetable.book(sender.node, frame.dst, airtime_us, ready_us, agenda.now_us)
-        sender.train = frame.dst, start_us + airtime_us
+        sender.trains[frame.dst] = start_us + airtime_us
         booking = sender, sender.resets, sender.interruptions, frame, queued_us, start_us
         agenda.at(start_us + airtime_us, self._finish, *booking)
 

@@ -21,7 +21,7 @@ from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out

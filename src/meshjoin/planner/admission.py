@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import BASE, Table
+from meshjoin.net.pools import Budget
 from meshjoin.node.log import horizon_ms, record_bytes
-from meshjoin.node.pools import Budget
 from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner.bounds import sources_of
 from meshjoin.planner.demand import Demand, expected_demands, with_bounds

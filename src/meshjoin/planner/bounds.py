@@ -127,12 +127,8 @@ def sources_of(joins: Sequence[Join], stations: int) -> np.ndarray:
     return np.logical_or.reduce([np.zeros(stations, bool), *(join.sources for join in joins)])
 
 
-def ship_all(deployment: Deployment, joins: Sequence[Join]) -> Bands:
-    return [NOTHING if is_source else None for is_source in sources_of(joins, len(deployment.stations))]
-
-
-def filter_only(deployment: Deployment, joins: Sequence[Join], typical: np.ndarray) -> Bands:
-    """The baseline: each source keeps back what fails every query's single-table predicates."""
+def failing_bands(deployment: Deployment, joins: Sequence[Join], typical: np.ndarray) -> list[Band]:
+    """For each source, a wide band in which every reading fails its own predicate in all these joins."""
     stations, tables = deployment.stations, deployment.settings.tables
     sides = [
         (join, side, np.bincount(members, minlength=len(stations)) > 0)
@@ -147,7 +143,7 @@ def filter_only(deployment: Deployment, joins: Sequence[Join], typical: np.ndarr
     sources = sources_of(joins, len(stations))
     failing = _widest(sources, typical, may_pass)
     return [
-        box.band_of(failing, i, len(tables[station.kind].columns)) if sources[i] else None
+        box.band_of(failing, i, len(tables[station.kind].columns)) if sources[i] else NOTHING
         for i, station in enumerate(stations)
     ]
 

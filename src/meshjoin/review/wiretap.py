@@ -17,8 +17,8 @@ import pyarrow.parquet as pq
 
 from meshjoin.deployment import BASE, Settings
 from meshjoin.emulator.run_folder import KEY_NAME
+from meshjoin.net.pools import Memory
 from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, MAX_FRAMES, Assembly, read_gap_list
-from meshjoin.node.pools import Memory
 from meshjoin.node.rosters import Rosters
 from meshjoin.wire import packet
 from meshjoin.wire.bits import Malformed

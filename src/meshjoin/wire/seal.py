@@ -1,80 +1,72 @@
 """Encrypts and authenticates frames with AES-CCM, and turns replays away.
 
-The frame counter is read off the synchronised clock, so nothing has to be remembered for a nonce
-to be new: a reboot, a wipe or a rollback cannot take the clock back. Only its low 32 bits are
-sent. The receiver supplies the rest from its own clock, so an old frame fails its tag or its age.
+A frame's counter starts from a random number at every boot, so a nonce is new whatever has happened to
+the clock or the flash. The clock only bounds a frame's age: its epoch is part of the nonce, and two bits
+of it are sent. Within those seconds, a sliding window for each sender catches repeats.
 """
-
-from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from meshjoin.deployment import MAX_NODE_ID
-from meshjoin.wire.cadence import unwrap
-from meshjoin.wire.downward import CLOCK_SKEW_MS
-from meshjoin.wire.frame import BROADCAST, TAG_BYTES, Frame
+from meshjoin.wire.bits import unwrap
+from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
 
-COUNTS_PER_MS = 64
-FRESH_MS = 20_000
-
-
-class Opened(NamedTuple):
-    counter: int
-    payload: bytes
-    behind: int  # how far it is behind its sender's latest. A lost acknowledgement causes a 0
-
-    @property
-    def is_new(self) -> bool:
-        return self.behind < 0
+COUNT_BITS = 30
+EPOCH_MS = 16_000
+OLDEST_EPOCHS = 2  # so a frame is good for 32 to 48 s
+WINDOW_FRAMES = 64
+REBOOT_JUMP = 1 << 16  # a count this far from the sender's latest is from another of its lives
+_COUNTS = 1 << COUNT_BITS
 
 
 class Seal:
-    def __init__(self, node: int, key: bytes, now_ms: int, senders: int) -> None:
+    def __init__(self, node: int, key: bytes, first_count: int, senders: int) -> None:
         self._node = node
         self._cipher = AESCCM(key, TAG_BYTES)
-        self._next_counter = 0
+        self._count = first_count % _COUNTS
         self._senders = senders
-        self._latest: dict[tuple[int, bool], int] = {}  # oldest first
-        self._floor = now_ms * COUNTS_PER_MS - 1  # stands for every sender that is not remembered
+        self._windows: dict[int, tuple[int, int]] = {}  # by sender, oldest first: latest count, those seen
 
-    def reserve(self, now_ms: int, frames: int) -> int:
-        """The first of so many consecutive counters that have never been used."""
-        first = max(self._next_counter, now_ms * COUNTS_PER_MS)
-        self._next_counter = first + frames
-        return first
+    def close(self, now_ms: int, dst: int, payload: bytes, wants_ack: bool) -> Frame:
+        """Frames that are closed one after another have consecutive counts."""
+        epoch, count = now_ms // EPOCH_MS, self._count
+        self._count = (count + 1) % _COUNTS
+        sealed = self._cipher.encrypt(_nonce(self._node, dst, epoch, count), payload, None)
+        counter = (epoch & 3) << COUNT_BITS | count
+        return Frame(self._node, dst, counter, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack)
 
-    def close(self, dst: int, counter: int, payload: bytes, wants_ack: bool = True) -> Frame:
-        """A counter may be used again only for the same payload."""
-        sealed = self._cipher.encrypt(_nonce(self._node, dst, counter), payload, None)
-        return Frame(
-            self._node, dst, counter & 0xFFFF_FFFF, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack
-        )
-
-    def open(self, now_ms: int, frame: Frame) -> Opened | None:
+    def open(self, now_ms: int, frame: Frame) -> bytes | None:
         """None unless the frame is genuine, recent, and meant for this node."""
-        counter = unwrap(frame.counter, 32, (now_ms + CLOCK_SKEW_MS) * COUNTS_PER_MS)
+        present = (now_ms + CLOCK_SKEW_MS) // EPOCH_MS
+        epoch = unwrap(frame.counter >> COUNT_BITS, 2, present)
         if (
             frame.dst not in (self._node, BROADCAST)
             or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
-            or counter < max(0, now_ms - FRESH_MS) * COUNTS_PER_MS
+            or epoch < max(0, present - OLDEST_EPOCHS)
         ):
             return None
+        nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
         try:
-            payload = self._cipher.decrypt(
-                _nonce(frame.src, frame.dst, counter), frame.payload + frame.tag, None
-            )
+            return self._cipher.decrypt(nonce, frame.payload + frame.tag, None)
         except InvalidTag:
             return None
-        sender = (frame.src, frame.dst == BROADCAST)
-        latest = self._latest.get(sender, self._floor)
-        if counter > latest:
-            self._latest.pop(sender, None)
-            self._latest[sender] = counter
-            if len(self._latest) > self._senders:
-                self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
-        return Opened(counter, payload, latest - counter)
+
+    def is_new(self, frame: Frame) -> bool:
+        """Whether this genuine frame comes for the first time. Notes that it has come."""
+        count, windows = frame.counter % _COUNTS, self._windows
+        latest, seen = windows.pop(frame.src, (count, 0))
+        behind = latest - count
+        if abs(behind) > REBOOT_JUMP:
+            latest, seen, behind = count, 0, 0
+        elif behind < 0:
+            latest, seen, behind = count, (seen << min(-behind, WINDOW_FRAMES)) % (1 << WINDOW_FRAMES), 0
+        is_new = behind < WINDOW_FRAMES and not seen >> behind & 1
+        windows[frame.src] = latest, seen | 1 << behind if is_new else seen
+        if len(windows) > self._senders:
+            del windows[next(iter(windows))]
+        return is_new
 
 
-def _nonce(src: int, dst: int, counter: int) -> bytes:
-    return (src << 80 | (dst & 0xFFFF) << 64 | counter).to_bytes(12)
+def _nonce(src: int, dst: int, epoch: int, count: int) -> bytes:
+    return (src << 80 | (dst & 0xFFFF) << 64 | epoch << COUNT_BITS | count).to_bytes(12)

@@ -19,7 +19,7 @@ from meshjoin.lab.bench.case import Case, Figures
 from meshjoin.lab.bench.edits import Faster, with_own_history
 from meshjoin.lab.bench.exhibits import Exhibit, Table
 from meshjoin.lab.bench.suite import Options
-from meshjoin.node.pools import SMALLEST_RAM_BYTES
+from meshjoin.net.pools import SMALLEST_RAM_BYTES
 from meshjoin.scenario.generate.recipe import Recipe, Shape, Weather, Workload
 
 CASES = {"energy": 120, "air time": 50, "memory": 50}

@@ -16,7 +16,7 @@ from meshjoin.emulator.board import Software
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.bench.exhibits import Chart, Exhibit, Panel, Table
 from meshjoin.lab.bench.suite import Options
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import Scenario
 from meshjoin.wire.frame import Frame
 

@@ -1,0 +1,71 @@
+"""From what the windows lack to the orders that will fetch it, or show that it cannot be had."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.health.detector import ALIVE, Detector
+from meshjoin.base.health.monitor import Reach
+from meshjoin.node.program import HEALTH_MS
+from meshjoin.planner.workload import Workload
+from meshjoin.query.join import Join
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.messages import Order, Request
+
+BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
+LONGEST_SILENCE_MS = HEALTH_MS + 120_000
+
+
+class Need(NamedTuple):
+    """Of one source: the span that is lacking, and the joins that lack it."""
+
+    start_ms: int
+    end_ms: int
+    joins: frozenset[Join]
+
+    def along_with(self, other: "Need | None") -> "Need":
+        if other is None:
+            return self
+        return Need(
+            min(self.start_ms, other.start_ms), max(self.end_ms, other.end_ms), self.joins | other.joins
+        )
+
+
+Needs = dict[int, Need]
+
+
+def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:
+    """A request for each source that can be reached or probed, and a probe for each node that stands in the way of another.
+
+    A source may answer "nothing that passes my own predicate" in place of its readings."""
+    orders, hidden = {}, []
+    for station, (start_ms, end_ms, joins) in needs.items():
+        if reach.reachable[station] or reach.border[station]:
+            band = workload.failing_bands(joins)[station] if joins else NOTHING
+            orders[station] = Order(request=Request(start_ms, end_ms, band))
+        elif not reach.cut_off[station]:
+            hidden.append(station)
+    in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
+    return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
+
+
+class Rechecks:
+    """When to try a node that no live window is waiting for. The longer it has been away, the more rarely."""
+
+    def __init__(self, stations: int, now_ms: int) -> None:
+        self._tried_ms = np.full(stations, now_ms)
+
+    def note_try(self, now_ms: int, stations: list[int]) -> None:
+        self._tried_ms[stations] = now_ms
+
+    def due(self, now_ms: int, detector: Detector, is_owing: np.ndarray) -> np.ndarray:
+        """A mask. `is_owing` are the sources that an incomplete window waits for."""
+        since_ms = np.maximum(
+            self._tried_ms, np.where(detector.state == ALIVE, detector.heard_ms, detector.suspected_ms)
+        )
+        away_ms = np.clip(since_ms - detector.suspected_ms, BACKLOG_PROBE_MS, LONGEST_SILENCE_MS)
+        gap_ms = np.where(
+            detector.state == ALIVE, LONGEST_SILENCE_MS, np.where(is_owing, BACKLOG_PROBE_MS, away_ms)
+        )
+        return now_ms - since_ms >= gap_ms

@@ -1,0 +1,124 @@
+"""The evidence over one span of time, as arrays by station: first the ledger's, then as one block sees it."""
+
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.planner import boxes as box
+from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.wire import band
+from meshjoin.wire.band import NOTHING, Band
+from meshjoin.wire.batch import Readings as SourceReadings
+
+
+class Voucher(NamedTuple):
+    """In this span these sources hold back nothing that matters, or nothing outside their bands."""
+
+    start_ms: int
+    end_ms: int
+    sources: np.ndarray
+    bands: Mapping[int, Band]
+
+
+class SpanView:
+    """What the ledger alone says. It is kept up to date for the sources that have changed."""
+
+    def __init__(self, ledger: Ledger, start_ms: int, end_ms: int, width: int) -> None:
+        self.ledger, self.span = ledger, (start_ms, end_ms)
+        self._version = -1
+        size = len(ledger.columns)
+        self.unseen = box.empty((size, width))
+        self.askable, self.unheard, self.was_down = np.zeros((3, size), bool)
+
+    def refresh(self) -> "SpanView":
+        ledger = self.ledger
+        if self._version != ledger.version:
+            stale, self._version = np.flatnonzero(ledger.changed_at > self._version).tolist(), ledger.version
+            _summarise(self, stale, [ledger.unseen(station, *self.span) for station in stale])
+            self.was_down[stale] = [ledger.was_down(station, *self.span) for station in stale]
+            self.readings = ledger.readings(*self.span)
+        return self
+
+
+class View:
+    """`unseen` bounds the readings that could matter to the block, and that the base does not have."""
+
+    def __init__(
+        self, of: SpanView, vouchers: Sequence[Voucher], peaks: Mapping[int, SourceReadings]
+    ) -> None:
+        self.ledger, self.span, self.was_down = of.ledger, of.span, of.was_down
+        self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
+        self.askable = of.askable.copy()  # the source could still narrow `unseen`
+        self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all
+        self.readings = readings = _with_peaks(of.readings, peaks, *of.span)
+        self.seen = box.empty(self.unseen.lo.shape)
+        np.minimum.at(self.seen.lo, readings.station, readings.values)
+        np.maximum.at(self.seen.hi, readings.station, readings.values)
+        is_whole = ~box.overlap(of.unseen, of.unseen)
+        self.no_reading = is_whole & ~box.overlap(self.seen, self.seen) & ~of.was_down
+        edges = {min(max(ms, of.span[0]), of.span[1]) for voucher in vouchers for ms in voucher[:2]}
+        self._slices = [
+            (start_ms, end_ms, [v for v in vouchers if v.start_ms <= start_ms and end_ms <= v.end_ms])
+            for start_ms, end_ms in pairwise(sorted({*edges, *of.span}))
+        ]
+        nobody = np.zeros(len(is_whole), bool)
+        vouched = np.array(
+            [np.logical_or.reduce([nobody, *(v.sources for v in each)]) for *_, each in self._slices]
+        )
+        throughout, in_part = vouched.all(axis=0), vouched.any(axis=0)
+        throughout[[station for voucher in vouchers for station in voucher.bands]] = False
+        self.unseen.lo[throughout], self.unseen.hi[throughout] = box.empty((1, 1))
+        self.askable[throughout] = self.unheard[throughout] = False
+        others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
+        _summarise(self, others, [self.lacking(station) for station in others])
+        self.either = box.hull(self.seen, self.unseen)
+
+    def lacking(self, station: int) -> list[Span]:
+        """The parts of the span in which the source may have readings that matter and are not here."""
+        found = []
+        for start_ms, end_ms, vouchers in self._slices:
+            voucher = next((voucher for voucher in vouchers if voucher.sources[station]), None)
+            if voucher is None:
+                found += self.ledger.unseen(station, start_ms, end_ms)
+            elif station in voucher.bands:
+                for span in self.ledger.unseen(station, start_ms, end_ms):
+                    if narrower := band.meet(span.unseen, voucher.bands[station]):
+                        found.append(span._replace(unseen=narrower))
+        return found
+
+
+def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Span]]) -> None:
+    bands, anything = [], view.ledger.anything
+    for station, spans in zip(stations, lacking, strict=True):
+        unseen, askable, unheard = NOTHING, False, False
+        for span in spans:
+            unseen = band.hull(unseen, span.unseen)
+            askable |= not span.lost
+            unheard |= not span.lost and span.unseen is anything[station]
+        bands.append(unseen)
+        view.askable[station], view.unheard[station] = askable, unheard
+    if stations:
+        view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
+
+
+def _with_peaks(
+    readings: Readings, peaks: Mapping[int, SourceReadings], start_ms: int, end_ms: int
+) -> Readings:
+    """A peak is a real value at a made-up time, and only blocks that look at neither times nor counts are sent any."""
+    rows = [
+        (station, ts, values[0])
+        for station, kept in peaks.items()
+        for ts, values in kept
+        if start_ms <= ts < end_ms
+    ]
+    if not rows:
+        return readings
+    station, ts, value = np.array(rows).T
+    values = np.zeros((len(rows), readings.values.shape[1]), np.int64)
+    values[:, 0] = value
+    joined = [np.concatenate(both) for both in zip(readings, (station, ts, values), strict=True)]
+    order = np.argsort(joined[0], kind="stable")
+    return Readings(*(column[order] for column in joined))

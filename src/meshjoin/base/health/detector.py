@@ -1,0 +1,90 @@
+"""The failure detector: one state for each node, and one table that changes it.
+
+A neighbour that gives a node up makes it SUSPECT, and the base then routes round it. It is DOWN only once a probe,
+from another neighbour if there is one, has failed as well. A verdict lasts for one round, because a report may
+name only a source that was cut off in its own time. A node that should speak by itself, and has been silent for so
+long that it must have noticed, is GONE: it will announce its own return, so nothing more is spent on it.
+"""
+
+from enum import IntEnum
+
+import numpy as np
+
+from meshjoin.deployment import BASE
+
+
+class State(IntEnum):
+    ALIVE = 0
+    SUSPECT = 1
+    DOWN = 2
+    GONE = 3
+
+
+class Event(IntEnum):
+    HEARD = 0
+    MISSED = 1  # by a neighbour, or in a roll call
+    PROBE_FAILED = 2
+    NEW_ROUND = 3
+    LONG_SILENCE = 4
+
+
+ALIVE, SUSPECT, DOWN, GONE = State
+TRANSITIONS = {
+    (ALIVE, Event.MISSED): SUSPECT,
+    (SUSPECT, Event.HEARD): ALIVE,
+    (SUSPECT, Event.PROBE_FAILED): DOWN,
+    (DOWN, Event.HEARD): ALIVE,
+    (DOWN, Event.NEW_ROUND): SUSPECT,
+    (DOWN, Event.LONG_SILENCE): GONE,
+    (GONE, Event.HEARD): ALIVE,
+}
+"""Any other event leaves the state as it is."""
+
+_NEXT = np.array([[TRANSITIONS.get((state, event), state) for event in Event] for state in State], np.int8)
+ABSENCE_NOTICED_MS = 150_000
+REMEMBERED_ABSENCES = 4
+
+
+class Detector:
+    """Arrays are by station."""
+
+    def __init__(self, stations: int, now_ms: int) -> None:
+        self.state = np.zeros(stations, np.int8)
+        self.version = 0
+        self.heard_ms = np.full(stations, -1)
+        self.suspected_ms = np.full(stations, -1)  # when it last ceased to be ALIVE
+        self.down_ms = np.full(stations, -1)  # when it was last found DOWN
+        self._started_ms = now_ms
+        self._absences: dict[int, list[tuple[int, int]]] = {}
+
+    def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
+        stations = np.asarray(stations, int)
+        stations = stations[stations != BASE]
+        before = self.state[stations]
+        after = _NEXT[before, event]
+        if (before != after).any():
+            self.version += 1
+            self.state[stations] = after
+            self.suspected_ms[stations[(before == ALIVE) & (after != ALIVE)]] = now_ms
+            self.down_ms[stations[(before != DOWN) & (after == DOWN)]] = now_ms
+            for station in stations[(before != ALIVE) & (after == ALIVE)].tolist():
+                self._note_absence(now_ms, station)
+        if event == Event.HEARD:
+            self.heard_ms[stations] = now_ms
+
+    def was_away(self, station: int, start_ms: int, end_ms: int) -> bool:
+        """Whether it was seen to fall silent about when the span began, and was not heard again before it ended.
+
+        A node that had gone on running, and has since lost that part of its log, would have been heard."""
+        return any(
+            since_ms <= start_ms + ABSENCE_NOTICED_MS and end_ms <= until_ms
+            for since_ms, until_ms in self._absences.get(station, ())
+        )
+
+    def _note_absence(self, now_ms: int, station: int) -> None:
+        has_never_run = self.heard_ms[station] < 0 and self._started_ms == 0
+        absences = self._absences.get(station, [])[1 - REMEMBERED_ABSENCES :]
+        self._absences[station] = [
+            *absences,
+            (0 if has_never_run else int(self.suspected_ms[station]), now_ms),
+        ]

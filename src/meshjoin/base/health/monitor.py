@@ -1,0 +1,112 @@
+"""Turns what the mesh reports into the detector's events, and the detector's states into who can be reached."""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_matrix
+from scipy.sparse.csgraph import connected_components
+
+from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
+from meshjoin.base.health.topology import Topology
+from meshjoin.deployment import BASE
+from meshjoin.node.collection import SILENT_PARENT_MS
+from meshjoin.planner.mesh import Mesh
+
+TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the node
+FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
+FALSE_ALARM_MS = 20_000
+FAILURES_KEPT_MS = 100_000
+LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
+
+
+class Reach(NamedTuple):
+    """Masks by station, and costs by the mesh's links."""
+
+    mesh: Mesh
+    link_etx: np.ndarray  # infinite for a link that has been given up for this round
+    reachable: np.ndarray  # through nodes that are ALIVE
+    border: np.ndarray  # SUSPECT, and one hop from a node that is reachable
+    cut_off: np.ndarray  # every way to it has been found to fail, in this round
+    area: np.ndarray  # a label that unreachable nodes share if one may lead to the other
+
+
+class Monitor:
+    def __init__(self, topology: Topology, stations: int, now_ms: int) -> None:
+        self.topology, self.detector = topology, Detector(stations, now_ms)
+        self.new_failures = 0  # since the round or the latest roll call began
+        self._failures: dict[
+            tuple[int, int], tuple[int, int]
+        ] = {}  # by link: how many, and when the last was
+        self._version = 0
+        self._reach: tuple[tuple, Reach] | None = None
+
+    def heard(self, now_ms: int, stations: list[int]) -> None:
+        state = self.detector.state
+        for (one, other), (_, failed_ms) in self._failures.items():
+            if now_ms - failed_ms < FALSE_ALARM_MS and state[other] != ALIVE and other in stations:
+                self.topology.note_false_alarm(now_ms, one, other)
+        self.detector.apply(now_ms, stations, Event.HEARD)
+
+    def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
+        count, _ = self._failures.get((station, neighbour), (0, 0))
+        self._failures[station, neighbour] = count + 1, now_ms
+        self._version += 1
+        quality = self.topology.mesh.quality
+        if (
+            quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
+            or neighbour not in self.topology.hellos
+        ):
+            self.new_failures += self.detector.state[neighbour] == ALIVE and neighbour != BASE
+            self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
+
+    def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
+        detector, everyone = self.detector, np.arange(len(speaks_unasked))
+        is_long_silent = speaks_unasked & (now_ms - detector.suspected_ms > LONG_SILENCE_MS)
+        detector.apply(now_ms, everyone[is_long_silent], Event.LONG_SILENCE)
+        detector.apply(now_ms, everyone, Event.NEW_ROUND)
+        self.topology.forgive(now_ms)
+        kept = {link: (1, ms) for link, (_, ms) in self._failures.items() if now_ms - ms < FAILURES_KEPT_MS}
+        self._version += kept != self._failures
+        self._failures, self.new_failures = kept, 0
+
+    def end_roll_call(self, now_ms: int, called_ms: int) -> None:
+        self.detector.apply(now_ms, np.flatnonzero(self.detector.heard_ms < called_ms), Event.MISSED)
+        self.new_failures = 0
+
+    @property
+    def reach(self) -> Reach:
+        mesh = self.topology.mesh
+        version = (mesh, self._version, self.detector.version)
+        if self._reach is None or self._reach[0] != version:
+            self._reach = version, self._work_out(mesh)
+        return self._reach[1]
+
+    def _work_out(self, mesh: Mesh) -> Reach:
+        state, etx = self.detector.state, mesh.tries.copy()
+        for link, (count, _) in self._failures.items():
+            for at in (mesh.link_index(*link), mesh.link_index(*link[::-1])):
+                if at is not None:
+                    etx[at] += (
+                        FAILED_LINK_ETX * count if count < 2 or mesh.tries[at] < TRUSTED_ETX else np.inf
+                    )
+        is_usable = np.isfinite(etx)
+
+        def areas(among: np.ndarray) -> np.ndarray:
+            kept = is_usable & among[mesh.src] & among[mesh.dst]
+            graph = csr_matrix(
+                (np.ones(kept.sum()), (mesh.src[kept], mesh.dst[kept])), shape=(mesh.size, mesh.size)
+            )
+            return connected_components(graph, directed=False)[1]
+
+        is_hopeful = (state != DOWN) & (state != GONE)
+        alive, hopeful = areas(state == ALIVE), areas(is_hopeful)
+        reachable, border = alive == alive[BASE], np.zeros(mesh.size, bool)
+        border[mesh.dst[is_usable & reachable[mesh.src]]] = True
+        return Reach(
+            mesh,
+            etx,
+            reachable,
+            border & (state == SUSPECT),
+            hopeful != hopeful[BASE],
+            areas(is_hopeful & ~reachable),
+        )

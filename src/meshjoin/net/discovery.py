@@ -1,0 +1,128 @@
+"""Finding neighbours and a way to the base: the survey, solicitations, and floods.
+
+When the mesh is first switched on, every node broadcasts a fixed number of beacons, and then the counts that
+it has heard, so both ends know each link in both directions. A node that starts later solicits instead, and
+counts the answers, each of which has crossed the link both ways. The base's flood gives every node a cost. A
+node passes it on after a wait in proportion to its link's ETX, so that the best routes tend to be heard first.
+"""
+
+from collections.abc import Callable
+
+from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
+from meshjoin.net.ports import NEVER
+from meshjoin.net.transport import Transport
+from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Flood, Hello, Solicit, Survey, Version
+
+COUNT_LISTS = 4  # times that a node broadcasts its counts
+MOST_LISTED = 26
+SOLICITS = 4
+SOLICIT_GAP_TRIES = 6
+ENOUGH_COPIES = 3  # a node that has heard a flood from fewer neighbours passes it on once more
+
+
+class Discovery:
+    def __init__(self, transport: Transport, version: Callable[[], Version], now_ms: int) -> None:
+        self.flood = Flood(0, 0)
+        self._transport, self._neighbours, self._version = transport, transport.neighbours, version
+        timing = transport.timing
+        self._surveyed = now_ms < timing.survey_ms // QUALITY_STEPS
+        self._surveys = 0
+        self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
+        self._solicits_left, self._solicit_at_ms = 0, NEVER
+        self._beacon_at_ms, self._copies, self._repeats = NEVER, 0, 0
+        self.wake_at_ms = self._survey_at_ms
+        if not self._surveyed:
+            self.solicit(now_ms)
+
+    @property
+    def is_soliciting(self) -> bool:
+        return self._solicit_at_ms != NEVER
+
+    def hello(self) -> Hello:
+        return Hello(self._transport.node, self._surveyed, self._neighbours.heard(MOST_LISTED))
+
+    def beacon(self, now_ms: int) -> Beacon:
+        return Beacon(self._neighbours.best(now_ms)[0], self.flood, self._version())
+
+    def solicit(self, now_ms: int) -> None:
+        if not self.is_soliciting:
+            self._solicits_left = SOLICITS
+            self._solicit_at_ms = now_ms + self._transport.random.randrange(
+                self._transport.timing.exchange_ms
+            )
+            self._rearm()
+
+    def advertise(self, now_ms: int, wait_tries: float = 1) -> None:
+        try_ms = self._transport.timing.try_ms
+        wait_ms = int(wait_tries * try_ms) + self._transport.random.randrange(try_ms)
+        self._beacon_at_ms, self._repeats = min(self._beacon_at_ms, now_ms + wait_ms), 1
+        self._copies = 0
+        self._rearm()
+
+    def start_flood(self, now_ms: int, flood: Flood) -> None:
+        self.flood, self._neighbours.flood_s = flood, flood.stamp_s
+        self.advertise(now_ms, 0)
+
+    def on_timer(self, now_ms: int) -> None:
+        transport, try_ms = self._transport, self._transport.timing.try_ms
+        if self._survey_at_ms <= now_ms:
+            heard = self._neighbours.heard(MOST_LISTED) if self._surveys >= QUALITY_STEPS else None
+            transport.broadcast(now_ms, Survey(heard, len(heard or ()) == MOST_LISTED))
+            self._surveys += 1
+            self._survey_at_ms = self._survey_time_ms()
+        if self._solicit_at_ms <= now_ms:
+            self._solicit_at_ms = now_ms + SOLICIT_GAP_TRIES * try_ms if self._solicits_left else NEVER
+            if self._solicits_left:
+                self._solicits_left -= 1
+                transport.broadcast(now_ms, Solicit())
+        if self._beacon_at_ms <= now_ms:
+            if self._repeats or self._copies < ENOUGH_COPIES:
+                transport.broadcast(now_ms, self.beacon(now_ms))
+            self._beacon_at_ms = now_ms + SOLICIT_GAP_TRIES * try_ms if self._repeats else NEVER
+            self._repeats = 0
+        self._rearm()
+
+    def on_survey(self, src: int, survey: Survey) -> None:
+        known = self._neighbours.entry(src)
+        if survey.heard is None:
+            known.heard += 1
+        elif self._surveyed:
+            there = dict(survey.heard).get(
+                self._transport.node, known.heard / 2 if survey.is_cut_short else 0
+            )
+            known.etx = min(QUALITY_STEPS**2 / max(there * known.heard, 1), WORST_ETX)
+
+    def on_solicit(self, now_ms: int, src: int) -> None:
+        self._neighbours.entry(src).cost = NO_ROUTE
+        self._transport.mention(now_ms, src, self.beacon(now_ms))
+
+    def on_beacon(self, now_ms: int, src: int, beacon: Beacon, is_answer: bool) -> bool:
+        """Returns whether it brings a flood that is new to this node."""
+        neighbours, had_route = self._neighbours, self._neighbours.best(now_ms)[0] < NO_ROUTE
+        neighbours.on_beacon(src, beacon.cost, beacon.flood.stamp_s)
+        if is_answer and self.is_soliciting and not self._surveyed:
+            known = neighbours.entry(src)
+            answers = min(round(SOLICITS * (known.heard / QUALITY_STEPS) ** 2) + 1, SOLICITS)
+            known.heard = round(QUALITY_STEPS * (answers / SOLICITS) ** 0.5)
+            known.etx = min((SOLICITS + 1) / answers, UNTRIED_ETX - 1)
+        self._copies += beacon.flood == self.flood
+        is_new = beacon.flood.stamp_s > self.flood.stamp_s and beacon.cost < NO_ROUTE
+        if is_new:
+            self.flood, neighbours.flood_s = beacon.flood, beacon.flood.stamp_s
+        if is_new or (not had_route and neighbours.best(now_ms)[0] < NO_ROUTE):
+            self.advertise(now_ms, min(neighbours.etx(src), UNTRIED_ETX))
+        return is_new
+
+    def _survey_time_ms(self) -> int:
+        """Each beacon goes at a random moment of its own share of the survey."""
+        timing, share = self._transport.timing, self._surveys + self._transport.random.random()
+        if self._surveys < QUALITY_STEPS:
+            return int(share * timing.survey_ms / QUALITY_STEPS)
+        if self._surveys < QUALITY_STEPS + COUNT_LISTS:
+            return timing.survey_ms + int(
+                (share - QUALITY_STEPS) * (timing.surveyed_ms - timing.survey_ms) / COUNT_LISTS
+            )
+        return NEVER
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min(self._survey_at_ms, self._solicit_at_ms, self._beacon_at_ms)

@@ -1,0 +1,139 @@
+"""Spreads the query plan to every node's flash, in the manner of Deluge.
+
+Beacons advertise a version. A node with an older one fetches the chunks that it lacks from one neighbour,
+which broadcasts them, so that others can take them too. The plan is a log that usually only grows, so a node
+first fetches just the end. If the checksum then fails, it fetches everything.
+"""
+
+import struct
+import zlib
+
+from meshjoin.net.ports import NEVER, Flash
+from meshjoin.net.transport import Transport
+from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS, MOST_CHUNKS_FETCHED
+from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.messages import Chunk, Fetch, Version
+from meshjoin.wire.sets import members
+
+NO_PLAN = Version(0, 0, 0)
+LARGEST_PLAN_BYTES = 32_768
+FETCH_GAP_TRIES = 10  # of silence, before asking again
+MOST_IDLE_FETCHES = 6  # then the node waits for another advertisement
+_HEADER = struct.Struct(">IHI")
+
+
+def plan_area_bytes(flash_bytes: int) -> int:
+    """The plan lies at the start of the flash, and the log has the rest."""
+    return min(flash_bytes // 4, LARGEST_PLAN_BYTES)
+
+
+def plan_room_bytes(flash_bytes: int) -> int:
+    return plan_area_bytes(flash_bytes) - _HEADER.size
+
+
+class Dissemination:
+    def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
+        self.wake_at_ms = NEVER
+        self._transport, self._flash = transport, flash
+        self._room_bytes = plan_room_bytes(flash_bytes)
+        self._chunk_bytes = transport.payload_bytes - CHUNK_HEADER_BYTES
+        stored = Version(*_HEADER.unpack(flash.read(0, _HEADER.size)))
+        self.held = stored if self._is_intact(stored) else NO_PLAN
+        """The version that is whole in the flash."""
+        self.newest = self.held
+        """The one that is being fetched, if it is not that."""
+        self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
+        self._server, self._idle_fetches = 0, 0
+
+    def read(self) -> bytes:
+        return self._flash.read(_HEADER.size, self.held.size_bytes)
+
+    def publish(self, stamp_s: int, plan: bytes) -> None:
+        """At the base."""
+        self._flash.write(_HEADER.size, plan)
+        self.newest, self._requested = Version(stamp_s, len(plan), zlib.crc32(plan)), 0
+        self._commit()
+
+    def on_version(self, now_ms: int, src: int, version: Version) -> bool:
+        """Returns whether this node now has something new to advertise."""
+        if (
+            version.stamp_s < self.newest.stamp_s
+            or version == self.held
+            or version.size_bytes > self._room_bytes
+        ):
+            return False
+        if version != self.newest:
+            self.newest, self._requested, self._idle_fetches = version, 0, MOST_IDLE_FETCHES
+            if self._is_intact(version):
+                self._commit()
+                return True
+            kept = (
+                self.held.size_bytes // self._chunk_bytes if self.held.size_bytes < version.size_bytes else 0
+            )
+            self._assumed = (1 << kept) - 1
+            self._lacking = (1 << -(-version.size_bytes // self._chunk_bytes)) - 1 ^ self._assumed
+        neighbours = self._transport.neighbours
+        if self._idle_fetches > 1 or neighbours.entry(src).etx < neighbours.entry(self._server).etx - 0.5:
+            self._server, self._idle_fetches = src, 0
+            self.wake_at_ms = min(self.wake_at_ms, now_ms + self._pause_ms() // 2)
+        return False
+
+    def on_timer(self, now_ms: int) -> None:
+        self.wake_at_ms = NEVER
+        if self._lacking and self._idle_fetches < MOST_IDLE_FETCHES:
+            first = (self._lacking & -self._lacking).bit_length() - 1
+            fetch = Fetch(first, (self._lacking >> first) % (1 << MOST_CHUNKS_FETCHED))
+            self._transport.deliver(now_ms, self._server, fetch)
+            self._idle_fetches += 1
+            self.wake_at_ms = now_ms + (self._pause_ms() << self._idle_fetches - 1)
+
+    def on_fetch(self, now_ms: int, fetch: Fetch) -> None:
+        chunks = -(-self.newest.size_bytes // self._chunk_bytes)
+        self._requested |= (fetch.chunks << fetch.first) % (1 << chunks)
+        self.serve(now_ms)
+
+    def on_chunk(self, now_ms: int, chunk: Chunk) -> bool:
+        """Returns whether this node now has something new to advertise."""
+        if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS):
+            return False
+        bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
+        self._requested &= ~bit  # whoever wanted it has probably heard it too
+        if not self._lacking & bit or offset + len(chunk.data) > self.newest.size_bytes:
+            return False
+        if not self._assumed and offset < self.held.size_bytes:
+            self.held = NO_PLAN
+        self._flash.write(_HEADER.size + offset, chunk.data)
+        self._flash.sync()
+        self._lacking ^= bit
+        self._idle_fetches, self.wake_at_ms = 0, now_ms + self._pause_ms()
+        if self._lacking:
+            return False
+        if self._is_intact(self.newest):
+            self._commit()
+            return True
+        self._lacking, self._assumed = (1 << -(-self.newest.size_bytes // self._chunk_bytes)) - 1, 0
+        return False
+
+    def serve(self, now_ms: int) -> None:
+        """Called whenever the radio has finished a broadcast. Two at a time keep it busy."""
+        if self._requested and self.held == self.newest and not self._transport.is_busy(BROADCAST):
+            for number in members(self._requested)[:2]:
+                self._requested ^= 1 << number
+                offset = number * self._chunk_bytes
+                data = self._flash.read(
+                    _HEADER.size + offset, min(self._chunk_bytes, self.held.size_bytes - offset)
+                )
+                self._transport.broadcast(now_ms, Chunk(self.held.stamp_s, number, data))
+
+    def _pause_ms(self) -> int:
+        gap_ms = FETCH_GAP_TRIES * self._transport.timing.try_ms
+        return gap_ms + self._transport.random.randrange(gap_ms)
+
+    def _is_intact(self, version: Version) -> bool:
+        fits = 0 < version.size_bytes <= self._room_bytes
+        return fits and zlib.crc32(self._flash.read(_HEADER.size, version.size_bytes)) == version.checksum
+
+    def _commit(self) -> None:
+        self.held, self._lacking, self._assumed, self.wake_at_ms = self.newest, 0, 0, NEVER
+        self._flash.write(0, _HEADER.pack(*self.held))
+        self._flash.sync()

@@ -1,0 +1,159 @@
+"""Planning, as a pure function from a snapshot of what the base knows to the plan that the mesh should have.
+
+    pass        decides                                               module
+    rounds      how often the mesh speaks                             rounds
+    placement   where each block is joined, and who may sleep         placement
+    compiling   the query plan that nodes hold                        compiler
+    bands       for the blocks that are joined at the base            bounds
+    paths       the tree, for all the queries together                load, tree, shapes
+
+A plan can waste energy, but it can never change an answer: the base proves each window from what arrives.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from enum import Enum
+from random import Random
+
+import numpy as np
+
+from meshjoin.net.timing import Timing
+from meshjoin.planner import rounds, shapes
+from meshjoin.planner.bounds import Bands
+from meshjoin.planner.compiler import Compiled, compile_plan
+from meshjoin.planner.load import Load, Observed, leads_of, load_of
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.outlook import Outlook
+from meshjoin.planner.placement import BlockKey, Placement, peaks, place
+from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.tree import USABLE_ETX, Tree
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.plan import Mode
+
+HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out, and a change must repay its order
+ORDER_WORTH_MJ = 8.0  # gain in a round that repays one order, through the base's neighbours
+MOVES_WEIGHED = 120  # in a round
+ANNEALING_PASSES = 24
+WAVE_SHARE = 0.3  # of the time to the deadline, that the deepest path may take
+TRIES_PER_LEVEL = 5  # that a wave is given for each hop
+
+
+class Effort(Enum):
+    """How far the tree may change, and how long planning may take for each node of the mesh, in milliseconds."""
+
+    KEEP = 0.5  # only mend it
+    ADJUST = 1.5  # the few moves that repay their orders
+    SKETCH = 5.0  # a first tree
+    LAY = 30.0  # search afresh, whatever the orders cost
+
+
+@dataclass(frozen=True)
+class Plan:
+    round_ms: int
+    placed: Mapping[BlockKey, Placement]
+    compiled: Compiled
+    leads: np.ndarray  # by station, like all that follow
+    bands: Bands | None  # None for a source that bands have no need of
+    parent: list[int] | None  # once there is a mesh
+    energy_mj: np.ndarray  # in a round, as modelled
+    price: np.ndarray  # of a millijoule
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """Arrays are by station. Nothing in it is changed once it has been taken."""
+
+    now_ms: int
+    strategy: Strategy
+    queries: Mapping[int, Query]
+    is_hurried: bool  # rounds have lately come near their deadlines
+    effort: Effort
+    quality: np.ndarray | None  # of the links, once they have been surveyed
+    shunned: frozenset[int]
+    spent_mj: np.ndarray
+    observed: Observed
+    outlook: Outlook
+    end_ms: int  # of the latest round
+    log: bytes  # these three are what the mesh has been told so far
+    parent: list[int] | None
+    bands: Bands
+
+
+def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
+    deployment, queries = workload.deployment, snapshot.queries
+    round_ms = rounds.round_ms(deployment.settings, list(queries.values()), snapshot.is_hurried)
+    placed = place(workload, queries, snapshot.strategy, round_ms)
+    is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
+    thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
+    compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)
+    leads, size = leads_of(workload, placed), len(deployment.stations)
+    plan = Plan(
+        round_ms,
+        placed,
+        compiled,
+        leads,
+        _bands(workload, snapshot, placed, leads),
+        None,
+        np.zeros(size),
+        np.ones(size),
+    )
+    if snapshot.quality is None:
+        return plan
+    tree = _tree(
+        Mesh(deployment, snapshot.quality),
+        snapshot,
+        load_of(workload, placed, round_ms, snapshot.observed),
+        round_ms,
+    )
+    return replace(plan, parent=tree.parent, energy_mj=tree.energy_mj, price=tree.price)
+
+
+def _bands(
+    workload: Workload, snapshot: Snapshot, placed: Mapping[BlockKey, Placement], leads: np.ndarray
+) -> Bands | None:
+    joins = tuple(
+        dict.fromkeys(workload.join(each.block) for each in placed.values() if each.mode == Mode.BAND)
+    )
+    if not joins or not snapshot.observed.spoke.any():
+        return None
+    awake = snapshot.observed.spoke | leads
+    held = [
+        (band or NOTHING) if is_awake else None for band, is_awake in zip(snapshot.bands, awake, strict=True)
+    ]
+    return workload.bounds(joins, tuple(leads.tolist())).revise(held, snapshot.outlook, snapshot.end_ms)
+
+
+def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
+    settings, strategy, effort, shunned = (
+        mesh.deployment.settings,
+        snapshot.strategy,
+        snapshot.effort,
+        snapshot.shunned,
+    )
+    burden_mj = snapshot.spent_mj / HORIZON_ROUNDS + settings.hardware.idle_mw * round_ms / 1000
+    left_ms = rounds.time_left_ms(
+        settings, list(snapshot.queries.values()), rounds.round_ms(settings, list(snapshot.queries.values()))
+    )
+    affordable = int(WAVE_SHARE * min(left_ms, round_ms) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms))
+    deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
+
+    def tree_of(parent: list[int]) -> Tree:
+        return Tree(mesh, parent, load, burden_mj, shunned, deepest)
+
+    is_fresh = snapshot.parent is None or effort in (Effort.SKETCH, Effort.LAY)
+    if strategy in (Strategy.CENTROID, Strategy.REGION) and is_fresh:
+        return tree_of(shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION))
+    tree = tree_of(
+        shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
+    )
+    random = Random(snapshot.now_ms)
+    if is_fresh:
+        tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)
+        tree.improve(range(1, mesh.size), 0.0)
+    elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
+        ranked = tree.hottest_first()
+        others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
+        tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], ORDER_WORTH_MJ)
+    return tree

@@ -1,0 +1,286 @@
+"""The collection tree, which is also the join's path: who sends to whom, so that the first battery dies last.
+
+A link carries the results of the subtree below it, and the tuples of those of its sources that still have a partner
+outside it. So a tree that passes through partners is a cheap one, and the search finds such paths without being told.
+The objective is a round's total energy plus a soft maximum of *strain*: what a node will have spent by the end of a
+horizon, relative to its battery. As strain includes the past, paths move off nodes as they wear.
+
+The search moves one subtree at a time to its best parent, or, while annealing, to a good one at random.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+from random import Random
+
+import numpy as np
+
+from meshjoin.deployment import BASE
+from meshjoin.planner.energy import HOTTEST_WORTH, WAVE_BITS, LinkCost, frame_bits, link_cost
+from meshjoin.planner.load import IDLE_WEIGHT, Load
+from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
+from meshjoin.wire.sets import members
+
+SOFTNESS = 0.12  # of the busiest node's round: nodes within about this much of the hottest also count
+USABLE_ETX = 6.0
+FIRST_TEMPERATURE_MJ, LAST_TEMPERATURE_MJ = 0.5, 0.03
+IDLE_ROUTE_MJ = 1e-3  # for each hop: a node that carries nothing takes a short route
+
+_Change = tuple[int, int, int, float, float, float]
+"""Of one node: itself, and its subtree, held set, bits for the base, and the cost of its link at either end."""
+
+
+class Tree:
+    """A tree with its cost, kept up to date as subtrees are moved."""
+
+    def __init__(
+        self,
+        mesh: Mesh,
+        parent: list[int],
+        load: Load,
+        burden_mj: np.ndarray,
+        shunned: Collection[int],
+        deepest: int,
+    ) -> None:
+        """`burden_mj` is each node's strain before this round's traffic. `shunned` nodes relay nothing."""
+        deployment, size = mesh.deployment, mesh.size
+        self.parent = list(parent)
+        self._mesh, self._load, self._shunned, self._deepest = mesh, load, set(shunned), deepest
+        self._frame_bits = frame_bits(deployment.settings.radio)
+        battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
+        self._weakness, self._burden_mj = np.median(battery_j) / battery_j, burden_mj
+        self._sure, self._maybe = (
+            sum(1 << n for n in np.flatnonzero(s).tolist()) for s in (load.speaks == 1, load.speaks > 0)
+        )
+        self._links: dict[tuple[int, int], LinkCost] = {}
+        self._children: list[list[int]] = [[] for _ in range(size)]
+        self._subtree, self._held = [1 << node for node in range(size)], [1 << node for node in range(size)]
+        self._base_bits, self._height = load.base_bits.tolist(), [0] * size
+        self._send, self._hear, self.energy = [0.0] * size, [0.0] * size, [0.0] * size
+        for node in np.argsort(-depths(np.array(parent)), kind="stable").tolist():
+            outside = ~self._subtree[node]
+            self._held[node] = sum(
+                1 << source for source in members(self._held[node]) if load.partners[source] & outside
+            )
+            if (above := parent[node]) != NO_PARENT:
+                self._children[above].append(node)
+                self._subtree[above] |= self._subtree[node]
+                self._held[above] |= self._held[node]
+                self._base_bits[above] += self._base_bits[node]
+                self._height[above] = max(self._height[above], self._height[node] + 1)
+                self._apply(
+                    self._priced(node, above, self._subtree[node], self._held[node], self._base_bits[node]),
+                    above,
+                )
+        self._rescale()
+
+    @property
+    def energy_mj(self) -> np.ndarray:
+        """By station, in a round. The base has mains power."""
+        return np.array([0.0, *self.energy[1:]])
+
+    @property
+    def score(self) -> float:
+        energy_mj = self.energy_mj
+        return float(
+            energy_mj.sum() + HOTTEST_WORTH * ((energy_mj + self._burden_mj) * self._weakness)[1:].max()
+        )
+
+    @property
+    def price(self) -> np.ndarray:
+        """By station: how much the objective rises with each millijoule spent there."""
+        self._rescale()
+        step_mj = 1.0
+        return (
+            np.array(
+                [self._cost(node, mj + step_mj) - self._cost(node, mj) for node, mj in enumerate(self.energy)]
+            )
+            / step_mj
+        )
+
+    def bits(self, node: int) -> tuple[int, float]:
+        """On the link above a node: the tuples that are still held, and all the bits."""
+        return self._held[node].bit_count(), self._bits(
+            self._subtree[node], self._held[node], self._base_bits[node]
+        )
+
+    def anneal(self, passes: int, random: Random) -> None:
+        nodes = list(range(1, self._mesh.size))
+        for step in range(passes):
+            progress = step / max(passes - 1, 1)
+            temperature_mj = FIRST_TEMPERATURE_MJ * (LAST_TEMPERATURE_MJ / FIRST_TEMPERATURE_MJ) ** progress
+            random.shuffle(nodes)
+            self.improve(nodes, 0.0, temperature_mj, random, SOFTNESS * (3 - 2 * progress))
+
+    def improve(
+        self,
+        nodes: Iterable[int],
+        least_gain_mj: float,
+        temperature_mj: float = 0,
+        random: Random | None = None,
+        softness: float = SOFTNESS,
+    ) -> None:
+        for count, node in enumerate(nodes):
+            if count % 50 == 0:
+                self._rescale(softness)
+            if self.parent[node] == NO_PARENT or node in self._shunned:
+                continue
+            moves = [(-least_gain_mj, self.parent[node], []), *self._moves(node)]
+            if random:
+                moves = [
+                    (rise + temperature_mj * math.log(random.expovariate(1)), *rest) for rise, *rest in moves
+                ]  # type: ignore[misc]
+            _, new_parent, changes = min(moves, key=lambda move: move[0])
+            if changes:
+                self._move(node, new_parent, changes)
+
+    def hottest_first(self) -> list[int]:
+        """All nodes, by how much a move could matter: the load that they put on a strained part of the tree."""
+        price, weight = self.price, np.zeros(self._mesh.size)
+        for node in np.argsort(depths(np.array(self.parent)), kind="stable").tolist():
+            if (above := self.parent[node]) != NO_PARENT:
+                weight[node] = weight[above] + price[node]
+        return np.argsort(-weight * np.array(self._send), kind="stable").tolist()
+
+    def _moves(self, node: int) -> list[tuple[float, int, list[_Change]]]:
+        """For each other parent that it could have: the rise in the objective, and what would change."""
+        parent, partners, moved, moved_bits = (
+            self.parent,
+            self._load.partners,
+            self._subtree[node],
+            self._base_bits[node],
+        )
+        held = members(self._held[node])
+        awaiting = 0
+        for source in held:
+            awaiting |= partners[source]
+        awaiting &= ~moved
+        old_route = route(parent, node)
+        level = {above: at for at, above in enumerate(old_route)}
+        # Taking the subtree away changes its old route, up to wherever the new one joins that.
+        removals: list[_Change] = []
+        rises, heard_less = [0.0, 0.0], [0.0, self._hear[node]]
+        moves = []
+        for other in self._mesh.usable(USABLE_ETX)[node]:
+            if other == parent[node] or other in self._shunned or moved >> other & 1:
+                continue
+            branch = [other]
+            while branch[-1] not in level and branch[-1] != NO_PARENT:
+                branch.append(parent[branch[-1]])
+            meeting = branch.pop()
+            if meeting == NO_PARENT:
+                continue
+            depth = len(branch) + len(old_route) - level[meeting]
+            if depth + self._height[node] > self._deepest and depth >= len(old_route):
+                continue
+            while len(rises) <= level[meeting]:
+                at = old_route[len(rises) - 1]
+                left = self._subtree[at] ^ moved
+                change = self._priced(
+                    at, parent[at], left, (self._held[at] | awaiting) & left, self._base_bits[at] - moved_bits
+                )
+                removals.append(change)
+                rises.append(rises[-1] + self._rise(at, change[4] - self._send[at] - heard_less[-1]))
+                heard_less.append(self._hear[at] - change[5])
+            changes = [self._priced(node, other, moved, self._held[node], moved_bits)]
+            rise, heard_more = self._rise(node, changes[0][4] - self._send[node]), changes[0][5]
+            for at in branch:
+                subtree, still_held = self._subtree[at] | moved, self._held[at] | self._held[node]
+                if awaiting & subtree:
+                    outside = ~subtree
+                    for source in (*held, *members(self._held[at] & awaiting)):
+                        if not partners[source] & outside:
+                            still_held ^= 1 << source
+                changes.append(
+                    change := self._priced(
+                        at, parent[at], subtree, still_held, self._base_bits[at] + moved_bits
+                    )
+                )
+                rise += self._rise(at, change[4] - self._send[at] + heard_more)
+                heard_more = change[5] - self._hear[at]
+            rise += rises[level[meeting]] + self._rise(meeting, heard_more - heard_less[level[meeting]])
+            moves.append(
+                (
+                    rise + IDLE_ROUTE_MJ * (depth + 1 - len(old_route)),
+                    other,
+                    changes + removals[: level[meeting] - 1],
+                )
+            )
+        return moves
+
+    def _move(self, node: int, new_parent: int, changes: list[_Change]) -> None:
+        old_parent = self.parent[node]
+        self.energy[old_parent] -= self._hear[node]
+        self._hear[node], self.parent[node] = 0.0, new_parent
+        self._children[old_parent].remove(node)
+        self._children[new_parent].append(node)
+        for change in changes:
+            self._apply(change, self.parent[change[0]])
+        for above in (*route(self.parent, old_parent), *route(self.parent, new_parent)):
+            self._height[above] = max((self._height[child] + 1 for child in self._children[above]), default=0)
+
+    def _apply(self, change: _Change, above: int) -> None:
+        (
+            node,
+            self._subtree[change[0]],
+            self._held[change[0]],
+            self._base_bits[change[0]],
+            send_mj,
+            hear_mj,
+        ) = change
+        self.energy[node] += send_mj - self._send[node]
+        self.energy[above] += hear_mj - self._hear[node]
+        self._send[node], self._hear[node] = send_mj, hear_mj
+
+    def _bits(self, subtree: int, held: int, base_bits: float) -> float:
+        load = self._load
+        if held:
+            base_bits += load.tuple_bits * (
+                IDLE_WEIGHT * held.bit_count() + (1 - IDLE_WEIGHT) * (held & load.holding).bit_count()
+            )
+        for group, group_bits in load.groups:
+            if subtree & group:
+                base_bits += group_bits
+        return base_bits
+
+    def _priced(self, node: int, above: int, subtree: int, held: int, base_bits: float) -> _Change:
+        if not subtree & self._maybe:
+            return node, subtree, held, base_bits, 0.0, 0.0
+        speaks = 1.0 if subtree & self._sure else IDLE_WEIGHT
+        bits = self._bits(subtree, held, base_bits) + speaks * WAVE_BITS
+        frames = bits / self._frame_bits + 0.4
+        frames = frames if frames > 1 else speaks
+        send_frame, send_bit, hear_frame, hear_bit = self._links.get((node, above)) or self._link(node, above)
+        return (
+            node,
+            subtree,
+            held,
+            base_bits,
+            frames * send_frame + bits * send_bit,
+            frames * hear_frame + bits * hear_bit,
+        )
+
+    def _link(self, node: int, above: int) -> LinkCost:
+        forward, back = float(self._mesh.quality[node, above]), float(self._mesh.quality[above, node])
+        self._links[node, above] = cost = link_cost(self._mesh.deployment.settings.radio, forward, back)
+        return cost
+
+    def _rescale(self, softness: float = SOFTNESS) -> None:
+        """Heat is exp(strain), in a unit in which that of all the working nodes adds up to one."""
+        energy_mj = self.energy_mj
+        scale_mj = softness * max(energy_mj.max(), 1.0)
+        strain = (energy_mj + self._burden_mj) * self._weakness / scale_mj
+        is_working = energy_mj > 1e-6
+        is_working[list(self._shunned)] = False
+        level = np.logaddexp.reduce(strain[is_working]) if is_working.any() else strain.max()
+        self._worth_mj, self._slope = HOTTEST_WORTH * scale_mj, (self._weakness / scale_mj).tolist()
+        self._offset = (self._burden_mj * self._weakness / scale_mj - level).tolist()
+
+    def _cost(self, node: int, energy_mj: float) -> float:
+        """Past the hottest node, the soft maximum grows in a straight line."""
+        if node == BASE:
+            return 0.0
+        heat = self._offset[node] + self._slope[node] * energy_mj
+        return energy_mj + self._worth_mj * (math.exp(heat) if heat < 0 else 1 + heat)
+
+    def _rise(self, node: int, more_mj: float) -> float:
+        return self._cost(node, self.energy[node] + more_mj) - self._cost(node, self.energy[node])
