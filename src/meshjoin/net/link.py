@@ -55,6 +55,11 @@ class _Assembly:
     size_bytes: int = 0
 
 
+def part_of(payload: bytes) -> tuple[int, bool] | None:
+    """Its number in a longer packet, and whether it is the last. None if it is a whole packet."""
+    return (payload[0] & _NUMBER, bool(payload[0] & _LAST)) if payload[0] & _MORE else None
+
+
 class Link:
     def __init__(
         self, seal: Seal, mac: Mac, payload_bytes: int, memory: Memory, neighbours: Neighbours
