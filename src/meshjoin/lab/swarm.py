@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
+from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import Simulation, simulate
 from meshjoin.lab.aim import ROUND_MS, handovers, with_aimed_faults, with_fault_at_handover
 from meshjoin.lab.archive import Notes, pack, unpack
@@ -152,11 +153,19 @@ def _with_rehearsed_fault(scenario: Scenario, strategy: str, folder: Path, dice:
 
 
 def _summary(trial: Trial) -> str:
-    recipe = trial.recipe
-    links = "patchy links" if recipe.patchy else f"{recipe.radio.loss:.0%} loss"
-    bursts = f" in {recipe.radio.loss_burst_ms} ms bursts" if recipe.radio.loss_burst_ms else ""
-    return (
-        f"{recipe.nodes} nodes, {recipe.shape}, {recipe.weather}, {links}{bursts}, "
-        f"{recipe.queries} {recipe.workload} queries, "
-        f"{recipe.faults} random and {trial.aimed_faults} aimed faults, {trial.strategy}"
-    )
+    recipe, air = trial.recipe, trial.recipe.air
+    features = {
+        "patchy links" if recipe.patchy else f"{recipe.radio.loss:.0%} loss": True,
+        f"really {air.loss or 0:.0%}": air.loss is not None and not recipe.patchy,
+        f"{air.burst_ms} ms bursts": air.burst_ms,
+        f"{recipe.misleading_share:.0%} misleading links": recipe.misleading_share,
+        "a mast": recipe.mast,
+        f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
+        f"{recipe.queries} {recipe.workload} queries": True,
+        f"{recipe.faults} random and {trial.aimed_faults} aimed faults": True,
+        f"{recipe.mass_failures} mass failures": recipe.mass_failures,
+        f"{recipe.late_share:.0%} late joiners": recipe.late_share,
+        f"{recipe.base_disk_faults} faults of the base's disk": recipe.base_disk_faults,
+    }
+    drawn = [feature for feature, is_drawn in features.items() if is_drawn]
+    return ", ".join([f"{recipe.nodes} nodes", recipe.shape, recipe.weather, *drawn, trial.strategy])
