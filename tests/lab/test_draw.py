@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.lab.draw import FIXED_STRATEGIES, draw_trial
 from meshjoin.scenario.generate.build import build_scenario
-from meshjoin.scenario.generate.recipe import Shape, Weather
+from meshjoin.scenario.generate.recipe import Shape, Weather, Workload
 from meshjoin.scenario.topology import survey
 
 
@@ -34,6 +34,13 @@ def test_each_surprise_comes_in_some_trials_and_some_trials_have_none(full_size)
     ]
     assert all(80 < sum(column) < 300 for column in zip(*drawn, strict=True))
     assert sum(not any(row) for row in drawn) > 150
+
+
+@pytest.mark.parametrize("full_size", [False, True])
+def test_half_of_the_trials_ask_for_flags_and_totals_over_neighbours(full_size):
+    workloads = [draw_trial(seed, full_size).recipe.workload for seed in range(1000)]
+    assert 450 < workloads.count(Workload.NEIGHBOURS) < 550
+    assert set(workloads) == ({Workload.NEIGHBOURS, Workload.FLOOD} if full_size else set(Workload))
 
 
 def test_a_full_size_mesh_gets_time_to_form():

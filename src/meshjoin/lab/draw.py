@@ -2,7 +2,7 @@
 
 Every draw is within what the engine promises to handle, so any violation is a bug. In particular the
 load stays inside what the air can carry: a small mesh can ship all that it measures, and a full-size
-one gets only the operators' queries and rain that covers part of it.
+one gets only the operators' listings or a few flags and totals, and rain that covers part of it.
 
 On top of that come surprises, of which no node and no base is told: links and air that are not as the map
 and the data sheet say, failures of many nodes at once, late joiners, and the loss of the base's store.
@@ -21,6 +21,8 @@ LEAST_WARMUP_S = 240
 AUTO_SHARE = 0.7
 FIXED_STRATEGIES = ("ship-all", "filter-only", "path", "centroid", "region")
 NODES_PER_KM_OF_ROAD = 24  # enough for a road's relays to leave most nodes as sensors
+NEIGHBOURS_SHARE, EVERYDAY_SHARE = 0.5, 0.25  # of trials; the others have only listings of pairs
+FULL_SIZE_SHAPED_QUERIES = 5  # at most, since one of them may need every reading of a table
 SHORTEST_GALE_MS, LONGEST_GALE_MS = 120_000, 1_200_000
 SMALL_RAM_BYTES = 8_192
 SMALL_RAM_QUERIES = 5  # at most, so that admission has no cause to refuse one
@@ -42,10 +44,10 @@ def draw_trial(seed: int, full_size: bool = False) -> Trial:
     recipe = _with_rough_sensors(_with_radio(recipe, dice), dice)
     surprises = Random(f"surprises {seed}")
     if full_size:
-        recipe = _with_surprises(_full_size(recipe, dice), surprises, worst_loss=0.22)
+        recipe = _with_surprises(_with_shaped_queries(_full_size(recipe, dice)), surprises, worst_loss=0.22)
         return Trial(recipe, "auto", aimed_faults=dice.randint(4, 12))
     strategy = "auto" if dice.random() < AUTO_SHARE else dice.choice(FIXED_STRATEGIES)
-    recipe = _with_surprises(_small(recipe, dice), surprises, worst_loss=0.3)
+    recipe = _with_surprises(_with_shaped_queries(_small(recipe, dice)), surprises, worst_loss=0.3)
     return Trial(recipe, strategy, aimed_faults=dice.choice((0, 2, 3, 5, 8)))
 
 
@@ -111,6 +113,17 @@ def _full_size(recipe: Recipe, dice: Random) -> Recipe:
         queries=dice.choice((5, 15, 40)),
         faults=dice.randint(10, 40),
     )
+
+
+def _with_shaped_queries(recipe: Recipe) -> Recipe:
+    """Flags and totals over neighbours come most often, because they are what the mesh itself joins."""
+    luck, is_full_size = Random(f"workload {recipe.seed}").random(), recipe.nodes == FULL_SIZE_NODES
+    if luck < NEIGHBOURS_SHARE:
+        queries = min(recipe.queries, FULL_SIZE_SHAPED_QUERIES) if is_full_size else recipe.queries
+        return replace(recipe, workload=Workload.NEIGHBOURS, queries=queries)
+    if luck < NEIGHBOURS_SHARE + EVERYDAY_SHARE and not is_full_size:
+        return replace(recipe, workload=Workload.EVERYDAY)
+    return recipe
 
 
 def _with_surprises(recipe: Recipe, dice: Random, worst_loss: float) -> Recipe:
