@@ -56,7 +56,6 @@ class Radio:
     wake_ms: float = 1
     tx_mw: float = 67
     rx_mw: float = 24
-    loss_burst_ms: int = 0  # mean length of a link's bad spell; 0 means independent losses
 
     def airtime_us(self, payload_bytes: int) -> int:
         return (self.overhead_bytes + payload_bytes) * 8_000_000 // self.bitrate

@@ -7,7 +7,6 @@ owner drains.
 """
 
 from collections.abc import Callable
-from dataclasses import replace
 from random import Random
 from typing import Protocol
 
@@ -88,7 +87,6 @@ class Medium:
         self._tx_mj = [radio.awake_s(size) * radio.tx_mw for size in sizes]
         self._rx_mj = [radio.awake_s(size) * radio.rx_mw for size in sizes]
         self.timetable = Timetable(links, ack_us=self._airtime_us[0])
-        air = replace(air, burst_ms=air.burst_ms or radio.loss_burst_ms)
         self._delivers = loss_in(air, rng).delivers
 
     def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:

@@ -10,6 +10,7 @@ from meshjoin.lab.bench.exhibits import Chart, Exhibit, Panel, Table
 from meshjoin.lab.bench.suite import Options
 from meshjoin.lab.bench.weather import sized
 from meshjoin.scenario.generate.recipe import Recipe
+from meshjoin.scenario.model import Air
 
 STORM = Recipe(duration_s=2700)
 STRATEGIES = ("auto", "filter-only")
@@ -22,7 +23,7 @@ class Setting(NamedTuple):
 
 SETTINGS = {
     "loss on each link": Setting((0.0, 0.15, 0.25, 0.35), lambda loss: {"radio": Radio(loss=loss)}),
-    "mean bad spell, ms": Setting((0, 200, 1000), lambda ms: {"radio": Radio(loss_burst_ms=ms)}),
+    "mean bad spell, ms": Setting((0, 200, 1000), lambda ms: {"air": Air(burst_ms=ms)}),
     "idle power, mW": Setting((0.03, 0.33, 1.0), lambda mw: {"hardware": Hardware(idle_mw=mw)}),
     "deadline, s": Setting((20, 30, 60, 120), lambda seconds: {"deadline_s": seconds}),
 }
