@@ -8,17 +8,18 @@ first fetches just the end. If the checksum then fails, it fetches everything.
 import struct
 import zlib
 
+from meshjoin.net.link import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.transport import Transport
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS, MOST_CHUNKS_FETCHED
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import Chunk, Fetch, Version
-from meshjoin.wire.sets import members
 
 NO_PLAN = Version(0, 0, 0)
 LARGEST_PLAN_BYTES = 32_768
 FETCH_GAP_TRIES = 10  # of silence, before asking again
 MOST_IDLE_FETCHES = 6  # then the node waits for another advertisement
+SERVED_AT_ONCE = 3
 _HEADER = struct.Struct(">IHI")
 
 
@@ -43,7 +44,7 @@ class Dissemination:
         self.newest = self.held
         """The one that is being fetched, if it is not that."""
         self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
-        self._server, self._idle_fetches = 0, 0
+        self._server = self._idle_fetches = self._served = 0
 
     def read(self) -> bytes:
         return self._flash.read(_HEADER.size, self.held.size_bytes)
@@ -72,10 +73,7 @@ class Dissemination:
             )
             self._assumed = (1 << kept) - 1
             self._lacking = (1 << -(-version.size_bytes // self._chunk_bytes)) - 1 ^ self._assumed
-        neighbours = self._transport.neighbours
-        if self._idle_fetches > 1 or neighbours.entry(src).etx < neighbours.entry(self._server).etx - 0.5:
-            self._server, self._idle_fetches = src, 0
-            self.wake_at_ms = min(self.wake_at_ms, now_ms + self._pause_ms() // 2)
+        self._consider(now_ms, src)
         return False
 
     def on_timer(self, now_ms: int) -> None:
@@ -92,7 +90,7 @@ class Dissemination:
         self._requested |= (fetch.chunks << fetch.first) % (1 << chunks)
         self.serve(now_ms)
 
-    def on_chunk(self, now_ms: int, chunk: Chunk) -> bool:
+    def on_chunk(self, now_ms: int, src: int, chunk: Chunk) -> bool:
         """Returns whether this node now has something new to advertise."""
         if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS):
             return False
@@ -105,7 +103,9 @@ class Dissemination:
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
         self._lacking ^= bit
-        self._idle_fetches, self.wake_at_ms = 0, now_ms + self._pause_ms()
+        self._consider(now_ms, src)
+        if self._transport.neighbours.entry(src).etx < 2 * GOOD_ETX or src == self._server:
+            self._idle_fetches, self.wake_at_ms = 0, now_ms + self._pause_ms()
         if self._lacking:
             return False
         if self._is_intact(self.newest):
@@ -115,9 +115,11 @@ class Dissemination:
         return False
 
     def serve(self, now_ms: int) -> None:
-        """Called whenever the radio has finished a broadcast. Two at a time keep it busy."""
+        """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved."""
         if self._requested and self.held == self.newest and not self._transport.is_busy(BROADCAST):
-            for number in members(self._requested)[:2]:
+            for _ in range(min(SERVED_AT_ONCE, self._requested.bit_count())):
+                ahead = self._requested >> self._served << self._served or self._requested
+                self._served = number = (ahead & -ahead).bit_length() - 1
                 self._requested ^= 1 << number
                 offset = number * self._chunk_bytes
                 data = self._flash.read(
@@ -125,8 +127,17 @@ class Dissemination:
                 )
                 self._transport.broadcast(now_ms, Chunk(self.held.stamp_s, number, data))
 
+    def _consider(self, now_ms: int, holder: int) -> None:
+        """A neighbour that has the plan becomes the server if its link is better, or the present one is silent."""
+        neighbours = self._transport.neighbours
+        if self._idle_fetches > 1 or neighbours.entry(holder).etx < neighbours.entry(self._server).etx - 0.5:
+            self._server, self._idle_fetches = holder, 0
+            self.wake_at_ms = now_ms + self._pause_ms()
+
     def _pause_ms(self) -> int:
-        gap_ms = FETCH_GAP_TRIES * self._transport.timing.try_ms
+        """Much longer on a poor link, so that a better one has time to turn up."""
+        etx = self._transport.neighbours.entry(self._server).etx
+        gap_ms = int(FETCH_GAP_TRIES * self._transport.timing.try_ms * max(etx / GOOD_ETX, 1) ** 2 / 2)
         return gap_ms + self._transport.random.randrange(gap_ms)
 
     def _is_intact(self, version: Version) -> bool:

@@ -149,7 +149,7 @@ class Node:
                 if message.packed and message.packed.checksum != self._version.checksum:
                     self._compare_plans(now_ms, src)
             case m.Chunk():
-                if self._plans.on_chunk(now_ms, message):
+                if self._plans.on_chunk(now_ms, src, message):
                     self._discovery.advertise(now_ms)
                 self._follow_plan(now_ms)
             case m.Survey():
