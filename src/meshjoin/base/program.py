@@ -50,6 +50,7 @@ COLLECTING_SHARE = (
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
+FAILURE_MJ = 5.0  # that it takes to give a neighbour up
 ORDER_MJ = 3.0  # that a dispatch costs each node on its way, for the accounts
 
 
@@ -203,6 +204,8 @@ class Base:
                 controller.statistics.note_status(
                     now_ms, station, values if values and len(values) <= self._deployment.width else None
                 )
+            case m.Alive():
+                controller.statistics.note_calm(now_ms, station)
             case m.Hello():
                 self.topology.add_hello(station, fact)
             case m.Unplaced():
@@ -215,6 +218,7 @@ class Base:
             case m.Broken(neighbour=node, probed=probed) if node in index_of:
                 self.monitor.broken(now_ms, station, index_of[node], probed)
                 controller.reconciler.note_lost(self._downlink.broken(station, index_of[node]))
+                self.batteries.charge(now_ms, (np.arange(len(self._due)) == station) * FAILURE_MJ * (1 + probed))
                 controller.reconciler.note_broken(station, index_of[node])
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
             self._downlink.answered(now_ms, station)
@@ -224,7 +228,10 @@ class Base:
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
         controller = self.controller
-        if controller.take_up_plan(now_ms, self._end_ms) and controller.edition:
+        if controller.plan is None:
+            controller.replan(now_ms, self._end_ms, self._mesh_state(), Effort.KEEP)
+        is_on_air = now_ms >= self._timing.surveyed_ms and not self._radio.is_soliciting
+        if is_on_air and controller.take_up_plan(now_ms, self._end_ms, self._is_collecting) and controller.edition:
             self._radio.publish(now_ms, controller.edition.plan, controller.log)
         self._call_roll(now_ms)
         if now_ms // controller.round_ms * controller.round_ms > self._end_ms:
@@ -244,11 +251,9 @@ class Base:
             and now_ms - self._end_ms > LATE_SHARE * self._time_left_ms
             and self._listening_ms <= self._end_ms
         ):
-            controller.hurry(now_ms)
-        if not self._is_collecting and not is_fetching:
+            controller.note_late(now_ms, self._end_ms)
+        if not self._is_collecting and not (is_fetching and 3 * (now_ms - self._end_ms) < 2 * controller.round_ms):
             self._use_spare_time(now_ms)
-        elif controller.plan is None:
-            controller.replan(now_ms, self._end_ms, self._mesh_state(), Effort.KEEP)
         return self._is_collecting or bool(urgent or self._downlink.awaited)
 
     @property
@@ -322,7 +327,7 @@ class Base:
 
     def _use_spare_time(self, now_ms: int) -> None:
         controller, until_end_ms = self.controller, next_multiple(now_ms, self.controller.round_ms) - now_ms
-        is_pressing = controller.plan is None or (controller.is_out_of_date and until_end_ms > 45_000)
+        is_pressing = controller.reconciler.parent is None or (controller.is_out_of_date and until_end_ms > 45_000)
         if self._is_replan_due or is_pressing:
             controller.replan(
                 now_ms,
@@ -387,6 +392,7 @@ class Base:
             self._radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
 
     def _mesh_state(self) -> MeshState:
+        is_surveyed = len(self.topology.hellos) > 1 and not self._roll_call.is_pending
         return MeshState(
-            self.topology.mesh.quality, self.monitor.detector.state == ALIVE, self.batteries.spent_mj
+            self.topology.mesh.quality if is_surveyed else None, self.monitor.detector.state == ALIVE, self.batteries.spent_mj
         )

@@ -29,6 +29,7 @@ class _Child:
     context: Batch | None = None  # its batch of that round
     context_bytes: int = 0
     checksum: int = 0
+    later: tuple[int, int] | None = None  # an enrolment that has overtaken a lost wave
     relays: bool = True  # for others than itself, as far as is known
 
 
@@ -49,7 +50,9 @@ class Children:
         if end_ms is None:
             self._remove(node)
         elif child := self._entry(now_ms, node):
-            if end_ms > child.heard_end_ms:
+            if child.end_ms <= now_ms < end_ms and child.nack_at_ms != NEVER:
+                child.later = end_ms, due_ms
+            elif end_ms > child.heard_end_ms:
                 self._expect(child, end_ms, due_ms)
         self._rearm()
 
@@ -80,6 +83,7 @@ class Children:
             if layout and is_readable
             else None
         )
+        later, child.later = child.later, None
         child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
         child.heard_end_ms, child.checksum, child.end_ms, child.nack_at_ms = end_ms, checksum, NEVER, NEVER
         child.relays = (
@@ -90,6 +94,8 @@ class Children:
             self._keep(child, batch)
         else:
             self._keep(child, None)
+        if later:
+            self._expect(child, *later)
         self._rearm()
         return batch or wave.packed
 
@@ -137,6 +143,7 @@ class Children:
         return children.get(node)
 
     def _expect(self, child: _Child, end_ms: int, due_ms: int) -> None:
+        child.later = None
         child.end_ms, child.due_ms, child.nack_at_ms, child.nacks = end_ms, due_ms, end_ms + due_ms, 0
 
     def _keep(self, child: _Child, batch: Batch | None) -> None:

@@ -17,9 +17,10 @@ from meshjoin.wire.messages import Chunk, Fetch, Version
 
 NO_PLAN = Version(0, 0, 0)
 LARGEST_PLAN_BYTES = 32_768
-FETCH_GAP_TRIES = 10  # of silence, before asking again
+FETCH_GAP_TRIES = 24  # of silence, before asking again
 MOST_IDLE_FETCHES = 6  # then the node waits for another advertisement
 SERVED_AT_ONCE = 3
+CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
 _HEADER = struct.Struct(">IHI")
 
 
@@ -45,6 +46,15 @@ class Dissemination:
         """The one that is being fetched, if it is not that."""
         self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
         self._server = self._idle_fetches = self._served = 0
+
+    @property
+    def advertised(self) -> Version:
+        return self.newest if self._is_passing_on else self.held
+
+    @property
+    def _is_passing_on(self) -> bool:
+        chunks = -(-self.newest.size_bytes // self._chunk_bytes)
+        return not self._assumed and chunks - self._lacking.bit_count() >= CHUNKS_AHEAD
 
     def read(self) -> bytes:
         return self._flash.read(_HEADER.size, self.held.size_bytes)
@@ -95,19 +105,21 @@ class Dissemination:
         if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS):
             return False
         bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
-        self._requested &= ~bit  # whoever wanted it has probably heard it too
+        if not self._lacking & bit:
+            self._requested &= ~bit  # whoever wanted it has probably heard it too
         if not self._lacking & bit or offset + len(chunk.data) > self.newest.size_bytes:
             return False
         if not self._assumed and offset < self.held.size_bytes:
             self.held = NO_PLAN
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
-        self._lacking ^= bit
+        was_passing_on, self._lacking = self._is_passing_on, self._lacking ^ bit
         self._consider(now_ms, src)
         if self._transport.neighbours.entry(src).etx < 2 * GOOD_ETX or src == self._server:
             self._idle_fetches, self.wake_at_ms = 0, now_ms + self._pause_ms()
+        self.serve(now_ms)
         if self._lacking:
-            return False
+            return self._is_passing_on and not was_passing_on
         if self._is_intact(self.newest):
             self._commit()
             return True
@@ -116,21 +128,23 @@ class Dissemination:
 
     def serve(self, now_ms: int) -> None:
         """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved."""
-        if self._requested and self.held == self.newest and not self._transport.is_busy(BROADCAST):
-            for _ in range(min(SERVED_AT_ONCE, self._requested.bit_count())):
-                ahead = self._requested >> self._served << self._served or self._requested
-                self._served = number = (ahead & -ahead).bit_length() - 1
-                self._requested ^= 1 << number
-                offset = number * self._chunk_bytes
-                data = self._flash.read(
-                    _HEADER.size + offset, min(self._chunk_bytes, self.held.size_bytes - offset)
-                )
-                self._transport.broadcast(now_ms, Chunk(self.held.stamp_s, number, data))
+        if not self._requested or self._transport.is_busy(BROADCAST):
+            return
+        for _ in range(SERVED_AT_ONCE):
+            if not (ready := self._requested & ~self._lacking & ~self._assumed):
+                return
+            ahead = ready >> self._served << self._served or ready
+            self._served = number = (ahead & -ahead).bit_length() - 1
+            self._requested ^= 1 << number
+            offset = number * self._chunk_bytes
+            data = self._flash.read(_HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset))
+            self._transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data))
 
     def _consider(self, now_ms: int, holder: int) -> None:
         """A neighbour that has the plan becomes the server if its link is better, or the present one is silent."""
         neighbours = self._transport.neighbours
-        if self._idle_fetches > 1 or neighbours.entry(holder).etx < neighbours.entry(self._server).etx - 0.5:
+        etx = neighbours.entry(self._server).etx
+        if self._idle_fetches > 1 or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5):
             self._server, self._idle_fetches = holder, 0
             self.wake_at_ms = now_ms + self._pause_ms()
 

@@ -17,13 +17,13 @@ from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNT_BITS, Seal
 
 MAX_FRAMES = 48
-TRIES = 8
-"""On a good link. At 15% loss each way they all fail once in 30,000 frames, and take 1.4 s."""
-PROBE_TRIES = 15
-"""When a verdict rests on the failure: once in 200 million frames, and 6 s."""
+TRIES = 7
+"""On a good link. At 15% loss each way they all fail once in 8,000 frames, and take 1.3 s."""
+PROBE_TRIES = 11
+"""When a verdict rests on the failure: once in a million frames, and 5 s."""
 GOOD_ETX = 1.5  # a poorer link gets more tries, in proportion
 FRAMES_IN_FLIGHT = 8
-FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 6, 600  # between tries, doubling
+FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 

@@ -15,7 +15,7 @@ from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
-from meshjoin.node.collection import POOR_ETX, Collection
+from meshjoin.node.collection import NOTES_WAIT_MS, POOR_ETX, Collection
 from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
 from meshjoin.node.replies import Replies
@@ -47,7 +47,7 @@ class Node:
             station.node, settings, key, self.outbox, self.memory, Random(seed)
         )
         self._plans = Dissemination(transport, flash, settings.hardware.flash_bytes)
-        self._discovery = Discovery(transport, lambda: self._plans.held, now_ms)
+        self._discovery = Discovery(transport, lambda: self._plans.advertised, now_ms)
         self._detours = Detours(transport, self._discovery)
         self._replies = Replies(transport, self._detours)
         table = settings.tables.get(station.kind)
@@ -117,16 +117,15 @@ class Node:
             self._plead(now_ms)
         if self._answer_at_ms <= now_ms:
             self._answer_at_ms, wants_hello = NEVER, self._discovery.flood.hellos_over_s
-            self._detours.post(now_ms, [self._discovery.hello() if wants_hello else m.Alive(self._node)])
-            if self._source and self._source.needs_followers:  # which a base that has restarted does not know
-                self.collection.note(now_ms, [self._source.status(now_ms)])
+            self._detours.post(now_ms, [self._discovery.hello() if wants_hello else self._health(now_ms)])
         if self._alert_at_ms <= now_ms:
             self._alert_at_ms = NEVER
             if self._alert_copies < ENOUGH_COPIES:
                 self._transport.broadcast(now_ms, self._alert)
         if self._health_at_ms <= now_ms:
             self._health_at_ms = now_ms + HEALTH_MS
-            self.collection.note(now_ms, [self._health(now_ms)])
+            if not (self._source and self._source.next_end_ms(now_ms) < now_ms + NOTES_WAIT_MS):
+                self.collection.note(now_ms, [self._health(now_ms)])
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
         for part in (self._transport, self._discovery, self._plans, self._replies, self._detours):
@@ -281,7 +280,7 @@ class Node:
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
 
     def _health(self, now_ms: int) -> m.Fact:
-        return self._source.status(now_ms) if self._source else m.Alive(self._node)
+        return (self._source and self._source.status(now_ms)) or m.Alive(self._node)
 
     def _tell_of_battery(self, now_ms: int, battery_mj: float) -> None:
         """And of a link to the parent that has become poor. Both are looked at as a round ends."""

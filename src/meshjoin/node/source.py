@@ -42,14 +42,10 @@ class Source:
             0  # followers: that this node has woken, and that the base knows it needs
         )
 
-    @property
-    def needs_followers(self) -> bool:
-        return bool(self._needed)
-
     def follow(self, plan: Fragments | None) -> None:
         self._plan = plan if plan and self._node in plan.number_of else None
         self._number = plan.number_of.get(self._node, 0) if plan else 0
-        self._woken = 0
+        self._woken = self._needed = 0
 
     def next_end_ms(self, after_ms: int) -> int:
         """Of the next round in which it speaks."""
@@ -108,12 +104,14 @@ class Source:
                 return batch, notes
         return None, notes + self.answer(now_ms, Request(start_ms, end_ms, band.NOTHING))
 
-    def status(self, now_ms: int) -> Status:
-        """With its latest reading, unless it has taken none for several periods."""
+    def status(self, now_ms: int) -> Status | None:
+        """If there is more to say than that it is alive: it needs followers, or has taken no reading for a while."""
         stretches = self.log.read(now_ms - 6 * self._period_ms, now_ms, now_ms)
         readings = [values for stretch in stretches for _, values in stretch.readings]
         if readings and self._plan:
             self._needed = self._plan.followers(self._number, readings[-1])
+        if readings and not self._needed:
+            return None
         return Status(self._node, readings[-1] if readings else None)
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:

@@ -17,12 +17,13 @@ from random import Random
 
 import numpy as np
 
+from meshjoin.deployment import BASE
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.compiler import Compiled, compile_plan
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
-from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.mesh import Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import BlockKey, Placement, peaks, place
 from meshjoin.planner.strategy import Strategy
@@ -32,8 +33,10 @@ from meshjoin.query.logical import Query
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.plan import Mode
 
-HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out, and a change must repay its order
-ORDER_WORTH_MJ = 8.0  # gain in a round that repays one order, through the base's neighbours
+HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
+LEAST_GAIN_MJ = 3.0  # in a round, for a move to be worth its part of a dispatch
+REPAID_ROUNDS = 8  # within which the moves together must repay that dispatch, as weather does not last
+DISPATCH_MJ = 2.6  # that it costs each node on its way
 MOVES_WEIGHED = 120  # in a round
 ANNEALING_PASSES = 24
 WAVE_SHARE = 0.3  # of the time to the deadline, that the deepest path may take
@@ -155,5 +158,16 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
         ranked = tree.hottest_first()
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
-        tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], ORDER_WORTH_MJ)
+        mended, price = list(tree.parent), tree.price
+        gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], LEAST_GAIN_MJ)
+        moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
+        if moved and gain_mj * REPAID_ROUNDS < _dispatch_mj(mesh, price, moved):
+            return tree_of(mended)
     return tree
+
+
+def _dispatch_mj(mesh: Mesh, price: np.ndarray, targets: list[int]) -> float:
+    """What it would add to the objective to send these nodes an order each. Wear outlasts the price of the moment."""
+    price = np.maximum(price, np.isin(np.arange(mesh.size), mesh.usable(USABLE_ETX)[BASE]) * np.sort(price)[-8:].mean() / 2)
+    parent = mesh.tree(BASE, mesh.priced(price))[1]
+    return DISPATCH_MJ * float(price[list({hop for target in targets for hop in route(parent, target)[:-1]})].sum())

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 
 from meshjoin.deployment import Settings
 from meshjoin.query.logical import Query
@@ -14,27 +15,36 @@ USUAL_SHARE, HURRIED_SHARE = 0.5, 0.9
 
 def time_left_ms(settings: Settings, queries: Sequence[Query], round_ms: int) -> int:
     """From the end of a round to the earliest deadline of a window that it closes."""
-    waits = [0]
-    for query in queries:
-        step_ms = math.gcd(round_ms, query.advance_ms)
-        waits.append(round_ms - (query.size_ms % step_ms or step_ms))
-    return settings.deadline_ms - max(waits)
+    return settings.deadline_ms - _longest_wait_ms(_windows(queries), round_ms)
 
 
 def round_ms(settings: Settings, queries: Sequence[Query], is_hurried: bool = False) -> int:
     """The longest that leaves enough time. In a hurry, no less than a quarter of the deadline."""
-    deadline_ms = settings.deadline_ms
-    if not queries:
-        return max(deadline_ms // 2000, 1) * 1000
     fastest_ms = min(table.period_ms for table in settings.tables.values())
+    return _round_ms(settings.deadline_ms, fastest_ms, _windows(queries), is_hurried)
+
+
+@lru_cache(maxsize=64)
+def _round_ms(deadline_ms: int, fastest_ms: int, windows: tuple[tuple[int, int], ...], is_hurried: bool) -> int:
+    if not windows:
+        return max(deadline_ms // 2000, 1) * 1000
     longest_ms = max(min(LONGEST_ROUND_MS, MOST_READINGS * fastest_ms), deadline_ms // 2)
     needed_ms = (HURRIED_SHARE if is_hurried else USUAL_SHARE) * deadline_ms
     shortest_ms = max(deadline_ms // 4000, 1) * 1000
     fitting = [
         length_ms
         for length_ms in range(longest_ms // 1000 * 1000, shortest_ms, -1000)
-        if time_left_ms(settings, queries, length_ms) >= needed_ms
+        if deadline_ms - _longest_wait_ms(windows, length_ms) >= needed_ms
     ]
     # Only a window that a round holds whole can be joined in the mesh, which is worth a slightly shorter round.
     near = [length_ms for length_ms in fitting if 4 * length_ms >= 3 * fitting[0]]
-    return max(near, key=lambda ms: sum(ms % query.size_ms == 0 for query in queries), default=shortest_ms)
+    return max(near, key=lambda ms: sum(ms % size_ms == 0 for size_ms, _ in windows), default=shortest_ms)
+
+
+def _windows(queries: Sequence[Query]) -> tuple[tuple[int, int], ...]:
+    return tuple((query.size_ms, query.advance_ms) for query in queries)
+
+
+def _longest_wait_ms(windows: tuple[tuple[int, int], ...], round_ms: int) -> int:
+    steps = ((size_ms, math.gcd(round_ms, advance_ms)) for size_ms, advance_ms in set(windows))
+    return max((round_ms - (size_ms % step_ms or step_ms) for size_ms, step_ms in steps), default=0)

@@ -118,7 +118,9 @@ class Tree:
         temperature_mj: float = 0,
         random: Random | None = None,
         softness: float = SOFTNESS,
-    ) -> None:
+    ) -> float:
+        """Returns how much the objective has fallen."""
+        gain_mj = 0.0
         for count, node in enumerate(nodes):
             if count % 50 == 0:
                 self._rescale(softness)
@@ -129,9 +131,11 @@ class Tree:
                 moves = [
                     (rise + temperature_mj * math.log(random.expovariate(1)), *rest) for rise, *rest in moves
                 ]  # type: ignore[misc]
-            _, new_parent, changes = min(moves, key=lambda move: move[0])
+            rise_mj, new_parent, changes = min(moves, key=lambda move: move[0])
             if changes:
                 self._move(node, new_parent, changes)
+                gain_mj -= rise_mj
+        return gain_mj
 
     def hottest_first(self) -> list[int]:
         """All nodes, by how much a move could matter: the load that they put on a strained part of the tree."""

@@ -4,6 +4,8 @@ The first bit of a message is always zero, which leaves the link layer a way to 
 packet. The second is set for a wave, by far the commonest message. The others have four more for their kind.
 """
 
+from functools import lru_cache
+
 from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire import messages as m
 from meshjoin.wire.band import read_band, write_band
@@ -34,6 +36,7 @@ _KINDS = (
     m.Chunk, m.Dispatch, m.Reply,
 )  # fmt: skip
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
+_TIMELESS = {_NUMBERS[kind] for kind in (m.Survey, m.Beacon, m.Chunk, m.Nack)}
 
 
 def encode(message: m.Message, now_ms: int) -> bytes:
@@ -93,6 +96,16 @@ _BEACON_ORDERS = (6, 12, 0, 12, 10)
 
 def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
     """Raises Malformed."""
+    return _decode_broadcast(data) if data[0] >> 2 in _TIMELESS else _decode(data, now_ms, shape)
+
+
+@lru_cache(maxsize=256)
+def _decode_broadcast(data: bytes) -> m.Message:
+    """Remembered, because in a simulation every neighbour decodes the same bytes."""
+    return _decode(data, 0, Shape(1, 1))
+
+
+def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
     source = BitReader.of(data)
     if source.take(2):
         return _read_wave(source, now_ms, shape)

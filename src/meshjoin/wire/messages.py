@@ -82,6 +82,8 @@ class Battery(NamedTuple):
 
 
 class Alive(NamedTuple):
+    """It is running, and so is its sensor, if it has one. It needs no follower."""
+
     node: int
 
 

@@ -21,6 +21,8 @@ from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
 HURRY_MS = 600_000
+LATE_ROUNDS_APART = 2
+SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node
 OBSERVED_ROUNDS = 2  # in which nearly every lead has spoken, before the paths are laid for what they showed
 NEARLY_ALL = 0.9
 EDITIONS_KEPT = 8
@@ -54,7 +56,8 @@ class Controller:
         self._settings = workload.deployment.settings
         self.is_planning = False
         self._planned_for: list[int] | None = None
-        self._hurried_until_ms = 0
+        self._hurried_until_ms, self._late_end_ms = 0, -HURRY_MS
+        self._ready: Plan | None = None
         self._observed_rounds = 0
         self._is_laid = self.reconciler.parent is not None
 
@@ -81,9 +84,11 @@ class Controller:
         """Whether the queries have changed since the latest snapshot."""
         return self._planned_for != [entry.record.id for entry in self._catalog.owing]
 
-    def hurry(self, now_ms: int) -> None:
-        """A round has come near its deadline, so the next ones are to be shorter."""
-        self._hurried_until_ms = now_ms + HURRY_MS
+    def note_late(self, now_ms: int, end_ms: int) -> None:
+        """This round has come near its deadline. If that keeps happening, the next ones are to be shorter."""
+        if 0 < end_ms - self._late_end_ms <= LATE_ROUNDS_APART * self.round_ms:
+            self._hurried_until_ms = now_ms + HURRY_MS
+        self._late_end_ms = end_ms
 
     def end_round(self, end_ms: int, is_alive: np.ndarray) -> None:
         """Decides who should be awake, from what the leads have lately measured."""
@@ -133,10 +138,12 @@ class Controller:
             )
         )
 
-    def take_up_plan(self, now_ms: int, end_ms: int) -> bool:
+    def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> bool:
         """If one is ready. Returns whether the nodes have a new edition of the query plan to fetch."""
-        if not self.is_planning or (plan := self._runner.poll(now_ms)) is None:
+        self._ready = plan = self._ready or (self._runner.poll(now_ms) if self.is_planning else None)
+        if plan is None or (self.plan and plan.compiled.log != self.log and not self._can_spread(now_ms, end_ms, plan, is_collecting)):
             return False
+        self._ready = None
         self.is_planning, parents, before = False, self.reconciler.parent, self.edition
         self.plan, (self.log, serves) = plan, plan.compiled
         self.reconciler.follow(plan, end_ms, self.statistics.spoke_ms >= end_ms)
@@ -153,6 +160,12 @@ class Controller:
                 self._store.put_state("query plan", self.log)
                 self._store.put_state("parents", self.reconciler.parent)
         return is_new
+
+    def _can_spread(self, now_ms: int, end_ms: int, plan: Plan, is_collecting: bool) -> bool:
+        """Batches of two editions cannot be merged, so all nodes should change over between the same two rounds."""
+        round_ms = min(self.round_ms, plan.round_ms)
+        skips_a_round = now_ms - end_ms > round_ms and self.round_ms <= 2 * round_ms
+        return not is_collecting and not skips_a_round and now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms
 
     def close(self) -> None:
         self._runner.close()

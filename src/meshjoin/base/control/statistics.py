@@ -65,6 +65,11 @@ class Statistics:
             self.latest[station], self.reading_ms[station] = (values,), now_ms
             self._values[station, : len(values)] = values
 
+    def note_calm(self, now_ms: int, station: int) -> None:
+        """Its sensor is working, and measures nothing that needs a follower."""
+        self.latest.pop(station, None)
+        self.reading_ms[station] = now_ms
+
     def end_round(self) -> None:
         self._shipped_bits += (self._round_bits - self._shipped_bits) / np.where(
             self._round_bits > self._shipped_bits, 1.5, MEMORY_ROUNDS
