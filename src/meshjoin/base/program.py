@@ -13,16 +13,19 @@ import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.needs import Need, Needs, Rechecks, orders_for
-from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Orders
+from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
+from meshjoin.base.desk import Desk
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import QUIET_TRIES, RollCall
 from meshjoin.base.health.topology import Topology
+from meshjoin.base.overview import Overview
 from meshjoin.base.radio import Arrival, Radio
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Standing, Windows
@@ -31,7 +34,7 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort
+from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -71,9 +74,8 @@ class Base:
         self.store = store = Store(store_path, durable, now_ms)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
-        self.desk = CatalogApi(
-            self.catalog, lambda query, others: [], settings.must_last_season and strategy == Strategy.AUTO
-        )
+        explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
+        self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer)
         self._orders = Orders(self.desk)
         self.windows = Windows(workload, store, self.catalog, Publisher(store, self.catalog), now_ms)
         self._subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
@@ -110,6 +112,7 @@ class Base:
         self._orders.drop(now_ms, name, dropped_ms)
 
     def close(self) -> None:
+        self.desk.close()
         self.controller.close()
         self.store.close()
 
@@ -139,6 +142,20 @@ class Base:
         self.store.note_lost(
             "The mesh runs a plan that this store does not know: the store is an old copy, or a new one."
         )
+
+    # What the desk is told
+
+    def surveyed_mesh(self) -> Mesh | None:
+        return self.topology.mesh if self.controller.parent and self.topology.hellos else None
+
+    def snapshot(self, now_ms: int) -> Snapshot:
+        mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)
+        return self.controller.snapshot(now_ms, self._end_ms, mesh, Effort.KEEP)
+
+    def overview(self, now_ms: int) -> Overview:
+        controller = self.controller
+        known = self.monitor.presence(), controller.statistics.activity(), self.batteries.gauges(now_ms)
+        return Overview(now_ms, controller.strategy.value, controller.round_ms, controller.parent, *known)
 
     # What arrives
 

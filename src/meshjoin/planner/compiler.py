@@ -44,6 +44,13 @@ def compile_plan(
     return Compiled(b"", {})
 
 
+def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:
+    """Of the query plan for these blocks, written afresh."""
+    writer = _Writer(workload, b"")
+    writer.select(Selection(round_ms, tuple(sorted({writer.fragment(each) for each in placed.values()})), ()))
+    return len(writer.log)
+
+
 class _Writer:
     """Gives each record its number, and appends it if it is new."""
 

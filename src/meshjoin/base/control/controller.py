@@ -76,6 +76,10 @@ class Controller:
         return next(reversed(self.editions.values()), None)
 
     @property
+    def parent(self) -> list[int] | None:
+        return self.reconciler.parent
+
+    @property
     def leads(self) -> np.ndarray:
         return self.plan.leads if self.plan else np.zeros(len(self._workload.deployment.stations), bool)
 
@@ -118,24 +122,26 @@ class Controller:
             effort = Effort.SKETCH
         elif effort == Effort.ADJUST and not self._is_laid and self._observed_rounds >= OBSERVED_ROUNDS:
             effort, self._is_laid = Effort.LAY, True
-        self.is_planning, self._planned_for, statistics = True, list(self.queries), self.statistics
-        self._runner.start(
-            Snapshot(
-                now_ms=now_ms,
-                strategy=self.strategy,
-                queries=self.queries,
-                is_hurried=now_ms < self._hurried_until_ms,
-                effort=effort,
-                quality=mesh.quality,
-                shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),
-                spent_mj=mesh.spent_mj,
-                observed=statistics.observed(end_ms, self.round_ms),
-                outlook=deepcopy(statistics.outlook),
-                end_ms=end_ms,
-                log=self.log,
-                parent=self.reconciler.parent,
-                bands=list(self.reconciler.bands),
-            )
+        self.is_planning, self._planned_for = True, list(self.queries)
+        self._runner.start(self.snapshot(now_ms, end_ms, mesh, effort))
+
+    def snapshot(self, now_ms: int, end_ms: int, mesh: MeshState, effort: Effort) -> Snapshot:
+        statistics = self.statistics
+        return Snapshot(
+            now_ms=now_ms,
+            strategy=self.strategy,
+            queries=self.queries,
+            is_hurried=now_ms < self._hurried_until_ms,
+            effort=effort,
+            quality=mesh.quality,
+            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),
+            spent_mj=mesh.spent_mj,
+            observed=statistics.observed(end_ms, self.round_ms),
+            outlook=deepcopy(statistics.outlook),
+            end_ms=end_ms,
+            log=self.log,
+            parent=self.reconciler.parent,
+            bands=list(self.reconciler.bands),
         )
 
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> bool:

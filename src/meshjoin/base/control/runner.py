@@ -3,15 +3,18 @@
 import multiprocessing
 import os
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from typing import Protocol
+from typing import Any, Protocol, TypeVar
 
 from meshjoin.deployment import Deployment
 from meshjoin.planner.plan import Plan, Snapshot, make_plan
 from meshjoin.planner.workload import Workload
 
 LEAST_DELAY_MS = 500
+
+T = TypeVar("T")
 
 
 class Runner(Protocol):
@@ -73,7 +76,16 @@ class Subprocess:
         self._pool.shutdown(wait=False, cancel_futures=True)
 
     def _new_pool(self) -> ProcessPoolExecutor:
-        return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _begin, (self._deployment,))
+        return new_pool(self._deployment)
+
+
+def new_pool(deployment: Deployment) -> ProcessPoolExecutor:
+    """One process, in which `with_workload` can be run."""
+    return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _begin, (deployment,))
+
+
+def with_workload(function: Callable[[Workload, Any], T], argument: object) -> T:
+    return function(_workload, argument)
 
 
 _workload: Workload

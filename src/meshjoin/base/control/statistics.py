@@ -1,5 +1,7 @@
 """What the base has seen of each source lately. It steers the plan and feeds the status page, and proves nothing."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from meshjoin.base.evidence.intake import Taken
@@ -12,6 +14,15 @@ from meshjoin.wire.batch import Readings
 MEMORY_ROUNDS = 3
 
 
+class Activity(NamedTuple):
+    """A copy of some of the `Statistics`, for the status page."""
+
+    spoke_ms: np.ndarray
+    sent_ms: np.ndarray
+    reading_ms: np.ndarray
+    blank_ms: np.ndarray
+
+
 class Statistics:
     """Arrays are by station."""
 
@@ -19,6 +30,7 @@ class Statistics:
         season, size = workload.season, len(workload.deployment.stations)
         self.outlook = Outlook(season.typical, season.has_typical)
         self.spoke_ms = np.full(size, -1)  # the end of the latest round that it was covered in
+        self.sent_ms = np.full(size, -1)  # and of the latest whose readings reached the base
         self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
         self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
         self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
@@ -36,6 +48,7 @@ class Statistics:
             list(taken.coverage.covered),
         )
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
+        self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.blank_ms[taken.blank] = end_ms
         self.reading_ms[sorted(set(covered) - set(taken.blank))] = end_ms
         for station, readings in taken.readings.items():
@@ -75,6 +88,9 @@ class Statistics:
             self._round_bits > self._shipped_bits, 1.5, MEMORY_ROUNDS
         )
         self._round_bits[:] = 0
+
+    def activity(self) -> Activity:
+        return Activity(*np.array([self.spoke_ms, self.sent_ms, self.reading_ms, self.blank_ms]))
 
     def observed(self, end_ms: int, round_ms: int) -> Observed:
         spoke = self.spoke_ms >= max(end_ms - round_ms, 0)

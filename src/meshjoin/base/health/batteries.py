@@ -4,7 +4,7 @@ The base keeps the accounts with the planner's cost model. Busy nodes report the
 corrects the model where it matters. Start-up is left out of the rate, as it is spent only once.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -12,6 +12,14 @@ from meshjoin.deployment import Deployment
 from meshjoin.planner.energy import days_left
 
 SHORTEST_SAMPLE_MS = 60_000
+
+
+class Gauges(NamedTuple):
+    """By station, at one moment."""
+
+    radio_mw: np.ndarray
+    used_j: np.ndarray
+    days_left: np.ndarray
 
 
 class Batteries:
@@ -56,6 +64,9 @@ class Batteries:
     def days_left(self, now_ms: int) -> np.ndarray:
         """If the weather since start-up went on."""
         return days_left(self._deployment, self.radio_mw(now_ms), self.used_j(now_ms))
+
+    def gauges(self, now_ms: int) -> Gauges:
+        return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
 
     def _idle_mj(self, span_ms: int) -> float:
         return self._deployment.settings.hardware.idle_mw * span_ms / 1000

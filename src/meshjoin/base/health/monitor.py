@@ -30,6 +30,14 @@ class Reach(NamedTuple):
     area: np.ndarray  # a label that unreachable nodes share if one may lead to the other
 
 
+class Presence(NamedTuple):
+    """By station, for the status page. A verdict lapses with each round, and this does not flicker with it."""
+
+    heard_ms: np.ndarray
+    is_unreachable: np.ndarray  # it, or the way to it, has failed a probe since it was last heard
+    is_doubted: np.ndarray  # there is no way to it through nodes that are ALIVE
+
+
 class Monitor:
     def __init__(self, topology: Topology, stations: int, now_ms: int) -> None:
         self.topology, self.detector = topology, Detector(stations, now_ms)
@@ -39,6 +47,12 @@ class Monitor:
         ] = {}  # by link: how many, and when the last was
         self._version = 0
         self._reach: tuple[tuple, Reach] | None = None
+
+    def presence(self) -> Presence:
+        detector, reach = self.detector, self.reach
+        has_failed = (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms)
+        is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
+        return Presence(detector.heard_ms.copy(), ~reach.reachable & is_behind, ~reach.reachable)
 
     def heard(self, now_ms: int, stations: list[int]) -> None:
         state = self.detector.state
