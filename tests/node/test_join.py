@@ -128,7 +128,7 @@ def test_the_weather_of_these_tests_gives_every_query_something_to_find():
 
 
 def test_a_tuple_is_held_until_its_last_partner_has_passed_and_no_longer():
-    plan, gauge = compiled("totals").plan, 1
+    plan, gauge = compiled("totals").plan, 5
     (role,) = plan.roles(plan.number_of[gauge])
     probes = [plan.nodes[source] for source in members(plan.partners(role, plan.number_of[gauge]))]
     assert len(probes) > 1

@@ -150,7 +150,7 @@ class BatchReader:
             match message:
                 case Beacon() if self._spread.on_version(now_ms, src, message.version):
                     self._learn_plan()
-                case Chunk() if self._spread.on_chunk(now_ms, message):
+                case Chunk() if self._spread.on_chunk(now_ms, src, message):
                     self._learn_plan()
                 case Upward(facts=facts) | Detour(facts=facts):
                     found = [self._unpack(fact) for fact in facts if isinstance(fact, Packed)]

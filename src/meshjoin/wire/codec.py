@@ -96,7 +96,7 @@ _BEACON_ORDERS = (6, 12, 0, 12, 10)
 
 def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
     """Raises Malformed."""
-    return _decode_broadcast(data) if data[0] >> 2 in _TIMELESS else _decode(data, now_ms, shape)
+    return _decode_broadcast(data) if data and data[0] >> 2 in _TIMELESS else _decode(data, now_ms, shape)
 
 
 @lru_cache(maxsize=256)

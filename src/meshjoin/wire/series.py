@@ -37,7 +37,7 @@ class Series(NamedTuple):
 
     @property
     def anchored(self) -> bool:
-        return self.bits >> (self.length - 2) != 0
+        return self.bits << 2 >> self.length != 0
 
 
 class _Parts(NamedTuple):
