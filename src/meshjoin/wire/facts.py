@@ -101,9 +101,9 @@ def write_span(out: BitWriter, start_ms: int, end_ms: int, reference_ms: int) ->
             out.put(span_ms % 1000, 10)
 
 
-def read_span(source: BitReader, reference_ms: int) -> tuple[int, int]:
+def read_span(source: BitReader, reference_ms: int, may_run_back: bool = False) -> tuple[int, int]:
     age_ms, length_ms = (1000 * source.signed(6) + (source.flag() and source.take(10)) for _ in range(2))
-    if length_ms < 0:
+    if length_ms < 0 and not may_run_back:
         raise Malformed("a span ends before it starts")
     return reference_ms - age_ms - length_ms, reference_ms - age_ms
 
@@ -149,7 +149,7 @@ def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
 def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
     if kind is Packed:
         return reference_ms - 1000 * source.signed(4), source.take(32)
-    span = read_span(source, reference_ms)
+    span = read_span(source, reference_ms, kind is Confirm)  # a band may come just after its first round ends
     return (*span, read_band(source)) if kind is Bounded else span
 
 
