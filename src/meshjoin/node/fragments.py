@@ -9,7 +9,7 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from meshjoin.deployment import Settings, Values
-from meshjoin.query.code import Predicate, Program, Row
+from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
@@ -17,6 +17,8 @@ from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
 from meshjoin.wire.series import Shape
 
 REMEMBERED = 50_000
+LONGEST_ROUND_MS = 86_400_000
+FOLDS = 3
 
 
 class Function(NamedTuple):
@@ -65,11 +67,32 @@ class _Pairs:
 _pairs = lru_cache(maxsize=256)(_Pairs)
 
 
+def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
+    """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
+    round_ms, numbers, peaks = plan.selection
+    sound = [0 < round_ms <= LONGEST_ROUND_MS, len(plan.directory.nodes) == len(shapes)]
+    sound += [round_ms % peak.window_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
+    for fragment in (plan.fragments[number] for number in numbers):
+        columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
+        sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
+        uses = [(fragment.static, 0, 0), *((own, n, n) for own, n in zip(fragment.own, columns, strict=True))]
+        if fragment.mode >= Mode.MATCHES:
+            sound.append(round_ms % window_ms == 0 or (len(columns) == 1 and window_ms % round_ms == 0))
+            uses += [(code, columns[0], columns[-1]) for _, code in ((0, fragment.joint), *fragment.terms)]
+        for number, left, right in uses:
+            (statics, program) = plan.codes[number]
+            needs = row_lengths(program)
+            sound.append(max(needs[0] - left, needs[1] - right) <= 1 + len(statics))
+    if not all(sound):
+        raise ValueError("the plan could not run")
+
+
 class Fragments:
     def __init__(self, log: bytes, shapes: tuple[Shape, ...]) -> None:
         """Raises Malformed."""
         try:
-            self._load(records.decode(log), shapes)
+            _check(plan := records.decode(log), shapes)
+            self._load(plan, shapes)
         except (ValueError, IndexError, ZeroDivisionError) as error:
             raise Malformed("the plan does not hold together") from error
         self._passes: dict[tuple[int, Values], tuple[Role, ...]] = {}

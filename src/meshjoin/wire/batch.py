@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Protocol
 
+from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.wire import series
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.series import Reading, Series, Shape
@@ -195,4 +196,8 @@ def _decode(coded: Series, start_ms: int, end_ms: int, shape: Shape, anchor: Rea
     readings = tuple(series.decode(coded, start_ms, end_ms, shape, anchor))
     if not readings or len(readings[0][1]) != shape.columns:
         raise Malformed("a held tuple does not fit its table")
+    for ts, values in readings:
+        if not (start_ms <= ts < end_ms and VALUE_MIN <= min(values) <= max(values) <= VALUE_MAX):
+            raise Malformed("a reading that its source cannot have taken")
+        start_ms = ts
     return readings
