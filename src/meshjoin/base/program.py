@@ -51,6 +51,7 @@ COLLECTING_SHARE = (
     0.5  # of the time to the deadline, after which requests go out whatever is still on its way
 )
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
+ORPHAN_TRIES = 40  # for the children of a failed relay to hear of it, make sure, and come by a detour
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 FAILURE_MJ = 5.0  # that it takes to give a neighbour up
@@ -323,6 +324,7 @@ class Base:
         is_time = (
             spoke.any() and self._due.any()
         ) or elapsed_ms > TRIES_PER_LEVEL * try_ms * self.topology.mesh.deepest
+        is_time &= now_ms - self.monitor.detector.suspected_ms.max() > ORPHAN_TRIES * try_ms
         return is_time and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
 
     def _standing(self, now_ms: int) -> Standing:

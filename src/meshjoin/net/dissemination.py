@@ -8,7 +8,7 @@ first fetches just the end. If the checksum then fails, it fetches everything.
 import struct
 import zlib
 
-from meshjoin.net.link import GOOD_ETX
+from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.transport import Transport
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS, MOST_CHUNKS_FETCHED

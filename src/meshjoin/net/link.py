@@ -9,7 +9,7 @@ repeat is the very same sealed frame, so the replay filter also drops the copies
 from collections import deque
 from dataclasses import dataclass, field
 
-from meshjoin.net.neighbours import Neighbours
+from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
 from meshjoin.net.timing import PACKET_LIFE_MS
@@ -18,10 +18,9 @@ from meshjoin.wire.seal import COUNT_BITS, Seal
 
 MAX_FRAMES = 48
 TRIES = 7
-"""On a good link. At 15% loss each way they all fail once in 8,000 frames, and take 1.3 s."""
+"""On a good link, and more in proportion on a poor one. At 15% loss each way they all fail once in 8,000 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
-GOOD_ETX = 1.5  # a poorer link gets more tries, in proportion
 FRAMES_IN_FLIGHT = 8
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from meshjoin.deployment import BASE
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, QUALITY_STEPS
 
+GOOD_ETX = 1.6
 UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this node
 WORST_ETX = 24.0
 ETX_MEMORY = 12  # frames
@@ -27,6 +28,7 @@ class Neighbour:
     raised_cost: int = 0  # that it has shown since, and until when that is believed
     raised_until_ms: int = 0
     failed_until_ms: int = 0
+    failures: int = 0  # since it last acknowledged anything
 
 
 class Neighbours:
@@ -47,7 +49,7 @@ class Neighbours:
     def etx(self, node: int) -> float:
         """With no estimate, the link is taken to be as good as whoever chose it believed."""
         known = self.table.get(node)
-        return known.etx if known and known.etx != UNTRIED_ETX else 2.0
+        return known.etx if known and known.etx != UNTRIED_ETX else GOOD_ETX
 
     def on_heard(self, node: int) -> None:
         if known := self.table.get(node):
@@ -56,11 +58,11 @@ class Neighbours:
     def on_delivered(self, node: int, tries: int) -> None:
         known = self.entry(node)
         known.etx = self.etx(node) + (tries - self.etx(node)) / ETX_MEMORY
-        known.failed_until_ms = 0
+        known.failed_until_ms = known.failures = 0
 
     def on_failure(self, now_ms: int, node: int) -> None:
         known = self.entry(node)
-        known.etx, known.failed_until_ms = min(known.etx * 1.3, WORST_ETX), now_ms + SHUNNED_MS
+        known.failures, known.failed_until_ms = min(known.failures + 1, 8), now_ms + SHUNNED_MS
 
     def on_beacon(self, node: int, cost: int, flood_s: int) -> None:
         known = self.entry(node)
@@ -82,7 +84,7 @@ class Neighbours:
         least, best = (0, None) if self._is_base else (NO_ROUTE, None)
         for node, known in self.table.items():
             if known.cost < least and (even_if_failed or now_ms >= known.failed_until_ms):
-                etx = known.etx + (STALE_ETX if known.flood_s < self.flood_s else 0)
+                etx = known.etx + known.failures + (STALE_ETX if known.flood_s < self.flood_s else 0)
                 cost = self.cost_of(now_ms, node) + round(COST_STEPS * etx)
                 if cost < least:
                     least, best = cost, node

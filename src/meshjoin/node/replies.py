@@ -14,7 +14,7 @@ from meshjoin.wire.facts import size_bytes
 from meshjoin.wire.messages import Dispatch, Fact, Reply
 
 FAILURE_TRIES = 24  # the time that it takes to give a neighbour up, in tries without a pause
-PROBE_FAILURE_TRIES = 75
+PROBE_FAILURE_TRIES = 90
 TRIES_PER_HOP = 5  # down and back, with some losses
 _ECHO_BYTES = 32
 
