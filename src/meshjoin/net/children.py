@@ -115,11 +115,12 @@ class Children:
         for node, child in self._children.items():
             if child.nack_at_ms > now_ms:
                 continue
-            child.nack_at_ms = now_ms + transport.timing.exchange_ms
+            received = transport.received_from(node)[0]
+            child.nack_at_ms = now_ms + transport.timing.exchange_ms * (2 + max(child.nacks - 1, 0)) // 2
             if transport.is_busy(node):
                 continue
-            if child.nacks < NACKS * max(1, transport.neighbours.etx(node) / 2):
-                transport.mention(now_ms, node, Nack(transport.received_from(node)[0]))
+            if child.nacks < NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1):
+                transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1
             else:
                 transport.deliver(now_ms, node, Poll(packed=False))

@@ -21,13 +21,13 @@ from meshjoin.wire.batch import Batch, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.facts import size_bytes
 from meshjoin.wire.frame import Frame
-from meshjoin.wire.messages import DUE_STEP_MS, Enrol, Fact, Packed, Unplaced, Upward, Wave
+from meshjoin.wire.messages import DUE_STEP_MS, Enrol, Fact, Hole, Logged, Packed, Unplaced, Upward, Wave
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
 PATIENCE_TRIES = 40  # beyond its due time, for a child that is late: enough to find that it is gone
 LARGEST_BATCH_FRAMES = 28
 NOTES_WAIT_MS = 120_000
-SILENT_PARENT_MS = 600_000  # after which the child makes sure that it is still there
+SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
 
@@ -59,6 +59,7 @@ class Collection:
     def __init__(self, transport: Transport, source: Source | None, detours: Detours, now_ms: int) -> None:
         self.wake_at_ms = NEVER
         self.parent: int | None = None
+        self.health_at_ms = NEVER
         self.children = Children(transport)
         self._transport, self._source, self._detours, self._memory = (
             transport,
@@ -70,6 +71,7 @@ class Collection:
         self._batch: Batch | None = None  # of the round that is being gathered
         self._batch_bytes = 0
         self._until_ms = NEVER
+        self._is_in_doubt = False  # whether the parent will NACK it
         self._closed_ms = self._parent_heard_ms = now_ms
         self._notes: list[Fact] = []
         self._sent: _Sent | None = None
@@ -91,13 +93,17 @@ class Collection:
         self._rearm(now_ms)
 
     def note(self, now_ms: int, facts: list[Fact], hops: int = 0) -> None:
-        """They ride in the next wave, if there is one soon."""
-        if self._batch is None and self._next_end_ms(now_ms) > now_ms + NOTES_WAIT_MS:
+        """They ride in the next wave, if there is one soon, or else with this node's own news of its health."""
+        if self._batch is None and min(self._next_end_ms(now_ms), self.health_at_ms) > now_ms + NOTES_WAIT_MS:
             self._send_up(now_ms, facts, hops)
             return
         self._notes += [fact for fact in facts if self._memory.queue.take(size_bytes(fact))]
         if sum(map(size_bytes, self._notes)) > self._largest_bytes // 4:
             self._send_up(now_ms, self._take_notes(), hops)
+
+    def tell_health(self, now_ms: int, facts: list[Fact], next_at_ms: int) -> None:
+        self.health_at_ms = next_at_ms
+        self.note(now_ms, self._take_notes() + facts)
 
     def on_timer(self, now_ms: int) -> None:
         if self._batch is None and (end_ms := self._next_end_ms(now_ms)) <= now_ms:
@@ -122,7 +128,7 @@ class Collection:
         elif batch:
             self._send_up(now_ms, [batch], 0)
         if batch and wave.notes:
-            self.note(now_ms, wave.notes)
+            self.on_upward(now_ms, Upward(0, wave.notes))
         self.reschedule(now_ms)
         self.on_timer(now_ms)
 
@@ -139,10 +145,10 @@ class Collection:
                 )
             else:
                 self._send_up(now_ms, [packed], upward.hops + 1)
-        if notes and (self._batch or len(notes) == 1):
-            self.note(now_ms, notes, upward.hops + 1)
-        elif notes:
+        if any(isinstance(fact, Logged | Hole) for fact in notes) and not self._batch:
             self._send_up(now_ms, notes, upward.hops + 1)
+        elif notes:
+            self.note(now_ms, notes, upward.hops + 1)
 
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         if self._is_expected_by(now_ms, src) and self._sent and not self._transport.is_busy(src):
@@ -156,24 +162,18 @@ class Collection:
         if sent := self._sent:
             wave = Wave(sent.promise, sent.wave.notes, self._pack_sent(sent)) if packed else sent.wave
             self._transport.deliver(now_ms, src, wave)
-        elif self._batch:
-            self._enrolment = None
         else:
             self.check_parent(now_ms)
 
     def on_idle(self, now_ms: int, dst: int) -> None:
         if dst == self.parent and self._handed_ms != NEVER:
             took_ms, self._handed_ms = now_ms - self._handed_ms, NEVER
-            self._sending_ms = (
-                (took_ms + self._sending_ms) // 2
-                if took_ms > self._sending_ms
-                else (took_ms + 7 * self._sending_ms) // 8
-            )
+            self._sending_ms = max(took_ms, (took_ms + 7 * self._sending_ms) // 8)
 
     def check_parent(self, now_ms: int) -> None:
         """Has the parent acknowledge something, so that a failure comes to light."""
         if self._batch:
-            self._enrolment = None
+            self._is_in_doubt = True
         elif self.parent is not None and (self._sent or self._enrolment):
             told, self._parent_heard_ms = self._enrolment, now_ms
             self._transport.deliver(
@@ -200,7 +200,7 @@ class Collection:
 
     def _open(self, now_ms: int, end_ms: int) -> None:
         self._forget_sent()
-        self._batch = Batch(end_ms)
+        self._batch, self._is_in_doubt = Batch(end_ms), False
         self._until_ms = end_ms + self._due_ms(end_ms) + PATIENCE_TRIES * self._transport.timing.try_ms
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)
@@ -249,7 +249,7 @@ class Collection:
             )
         else:
             wave = Wave(promise, notes, self._pack(batch, plan, before))
-        self._send(now_ms, parent, _Sent(batch, before, plan, wave, promise, [], 0), is_expected=bool(told))
+        self._send(now_ms, parent, _Sent(batch, before, plan, wave, promise, [], 0), is_expected=bool(told) and not self._is_in_doubt)
         self._enrolment = _Enrolment(parent, next_ms, due_ms, promise) if next_ms != NEVER else None
         if now_ms - self._parent_heard_ms > SILENT_PARENT_MS:
             self.check_parent(now_ms)
@@ -278,7 +278,7 @@ class Collection:
     def _due_ms(self, end_ms: int) -> int:
         """After the last child, with time to recover its frames twice, and what sending has lately taken."""
         children_ms, timing = self.children.due_ms(end_ms), self._transport.timing
-        ready_ms = 0 if children_ms is None else children_ms + 2 * timing.exchange_ms
+        ready_ms = 0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms)
         return ((ready_ms + self._sending_ms + timing.try_ms // 2) // DUE_STEP_MS + 1) * DUE_STEP_MS
 
     def _enrol(self, now_ms: int) -> None:

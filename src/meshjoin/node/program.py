@@ -12,7 +12,7 @@ from meshjoin.net.dissemination import NO_PLAN, Dissemination
 from meshjoin.net.link import PROBE_TRIES
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
-from meshjoin.net.timing import PACKET_LIFE_MS
+from meshjoin.net.timing import PACKET_LIFE_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.collection import NOTES_WAIT_MS, POOR_ETX, Collection
@@ -27,6 +27,7 @@ from meshjoin.wire.frame import BROADCAST, Frame
 
 HEALTH_MS = 3_300_000
 """Every node is heard from this often, which leaves the base time to ask within the hour."""
+HEALTH_MS_PER_COST, HEALTH_AHEAD_MS = 200, 40_000
 BATTERY_NEWS_MJ = 0.8
 """A node reports its battery when its radio has used this much times the square of its cost. So the news is
 freshest near the base, where it is cheap, and where the first battery dies."""
@@ -63,7 +64,7 @@ class Node:
         is_late = self._discovery.is_soliciting
         self._plead_at_ms = now_ms + 20 * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
         self._plea_gap_ms = FIRST_PLEA_MS
-        self._health_at_ms = now_ms + HEALTH_MS // 8 + transport.random.randrange(HEALTH_MS * 7 // 8)
+        self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms = self._alert_at_ms = NEVER
         self._alert, self._alert_ms, self._alert_copies = m.Alert(0), -PACKET_LIFE_MS, 0
         self._reserve_told_mj: float | None = None
@@ -122,10 +123,8 @@ class Node:
             self._alert_at_ms = NEVER
             if self._alert_copies < ENOUGH_COPIES:
                 self._transport.broadcast(now_ms, self._alert)
-        if self._health_at_ms <= now_ms:
-            self._health_at_ms = now_ms + HEALTH_MS
-            if not (self._source and self._source.next_end_ms(now_ms) < now_ms + NOTES_WAIT_MS):
-                self.collection.note(now_ms, [self._health(now_ms)])
+        if self.collection.health_at_ms <= now_ms:
+            self._tell_health(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
         for part in (self._transport, self._discovery, self._plans, self._replies, self._detours):
@@ -137,7 +136,7 @@ class Node:
         self.wake_at_ms = min(
             self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms, self._replies.wake_at_ms,
             self._detours.wake_at_ms, self.collection.wake_at_ms, self.collection.children.wake_at_ms,
-            self._plead_at_ms, self._answer_at_ms, self._alert_at_ms, self._health_at_ms,
+            self._plead_at_ms, self._answer_at_ms, self._alert_at_ms, self.collection.health_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -278,6 +277,16 @@ class Node:
         self._detours.post(now_ms, [m.Unplaced(self._node)])
         self._plead_at_ms = now_ms + self._plea_gap_ms
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
+
+    def _tell_health(self, now_ms: int) -> None:
+        """All nodes do so together, the farthest first, so that a dormant branch sends one packet over each link."""
+        hour_ms = next_multiple(now_ms + HEALTH_AHEAD_MS, HEALTH_MS) - HEALTH_MS
+        turn_ms = hour_ms - min(HEALTH_MS_PER_COST * self._transport.neighbours.best(now_ms)[0], HEALTH_AHEAD_MS)
+        if now_ms < turn_ms:
+            self.collection.health_at_ms = turn_ms
+            return
+        speaks = self._source and self._source.next_end_ms(now_ms) < now_ms + NOTES_WAIT_MS
+        self.collection.tell_health(now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS)
 
     def _health(self, now_ms: int) -> m.Fact:
         return (self._source and self._source.status(now_ms)) or m.Alive(self._node)

@@ -37,7 +37,7 @@ HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
 LEAST_GAIN_MJ = 3.0  # in a round, for a move to be worth its part of a dispatch
 REPAID_ROUNDS = 8  # within which the moves together must repay that dispatch, as weather does not last
 DISPATCH_MJ = 2.6  # that it costs each node on its way
-MOVES_WEIGHED = 120  # in a round
+MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 ANNEALING_PASSES = 24
 WAVE_SHARE = 0.3  # of the time to the deadline, that the deepest path may take
 TRIES_PER_LEVEL = 5  # that a wave is given for each hop
@@ -154,12 +154,14 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     random = Random(snapshot.now_ms)
     if is_fresh:
         tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)
+        tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
         tree.improve(range(1, mesh.size), 0.0)
     elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
         ranked = tree.hottest_first()
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
         mended, price = list(tree.parent), tree.price
         gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], LEAST_GAIN_MJ)
+        gain_mj += tree.reroute(random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), LEAST_GAIN_MJ)
         moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
         if moved and gain_mj * REPAID_ROUNDS < _dispatch_mj(mesh, price, moved):
             return tree_of(mended)

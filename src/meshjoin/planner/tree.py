@@ -23,6 +23,7 @@ from meshjoin.wire.sets import members
 SOFTNESS = 0.12  # of the busiest node's round: nodes within about this much of the hottest also count
 USABLE_ETX = 6.0
 FIRST_TEMPERATURE_MJ, LAST_TEMPERATURE_MJ = 0.5, 0.03
+DIVERSION_PRICE = 3.0  # of what a node sends, for taking it along on another's new route
 IDLE_ROUTE_MJ = 1e-3  # for each hop: a node that carries nothing takes a short route
 
 _Change = tuple[int, int, int, float, float, float]
@@ -89,13 +90,7 @@ class Tree:
     def price(self) -> np.ndarray:
         """By station: how much the objective rises with each millijoule spent there."""
         self._rescale()
-        step_mj = 1.0
-        return (
-            np.array(
-                [self._cost(node, mj + step_mj) - self._cost(node, mj) for node, mj in enumerate(self.energy)]
-            )
-            / step_mj
-        )
+        return self._prices(1.0)
 
     def bits(self, node: int) -> tuple[int, float]:
         """On the link above a node: the tuples that are still held, and all the bits."""
@@ -137,6 +132,34 @@ class Tree:
                 gain_mj -= rise_mj
         return gain_mj
 
+    def reroute(self, nodes: Iterable[int], least_gain_mj: float) -> float:
+        """Tries each of these subtrees on the whole route that is cheapest for its load, which no single move would
+        find when the way round a hot spot is long. Returns how much the objective has fallen."""
+        mesh, gain_mj = self._mesh, 0.0
+        is_barred = (mesh.tries > USABLE_ETX) | np.isin(mesh.src, list(self._shunned))
+        for node in nodes:
+            if self.parent[node] == NO_PARENT or not (load_mj := self._send[node] + self._hear[node]):
+                continue
+            self._rescale()
+            price, below = self._prices(load_mj / 2), members(self._subtree[node] ^ 1 << node)
+            is_kept = np.array(self.parent)[mesh.dst] == mesh.src
+            cost = mesh.priced(price) + ~is_kept * np.array(self._send)[mesh.dst] / load_mj * DIVERSION_PRICE
+            onward = mesh.tree(BASE, np.where(is_barred | np.isin(mesh.dst, below), np.inf, cost))[1]
+            undo, rise_mj = [], 0.0
+            for hop in route(onward, node)[-2::-1]:
+                if self.parent[hop] not in (NO_PARENT, onward[hop]):
+                    if not (moves := self._moves(hop, [int(onward[hop])])):
+                        break
+                    undo.append((hop, self.parent[hop]))
+                    rise_mj += moves[0][0] + least_gain_mj
+                    self._move(hop, *moves[0][1:])
+            if rise_mj < 0:
+                gain_mj += len(undo) * least_gain_mj - rise_mj
+                continue
+            for hop, before in reversed(undo):
+                self._move(hop, *self._moves(hop, [before], is_forced=True)[0][1:])
+        return gain_mj
+
     def hottest_first(self) -> list[int]:
         """All nodes, by how much a move could matter: the load that they put on a strained part of the tree."""
         price, weight = self.price, np.zeros(self._mesh.size)
@@ -145,7 +168,7 @@ class Tree:
                 weight[node] = weight[above] + price[node]
         return np.argsort(-weight * np.array(self._send), kind="stable").tolist()
 
-    def _moves(self, node: int) -> list[tuple[float, int, list[_Change]]]:
+    def _moves(self, node: int, others: list[int] | None = None, is_forced: bool = False) -> list[tuple[float, int, list[_Change]]]:
         """For each other parent that it could have: the rise in the objective, and what would change."""
         parent, partners, moved, moved_bits = (
             self.parent,
@@ -164,8 +187,8 @@ class Tree:
         removals: list[_Change] = []
         rises, heard_less = [0.0, 0.0], [0.0, self._hear[node]]
         moves = []
-        for other in self._mesh.usable(USABLE_ETX)[node]:
-            if other == parent[node] or other in self._shunned or moved >> other & 1:
+        for other in others or self._mesh.usable(USABLE_ETX)[node]:
+            if other == parent[node] or (other in self._shunned and not is_forced) or moved >> other & 1:
                 continue
             branch = [other]
             while branch[-1] not in level and branch[-1] != NO_PARENT:
@@ -174,7 +197,7 @@ class Tree:
             if meeting == NO_PARENT:
                 continue
             depth = len(branch) + len(old_route) - level[meeting]
-            if depth + self._height[node] > self._deepest and depth >= len(old_route):
+            if depth + self._height[node] > self._deepest and depth >= len(old_route) and not is_forced:
                 continue
             while len(rises) <= level[meeting]:
                 at = old_route[len(rises) - 1]
@@ -278,6 +301,14 @@ class Tree:
         level = np.logaddexp.reduce(strain[is_working]) if is_working.any() else strain.max()
         self._worth_mj, self._slope = HOTTEST_WORTH * scale_mj, (self._weakness / scale_mj).tolist()
         self._offset = (self._burden_mj * self._weakness / scale_mj - level).tolist()
+
+    def _prices(self, step_mj: float) -> np.ndarray:
+        def cost(energy_mj: np.ndarray) -> np.ndarray:
+            heat = np.array(self._offset) + np.array(self._slope) * energy_mj
+            return energy_mj + self._worth_mj * np.where(heat < 0, np.exp(np.minimum(heat, 0)), 1 + heat)
+
+        energy_mj = np.array(self.energy)
+        return np.where(np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj)
 
     def _cost(self, node: int, energy_mj: float) -> float:
         """Past the hottest node, the soft maximum grows in a straight line."""

@@ -63,10 +63,7 @@ class Batch:
     @property
     def air_bytes(self) -> int:
         """Roughly what it takes on the air."""
-        bits = sum(
-            k.length if isinstance(k, Series) else 30 + 8 * len(k) * len(k[0][1])
-            for k in self.tuples.values()
-        )
+        bits = sum(map(_air_bits, self.tuples.values()))
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
 
 
@@ -157,6 +154,14 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
                 if flags:
                     batch.flags[output] = flags
     return batch
+
+
+def _air_bits(kept: Readings | Series) -> int:
+    if isinstance(kept, Series):
+        return kept.length
+    if (values := len(kept) * len(kept[0][1]) if kept else 0) <= 16:
+        return 16 + 5 * values
+    return _encode(kept, kept[0][0], kept[-1][0] + 1, Shape(1, 1), ()).length
 
 
 def _latest(results: dict) -> dict:

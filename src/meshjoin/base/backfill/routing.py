@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from meshjoin.base.health.monitor import Reach
+from meshjoin.base.health.monitor import TRUSTED_ETX, Reach
 from meshjoin.deployment import BASE
 from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.wire.messages import Branch, Order
@@ -12,6 +12,7 @@ from meshjoin.wire.messages import Branch, Order
 TRUNK_SHARE = 0.05  # of its cost, for a link that the dispatch takes anyway
 TARGET_SHARE = 0.5  # for a link into a node that gets an order anyway
 TRUNKS = 3
+LAST_RESORT = 1e6  # times its cost, for a link that may work one way only
 
 
 def routes_to(reach: Reach, targets: Collection[int], price: np.ndarray) -> dict[int, list[int]]:
@@ -21,6 +22,7 @@ def routes_to(reach: Reach, targets: Collection[int], price: np.ndarray) -> dict
     cost = (
         reach.link_etx * (price[mesh.src] + price[mesh.dst]) * np.where(is_target[mesh.dst], TARGET_SHARE, 1)
     )
+    cost[mesh.tries > TRUSTED_ETX] *= LAST_RESORT
     cost[~reach.reachable[mesh.src]] = np.inf
     for _ in range(min(TRUNKS, len(targets))):
         distance, parent = mesh.tree(BASE, cost)

@@ -57,7 +57,7 @@ class Statistics:
             known_bits = self._series_bits[station]
             if bits:
                 self._series_bits[station] = (
-                    bits if np.isnan(known_bits) else min(bits, known_bits + (bits - known_bits) / 2)
+                    bits if np.isnan(known_bits) else min(bits, known_bits + (bits - known_bits) * 0.7)
                 )
             self._round_bits[station] = np.nan_to_num(self._series_bits[station], nan=24.0)
 
