@@ -66,7 +66,7 @@ class Windows:
         }
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
-        self._seen_version = 0
+        self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
         self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
 
     @property
@@ -119,7 +119,10 @@ class Windows:
         """Revises the incomplete windows that have got all they can for now. Returns what all of them still lack."""
         for station in np.flatnonzero(self.dossier.changed_at > self._seen_version).tolist():
             self._unrevised |= self._waiting_for.get(station, {})
-        self._seen_version, ready = self.dossier.version, []
+        for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
+            node = self._deployment.stations[station].node  # it can now be named, in place of a partner
+            self._unrevised |= {w: None for w in self._waiting_for.get(station, ()) if w.latest and node not in w.latest.missing}
+        self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
         for window in list(self._unrevised)[-REVISED_AT_ONCE:]:
             self._judge(window, standing)
             is_patient = now_ms - window.revised_ms < LONGEST_UNREVISED_MS
