@@ -194,7 +194,7 @@ class Archive:
             for _, _, sql, ms in (entry for entry in entries if entry[0] == "submit")
         ]
 
-    def joined_in_mesh(self):
+    def joined_in_mesh(self, saved):
         return None
 
     def export(self, run_folder):

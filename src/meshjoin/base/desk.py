@@ -81,6 +81,7 @@ class Desk(CatalogApi):
     def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
         queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
-        return partial(
-            self._explainer.finish, Study(snapshot, entry.record.id, decision, self.enforces_season)
+        study = Study(
+            snapshot, entry.record.id, decision, self.enforces_season, entry in self.catalog.running
         )
+        return partial(self._explainer.finish, study)

@@ -17,8 +17,9 @@ from meshjoin.deployment import Deployment
 from meshjoin.planner.admission import objections
 from meshjoin.planner.explain import (
     describe_blocks,
-    describe_operands,
     describe_paths,
+    expected_operands,
+    measured_operands,
     price_strategies,
     season_mj,
 )
@@ -37,6 +38,7 @@ class Study:
     query_id: int
     decision: Decision | None  # if it has been made already
     enforces_season: bool
+    is_running: bool
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
@@ -52,6 +54,7 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     assert plan.parent
     placements = [plan.placed[study.query_id, at] for at in range(len(query.blocks))]
     blocks = describe_blocks(workload, placements)
+    measured = measured_operands(workload, placements, snapshot.observed)
     in_mesh = [block["in_mesh"] for block in blocks]
 
     def days_of(queries: Mapping[int, Query]) -> float:
@@ -65,7 +68,8 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
         "round_ms": plan.round_ms,
         "notes": list(query.notes),
         "blocks": blocks,
-        "operands": describe_operands(workload, query),
+        "operands": expected_operands(workload, placements),
+        "measured": {"operands": measured} if study.is_running and snapshot.observed.spoke.any() else None,
         "prices": price_strategies(workload, mesh, query, plan.round_ms),
         "paths": describe_paths(workload, mesh, plan.parent, placements),
         "paths_are_laid": snapshot.parent is not None,

@@ -27,6 +27,7 @@ from meshjoin.base.health.roll_call import QUIET_TRIES, RollCall
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview
 from meshjoin.base.radio import Arrival, Radio
+from meshjoin.base.results.batches import JoinedBatch, pack_batches
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Standing, Windows
 from meshjoin.base.store import Store, StoreError
@@ -101,6 +102,7 @@ class Base:
         self._backlog: Needs = {}
         self._unread: Needs = {}
         self._uninvited: set[int] = set()
+        self._joined: list[JoinedBatch] = []  # since the round began
 
     @property
     def rejected_frames(self) -> int:
@@ -198,6 +200,9 @@ class Base:
             self._radio.note_rejected()
             return ()
         coverage = taken.coverage
+        joined = tuple(key for key, (mode, _) in coverage.blocks.items() if mode >= Mode.MATCHES)
+        if joined and len(coverage.covered) > 1:
+            self._joined.append(JoinedBatch(coverage.start_ms, coverage.end_ms, joined, coverage.covered))
         self.controller.statistics.note_batch(
             taken, is_banded=any(mode == Mode.BAND for mode, _ in coverage.blocks.values())
         )
@@ -236,7 +241,9 @@ class Base:
             case m.Broken(neighbour=node, probed=probed) if node in index_of:
                 self.monitor.broken(now_ms, station, index_of[node], probed)
                 controller.reconciler.note_lost(self._downlink.broken(station, index_of[node]))
-                self.batteries.charge(now_ms, (np.arange(len(self._due)) == station) * FAILURE_MJ * (1 + probed))
+                self.batteries.charge(
+                    now_ms, (np.arange(len(self._due)) == station) * FAILURE_MJ * (1 + probed)
+                )
                 controller.reconciler.note_broken(station, index_of[node])
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
             self._downlink.answered(now_ms, station)
@@ -249,7 +256,11 @@ class Base:
         if controller.plan is None:
             controller.replan(now_ms, self._end_ms, self._mesh_state(), Effort.KEEP)
         is_on_air = now_ms >= self._timing.surveyed_ms and not self._radio.is_soliciting
-        if is_on_air and controller.take_up_plan(now_ms, self._end_ms, self._is_collecting) and controller.edition:
+        if (
+            is_on_air
+            and controller.take_up_plan(now_ms, self._end_ms, self._is_collecting)
+            and controller.edition
+        ):
             self._radio.publish(now_ms, controller.edition.plan, controller.log)
         self._call_roll(now_ms)
         if now_ms // controller.round_ms * controller.round_ms > self._end_ms:
@@ -270,7 +281,9 @@ class Base:
             and self._listening_ms <= self._end_ms
         ):
             controller.note_late(now_ms, self._end_ms)
-        if not self._is_collecting and not (is_fetching and 3 * (now_ms - self._end_ms) < 2 * controller.round_ms):
+        if not self._is_collecting and not (
+            is_fetching and 3 * (now_ms - self._end_ms) < 2 * controller.round_ms
+        ):
             self._use_spare_time(now_ms)
         return self._is_collecting or bool(urgent or self._downlink.awaited)
 
@@ -305,8 +318,11 @@ class Base:
         self._uninvited.clear()
         if controller.plan:
             self.batteries.charge(now_ms, controller.plan.energy_mj)
+        joined, self._joined = self._joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
+            if joined:
+                self.store.add_batches(min(joined).start_ms, self._end_ms, pack_batches(joined))
             if not self.topology.is_saved and not self._roll_call.is_pending:
                 self.store.put_state("hellos", self.topology.state)
                 self.topology.is_saved = True
@@ -346,7 +362,9 @@ class Base:
 
     def _use_spare_time(self, now_ms: int) -> None:
         controller, until_end_ms = self.controller, next_multiple(now_ms, self.controller.round_ms) - now_ms
-        is_pressing = controller.reconciler.parent is None or (controller.is_out_of_date and until_end_ms > 45_000)
+        is_pressing = controller.reconciler.parent is None or (
+            controller.is_out_of_date and until_end_ms > 45_000
+        )
         if self._is_replan_due or is_pressing:
             controller.replan(
                 now_ms,
@@ -413,5 +431,7 @@ class Base:
     def _mesh_state(self) -> MeshState:
         is_surveyed = len(self.topology.hellos) > 1 and not self._roll_call.is_pending
         return MeshState(
-            self.topology.mesh.quality if is_surveyed else None, self.monitor.detector.state == ALIVE, self.batteries.spent_mj
+            self.topology.mesh.quality if is_surveyed else None,
+            self.monitor.detector.state == ALIVE,
+            self.batteries.spent_mj,
         )

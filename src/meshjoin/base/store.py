@@ -44,6 +44,8 @@ CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, dat
 CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
 CREATE TABLE evidence (last_ms INT, data BLOB);
 CREATE INDEX evidence_by_time ON evidence (last_ms);
+CREATE TABLE batches (first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX batches_by_time ON batches (last_ms);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);
@@ -322,6 +324,10 @@ class Store:
         """In the order in which it was added."""
         sql = "SELECT data FROM evidence WHERE last_ms >= ? ORDER BY rowid"
         return (data for (data,) in self._db.execute(sql, [since_ms]))
+
+    def add_batches(self, first_ms: int, last_ms: int, data: bytes) -> None:
+        """See `results.batches`."""
+        self._put("INSERT INTO batches", (first_ms, last_ms, data))
 
     def put_state(self, key: str, state: object) -> None:
         """Bytes, or whatever JSON can hold."""

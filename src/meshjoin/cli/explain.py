@@ -18,13 +18,14 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.query.statements import NAME
 
 if TYPE_CHECKING:
-    from meshjoin.serve.schemas import Explanation, Plan
+    from meshjoin.serve.schemas import Explanation, Operand, Plan
 
 MOST_PATHS = 10
 
 
 def explain(
     query: Annotated[str, Argument(help="A query's name; or a new one, as text, a file, or - for stdin.")],
+    analyze: Annotated[bool, Option("--analyze", help="Add what has been measured on the mesh.")] = False,
     scenario: Annotated[
         Path | None, Option(help="Plan for this scenario folder, with no mesh running.")
     ] = None,
@@ -34,6 +35,8 @@ def explain(
 ) -> None:
     """Show a query's plan, its paths and the price of each strategy. Exits 1 if it would be refused."""
     sql = None if NAME.fullmatch(query) else _only_statement(query)
+    if analyze and (scenario or sql):
+        raise typer.BadParameter("only a query on a running mesh has been measured", param_hint="--analyze")
     if scenario:
         explanation = _offline(scenario, strategy, query, sql)
     else:
@@ -42,7 +45,7 @@ def explain(
     if as_json:
         print_json(explanation)
     else:
-        _show(explanation)
+        _show(explanation, analyze)
     raise typer.Exit(0 if explanation.admitted else 1)
 
 
@@ -78,7 +81,7 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
             return Explanation.of(base.desk.begin_preview(0, sql)())
 
 
-def _show(explanation: Explanation) -> None:
+def _show(explanation: Explanation, analyze: bool) -> None:
     print(f"{explanation.query}: {_verdict(explanation)}")
     for label, text in (("Reason", explanation.reason), ("Warning", explanation.warning)):
         if text:
@@ -93,7 +96,12 @@ def _show(explanation: Explanation) -> None:
     print(f"Rounds   {plan.round_ms / 1000:g} s")
     print(f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without")
     _show_paths(plan)
-    _show_costs(plan)
+    _show_operands("Expected over the season, for this query alone", plan.operands)
+    _show_prices(plan)
+    if analyze and plan.measured:
+        _show_operands("Measured in the latest round", plan.measured.operands)
+    elif analyze:
+        print("\nNothing has been measured yet: the query has not run for a round.")
 
 
 def _verdict(explanation: Explanation) -> str:
@@ -118,20 +126,26 @@ def _show_paths(plan: Plan) -> None:
     print_table(("tuples in", "out", "nodes"), rows, indent="  ")
 
 
-def _show_costs(plan: Plan) -> None:
-    print("\nExpected over the season, for this query alone")
+def _show_operands(title: str, operands: list[Operand]) -> None:
+    print(f"\n{title}")
     print_table(
-        ("operand", "sources", "pass filter", "match"),
-        ((o.table, len(o.sources), f"{o.passing:.1%}", f"{o.matching:.1%}") for o in plan.operands),
+        ("operand", "sources", "pass filter", "match", "sent"),
+        (
+            (o.table, len(o.sources), *(f"{share:.1%}" for share in (o.passing, o.matching, o.sent)))
+            for o in operands
+        ),
         indent="  ",
     )
+
+
+def _show_prices(plan: Plan) -> None:
     print()
     print_table(
         ("strategy", "radio J/h", "hottest mW", "days", ""),
         (
             (p.strategy, f"{p.radio_j_per_hour:,.1f}", f"{p.hottest_radio_mw:.3f}", f"{p.days:,.0f}", mark)
             for p in plan.prices
-            for mark in ["<- in use" if p.strategy == plan.strategy else ""]
+            for mark in ["<- chosen" if p.strategy == plan.strategy else ""]
         ),
         indent="  ",
     )

@@ -1,6 +1,7 @@
 """Writes the placed blocks as the query plan that nodes hold, by appending to the one that they have."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
@@ -13,6 +14,9 @@ from meshjoin.query.logical import Block, Flags, Matches, Totals
 from meshjoin.query.model import TRUE, Expr, Time
 from meshjoin.wire import plan as wire
 from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
+
+_encoded = lru_cache(maxsize=256, typed=True)(wire.encode)
+"""A column takes milliseconds to code, and admission writes the whole plan afresh for each query."""
 
 
 class Compiled(NamedTuple):
@@ -120,7 +124,7 @@ class _Writer:
         numbers: dict = self._numbers[type(record)]
         if record not in numbers:
             numbers[record] = len(numbers)
-            self.log += wire.encode(record)
+            self.log += _encoded(record)
         return numbers[record]
 
 

@@ -5,7 +5,7 @@ most of the query's sources, and the others end there (a heavy-path decompositio
 in which every source passes its own predicates, so the numbers show the tree's shape and not the weather.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -20,7 +20,8 @@ from meshjoin.planner.placement import Placement, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import Tree
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import Query
+from meshjoin.query.boxes import Boxes
+from meshjoin.query.logical import Block, Query
 from meshjoin.wire.plan import NO_LEAD, Mode
 
 _JOINED = {
@@ -59,22 +60,43 @@ def describe_blocks(workload: Workload, placements: Sequence[Placement]) -> list
     return described
 
 
-def describe_operands(workload: Workload, query: Query) -> list[dict[str, Any]]:
-    """Each side of each block, with the shares of its sources that pass and match in the mean round."""
-    described, stations = [], workload.deployment.stations
-    for block in query.blocks:
-        profile = workload.profile(block)
-        for table, is_member, passes in zip(block.tables, profile.members, profile.passes, strict=False):
-            sources = np.flatnonzero(is_member)
-            shares = {"passing": passes, "matching": profile.matches}
-            described.append(
-                {"table": table, "sources": [stations[source].node for source in sources]}
-                | {
-                    name: round(float(mask[:, sources].mean()), 4) if len(sources) else 0.0
-                    for name, mask in shares.items()
-                }
-            )
+def expected_operands(workload: Workload, placements: Sequence[Placement]) -> list[dict[str, Any]]:
+    """Each side of each block, in the mean round of the past season."""
+    described = []
+    for each in placements:
+        profile = workload.profile(each.block)
+        sent = np.logical_or(*profile.passes) if each.mode == Mode.FILTER else profile.sends
+        sent = (sent & (each.mode <= Mode.MATCHES)) | each.is_unfiltered
+        described += _operands(workload, each.block, profile.passes, profile.matches, sent)
     return described
+
+
+def measured_operands(
+    workload: Workload, placements: Sequence[Placement], observed: Observed
+) -> list[dict[str, Any]]:
+    """The same, by the latest values that the base has. A source may be sending for another query's sake."""
+    described, latest = [], Boxes(observed.values, observed.values)
+    sent = observed.spoke & (observed.shipped_bits > observed.series_bits / 2)
+    for block, *_ in placements:
+        join = workload.join(block)
+        is_live = join.may_match(latest, latest) & observed.spoke[join.left] & observed.spoke[join.right]
+        matches = np.isin(np.arange(len(sent)), [join.left[is_live], join.right[is_live]])
+        described += _operands(
+            workload, block, [join.may_pass(side, latest) for side in (0, 1)], matches, sent
+        )
+    return described
+
+
+def _operands(
+    workload: Workload, block: Block, passes: Sequence[np.ndarray], matches: np.ndarray, sent: np.ndarray
+) -> Iterator[dict[str, Any]]:
+    join, stations = workload.join(block), workload.deployment.stations
+    for table, side, passing in zip(block.tables, (join.left, join.right), passes, strict=False):
+        sources, masks = np.unique(side), {"passing": passing, "matching": matches, "sent": sent}
+        yield {"table": table, "sources": [stations[source].node for source in sources]} | {
+            name: round(float(mask[..., sources].mean()), 4) if len(sources) else 0.0
+            for name, mask in masks.items()
+        }
 
 
 def price_strategies(workload: Workload, mesh: Mesh, query: Query, round_ms: int) -> list[dict[str, Any]]:

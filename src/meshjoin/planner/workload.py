@@ -22,6 +22,7 @@ class Workload:
         self.season = Season(deployment)
         self.join = lru_cache(REMEMBERED_BLOCKS)(self._join)
         self.profile = lru_cache(REMEMBERED_BLOCKS)(self._profile)
+        self.pair_lengths_m = lru_cache(REMEMBERED_BLOCKS)(self._pair_lengths_m)
         self.failing_bands = lru_cache(64)(self._failing_bands)
         self.bounds = lru_cache(2)(self._bounds)
 
@@ -45,7 +46,7 @@ class Workload:
         """By a source's number in the directory."""
         return np.array([station for table in self.directory for station in table], int)
 
-    def pair_lengths_m(self, block: Block) -> np.ndarray:
+    def _pair_lengths_m(self, block: Block) -> np.ndarray:
         join, places = self.join(block), positions(self.deployment)
         return np.hypot(*(places[join.left] - places[join.right]).T)
 

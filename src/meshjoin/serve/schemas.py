@@ -243,6 +243,11 @@ class Operand(BaseModel):
     sources: list[int]
     passing: float
     matching: float
+    sent: float
+
+
+class Measured(BaseModel):
+    operands: list[Operand]
 
 
 class Block(BaseModel):
@@ -280,6 +285,7 @@ class Plan(BaseModel):
     notes: list[str] = Field(description="What was pushed down into the mesh, what was not, and why.")
     blocks: list[Block]
     operands: list[Operand]
+    measured: Measured | None = Field(description="In the latest round, for a query that is running.")
     prices: list[Price]
     paths: list[Path]
     paths_are_laid: bool = Field(description="False before the survey: they are then a sketch on the map.")

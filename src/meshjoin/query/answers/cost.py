@@ -8,6 +8,7 @@ It is an estimate: it knows nothing of bursts, or of joins between subqueries. T
 regardless are the sandbox's and `pair_listing`'s.
 """
 
+import weakref
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import ceil, inf, prod
@@ -29,6 +30,8 @@ SANDBOX_READINGS_PER_S = 1_500_000
 SANDBOX_CALL_S = 0.015
 VALUE_BYTES = 16
 SANDBOX_COPIES = 4  # of an answer: DuckDB's, Arrow's, and one at each end of the pipe
+
+_snapshots_by_deployment: dict[int, list[Boxes]] = {}
 
 
 @dataclass(frozen=True)
@@ -80,7 +83,15 @@ def _peak_share(join: Join, deployment: Deployment) -> float:
     return float(max(shares, default=1.0))
 
 
-def _snapshots(deployment: Deployment) -> Iterator[Boxes]:
+def _snapshots(deployment: Deployment) -> list[Boxes]:
+    """Read once for a deployment, and freed with it."""
+    if (key := id(deployment)) not in _snapshots_by_deployment:
+        _snapshots_by_deployment[key] = list(_read_snapshots(deployment))
+        weakref.finalize(deployment, _snapshots_by_deployment.pop, key)
+    return _snapshots_by_deployment[key]
+
+
+def _read_snapshots(deployment: Deployment) -> Iterator[Boxes]:
     """A station of which the history says nothing may have measured anything."""
     nodes = np.array([station.node for station in deployment.stations])
     tables = [np.column_stack([each.ts, each.node, *each.columns]) for each in deployment.history.values()]

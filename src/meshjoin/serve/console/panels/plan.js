@@ -27,7 +27,8 @@ export function planView(plan) {
       plan.notes.map((note) => h("p.faint", note)),
     ),
     plan.paths.length > 0 && paths(plan),
-    section("Expected over the season, for this query alone", costs(plan)),
+    section("Expected over the season, for this query alone", prices(plan), operands(plan)),
+    plan.measured && section("Measured in the latest round", operands(plan.measured)),
   ];
 }
 
@@ -51,7 +52,7 @@ function paths({ paths, paths_are_laid }) {
   );
 }
 
-function costs({ operands, prices, strategy: chosen }) {
+function prices({ prices, strategy: chosen }) {
   const mostDays = Math.max(...prices.map(({ days }) => days));
   const priceRow = ({ strategy, radio_j_per_hour, days }) => [
     strategy === chosen ? h("b", `${strategy} ✓`) : strategy,
@@ -59,13 +60,14 @@ function costs({ operands, prices, strategy: chosen }) {
     number(days),
     bar(days / mostDays, strategy === chosen ? "chosen" : ""),
   ];
-  const operandRow = (operand) => [
+  return table(["strategy", "radio J/h", "days", ""], prices.map(priceRow));
+}
+
+function operands({ operands }) {
+  const row = (operand) => [
     operand.table,
     number(operand.sources.length),
-    ...[operand.passing, operand.matching].map(percent),
+    ...[operand.passing, operand.matching, operand.sent].map(percent),
   ];
-  return [
-    table(["strategy", "radio J/h", "days", ""], prices.map(priceRow)),
-    table(["operand", "sources", "pass filter", "match"], operands.map(operandRow)),
-  ];
+  return table(["operand", "sources", "pass filter", "match", "sent"], operands.map(row));
 }
