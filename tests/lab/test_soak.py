@@ -2,6 +2,7 @@
 
 from meshjoin.base.results import windows
 from meshjoin.lab.soak import FLASH_BYTES, HOUR_MS, WEIGHINGS, soak, soak_scenario
+from meshjoin.node import fragments
 from meshjoin.node.log import horizon_ms
 
 HOURS = 4
@@ -9,6 +10,8 @@ HOURS = 4
 
 def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(tmp_path, monkeypatch):
     monkeypatch.setattr(windows, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
+    for limit in ("REMEMBERED", "REMEMBERED_OPERANDS"):  # and so that it fills the plan's caches early
+        monkeypatch.setattr(fragments, limit, 8)
     table = soak_scenario(0.5, tmp_path, 1).deployment.settings.tables["rain"]
     assert horizon_ms(table, FLASH_BYTES) < HOURS * HOUR_MS / 3
     soaked = soak(HOURS, tmp_path)

@@ -17,6 +17,7 @@ from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
 from meshjoin.wire.series import Shape
 
 REMEMBERED = 50_000
+REMEMBERED_OPERANDS = 4_096
 LONGEST_ROUND_MS = 86_400_000
 FOLDS = 3
 
@@ -97,7 +98,7 @@ class Fragments:
             raise Malformed("the plan does not hold together") from error
         self._passes: dict[tuple[int, Values], tuple[Role, ...]] = {}
         self._periods: dict[int, set[int]] = {}
-        self.operand = lru_cache(maxsize=4_096)(self._operand)
+        self.operand = lru_cache(maxsize=REMEMBERED_OPERANDS)(self._operand)
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         self.checksum, self.round_ms = plan.checksum, plan.selection.round_ms
