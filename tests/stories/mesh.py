@@ -34,6 +34,12 @@ def query(name="flash_flood", select=None, where="r.mm > 8 AND s.saturation >= 9
 FLASH_FLOOD = query()
 WETTER = query(where="r.mm > 8 AND s.saturation > r.mm + 80")
 """No probe can tell by itself whether it matches, so no predicate of its own lets it sleep."""
+FLAGS = query("flags", select="DISTINCT r.node AS gauge")
+TOTAL = query("total", select="count(*) AS pairs, sum(r.mm + s.saturation) AS total")
+
+
+def summary(name, select, window="TUMBLING (SIZE 30 SECONDS)"):
+    return f"CREATE QUERY {name} AS {select} WINDOW {window}"
 
 
 def line_of(*kinds: str, **options) -> "Mesh":
@@ -156,6 +162,17 @@ class Mesh:
     def parent_of(self, node: int) -> int:
         return self.base.controller.reconciler.parent[node]
 
+    def holds_tuples(self, node: int) -> bool:
+        """Whether it is in the middle of a round, with a batch in its memory."""
+        return bool(self.node(node).memory.tuples.used_bytes)
+
+    def has_reached_base(self, node: int, from_s: float, until_s: float) -> bool:
+        """Whether any of its readings of that span has."""
+        return bool(self.base.windows.dossier.ledger.readings_of(node, 1000 * from_s, 1000 * until_s))
+
+    def status(self) -> dict:
+        return self.base.desk.status(self.simulation.now_ms)
+
     def radio_mj(self, node: int) -> float:
         return self.simulation.world.medium.transceivers[node].spent_mj
 
@@ -206,6 +223,11 @@ class Mesh:
     def story_of(self, window_s: float) -> list[tuple[int, dict[int, str]]]:
         """For each revision of that window: the rows that it adds, and whom it names and why."""
         return [(r.rows, dict(zip(r.missing, r.causes, strict=True))) for r in self.reports(window_s)]
+
+    def answers(self, window_s: float) -> list[tuple[list[tuple], tuple[int, ...]]]:
+        """For each revision of a summary's window: its rows, each ending in `provisional`, and whom it excludes."""
+        tables = [(self.archive.rows(report), report.excluded) for report in self.reports(window_s)]
+        return [(sorted(tuple(row.values()) for row in rows.to_pylist()), left_out) for rows, left_out in tables]
 
     def verdict(self) -> Verdict:
         """Runs to the end, and checks the whole run against every promise."""

@@ -35,7 +35,7 @@ def test_silence_within_a_band_that_an_old_store_never_knew_proves_nothing(strat
 
 
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
-def test_join_sites_of_an_earlier_life_change_no_answer(kind):
+def test_paths_of_an_earlier_life_change_no_answer(kind):
     mesh = columns_of(*FIELD, seconds=1500).noisy(tenths=100).running(WETTER, strategy="path")
     mesh.measure(rain=8.5, soil=88.0)
     mesh.run_to(890).fault("sleep", 7, 12, for_s=100)

@@ -22,7 +22,7 @@ def relayed_storm(batteries_j, **hardware):
 
 
 def first_empty_s(mesh):
-    return mesh.now_s + mesh.base.desk.status(mesh.simulation.now_ms)["days_left"] * DAY_S
+    return mesh.now_s + mesh.status()["days_left"] * DAY_S
 
 
 def test_the_forecast_stays_within_a_fifth_where_it_is_the_radio_that_empties_a_relay():

@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.deployment import Radio
-from meshjoin.wire.messages import Bundle, Dispatch, Lane, Prod
+from meshjoin.wire.messages import Dispatch, Nack, Poll, Wave
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, complete
 
 LINE = "base", "relay", "soil", "rain"
@@ -21,7 +21,7 @@ def settled(*columns, **options):
 
 
 def is_round(message):
-    return isinstance(message, Bundle) and message.lane == Lane.ROUND
+    return isinstance(message, Wave)
 
 
 def test_a_round_without_a_fault_is_one_frame_a_hop_and_no_acknowledgement():
@@ -33,19 +33,19 @@ def test_a_round_without_a_fault_is_one_frame_a_hop_and_no_acknowledgement():
 
 
 @pytest.mark.parametrize("child", [1, 2, 3])
-def test_a_lost_frame_is_prodded_for_and_arrives_without_an_ask(child):
+def test_a_lost_frame_is_recovered_by_one_nack_and_without_a_request(child):
     mesh, said = settled(*LINE)
     mesh.set_link(child, child - 1, delivers=0)
     mesh.run_until(lambda: any(frame.src == child and is_round(message) for frame, message in said))
     mesh.set_link(child, child - 1, delivers=1)
     mesh.run_to(ROUND_END_S + 10)
-    assert [(f.src, f.dst, m) for f, m in said if isinstance(m, Prod)] == [(child - 1, child, Prod(False))]
+    assert [(f.src, f.dst) for f, m in said if isinstance(m, Nack | Poll)] == [(child - 1, child)]
     assert not any(isinstance(message, Dispatch) for _, message in said)
     assert mesh.story_of(ROUND_END_S - 30) == [complete(rows=9)]
 
 
 @pytest.mark.parametrize("dead", [1, 3])
-def test_a_round_that_went_on_trust_to_a_dead_parent_costs_no_answer(dead):
+def test_a_round_that_went_unacknowledged_to_a_dead_parent_costs_no_answer(dead):
     spared = {2: 3_000, 4: 3_000}  # so that the tree keeps to the other two
     mesh, said = settled("base", "relay relay", "relay relay", "rain soil", batteries_j=spared)
     mesh.fault("crash", dead)
@@ -59,8 +59,8 @@ def test_a_child_that_dies_after_its_promise_holds_up_nobody_else():
     parent, dead = 3, 4
     mesh.fault("sleep", dead, for_s=100)
     mesh.run_to(ROUND_END_S + 5)
-    prods = [message.insists for f, message in said if isinstance(message, Prod) and f[:2] == (parent, dead)]
-    assert prods == [False, False, False, True]
-    assert mesh.base.reporter.ledger.readings_of(2, 1000 * (ROUND_END_S - 30), 1000 * ROUND_END_S)
+    *nacks, last = [type(m) for f, m in said if isinstance(m, Nack | Poll) and f[:2] == (parent, dead)]
+    assert (set(nacks), last) == ({Nack}, Poll) and len(nacks) <= 3
+    assert mesh.has_reached_base(2, ROUND_END_S - 30, ROUND_END_S)
     mesh.keeps_every_promise()
     assert mesh.story_of(ROUND_END_S - 30) == [(9, {dead: "unreachable"}), complete(rows=9)]
