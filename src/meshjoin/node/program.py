@@ -160,6 +160,8 @@ class Node:
                 collection.children.enrol(now_ms, src, end_ms, due_ms)
                 collection.reschedule(now_ms)
                 collection.on_timer(now_ms)
+            case m.Upward() if src == collection.parent:  # each takes the other for its parent
+                self._detours.post(now_ms, [*message.facts, m.Unplaced(self._node)])
             case m.Upward():
                 collection.on_upward(now_ms, message)
             case m.Detour():
