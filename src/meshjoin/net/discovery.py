@@ -41,6 +41,14 @@ class Discovery:
     def hello(self) -> Hello:
         return Hello(self._transport.node, self._surveyed, self._neighbours.heard(MOST_LISTED))
 
+    def on_acknowledged(self, node: int) -> bool:
+        """Returns whether the hello has changed: the link works, although the survey made nothing of it."""
+        known = self._neighbours.entry(node)
+        if 4 * known.heard > QUALITY_STEPS or self.is_soliciting:
+            return False
+        before, known.heard = self.hello(), QUALITY_STEPS // 2
+        return self.hello() != before
+
     def beacon(self, now_ms: int) -> Beacon:
         return Beacon(self._neighbours.best(now_ms)[0], self.flood, self._version())
 

@@ -106,6 +106,8 @@ class Node:
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
             self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
+        if acked and self._discovery.on_acknowledged(dst):
+            self._detours.post(now_ms, [self._discovery.hello()])
         if dst == BROADCAST:
             self._plans.serve(now_ms)
         elif not self._transport.is_busy(dst):
