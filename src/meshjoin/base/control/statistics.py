@@ -50,7 +50,7 @@ class Statistics:
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
         self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.blank_ms[taken.blank] = end_ms
-        self.reading_ms[sorted(set(covered) - set(taken.blank))] = end_ms
+        self.reading_ms[sorted(set(covered) - {*taken.blank, *taken.readings})] = end_ms
         for station, readings in taken.readings.items():
             self.note_readings(station, start_ms, end_ms, readings, is_banded)
         for station, bits in taken.shipped_bits.items():
