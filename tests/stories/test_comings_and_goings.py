@@ -79,3 +79,13 @@ def test_a_dead_node_soon_costs_almost_nothing(dead):
         return after_mj - before_mj
 
     assert spent_mj(is_dead=True) < 1.2 * spent_mj(is_dead=False)
+
+
+@pytest.mark.parametrize("is_raining", [True, False], ids=["awake", "dormant"])
+def test_a_probe_that_has_long_been_cut_off_is_not_named_once_it_is_back(is_raining):
+    mesh = columns_of("base", "relay relay", "rain soil soil", seconds=4_200).running(FLASH_FLOOD)
+    mesh.measure(**STORM if is_raining else DRY)
+    mesh.run_to(400).fault("sleep", 5, for_s=2_950)
+    mesh.run_to(500).measure(**STORM)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(3_360) == [complete(rows=18)]

@@ -314,7 +314,7 @@ class Base:
             self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
         self._due = controller.statistics.spoke_ms >= max(self._end_ms, 0)
         self._end_ms, self._is_collecting = now_ms // round_ms * round_ms, True
-        self.monitor.begin_round(now_ms, controller.leads)
+        self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
         self._uninvited.clear()
         if controller.plan:
             self.batteries.charge(now_ms, controller.plan.energy_mj)

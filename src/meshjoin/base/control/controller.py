@@ -88,6 +88,11 @@ class Controller:
         """Whether the queries have changed since the latest snapshot."""
         return self._planned_for != [entry.record.id for entry in self._catalog.owing]
 
+    def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
+        """The leads, and the followers that spoke until they were suspected, and had not been told to sleep."""
+        spoke_ms, lately_ms = self.statistics.spoke_ms, suspected_ms - 2 * self.round_ms
+        return self.leads | (spoke_ms > np.maximum(lately_ms, 0)) & (self.reconciler.dismissed_ms < lately_ms - self.round_ms)
+
     def note_late(self, now_ms: int, end_ms: int) -> None:
         """This round has come near its deadline. If that keeps happening, the next ones are to be shorter."""
         if 0 < end_ms - self._late_end_ms <= LATE_ROUNDS_APART * self.round_ms:

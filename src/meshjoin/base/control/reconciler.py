@@ -34,6 +34,7 @@ class Reconciler:
         self._idle_rounds, self._unplaced_ms = np.zeros(size, int), np.full(size, -REPLACED_MS)
         self._former: dict[int, int] = {}  # parents
         self._banded_ms = np.full(size, -1)
+        self.dismissed_ms = np.full(size, -1)  # when it was last told to sleep
         for station in range(1, size):
             self.repeat_parent(station)
 
@@ -92,6 +93,8 @@ class Reconciler:
     def note_sent(self, issued_ms: int, orders: Mapping[int, Order]) -> None:
         for station, order in orders.items():
             self.owed.pop(station, None)
+            if order.awake is False:
+                self.dismissed_ms[station] = issued_ms
             if order.band is not None:
                 self._subscriptions.give(station, issued_ms, order.band)
                 self._banded_ms[station] = issued_ms
