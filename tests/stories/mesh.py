@@ -227,7 +227,9 @@ class Mesh:
     def answers(self, window_s: float) -> list[tuple[list[tuple], tuple[int, ...]]]:
         """For each revision of a summary's window: its rows, each ending in `provisional`, and whom it excludes."""
         tables = [(self.archive.rows(report), report.excluded) for report in self.reports(window_s)]
-        return [(sorted(tuple(row.values()) for row in rows.to_pylist()), left_out) for rows, left_out in tables]
+        return [
+            (sorted(tuple(row.values()) for row in rows.to_pylist()), left_out) for rows, left_out in tables
+        ]
 
     def verdict(self) -> Verdict:
         """Runs to the end, and checks the whole run against every promise."""

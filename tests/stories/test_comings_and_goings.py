@@ -41,7 +41,9 @@ def test_every_node_is_heard_from_hourly_even_if_it_is_dormant_or_relays_nothing
     for now_s in range(300, 3 * HOUR_S, 60):
         for node, heard_ms in enumerate(mesh.run_to(now_s).base.monitor.detector.heard_ms[1:], 1):
             heard_s[node].add(heard_ms // 1000)
-    gaps_s = {node: max(b - a for a, b in pairwise(sorted({*times, now_s}))) for node, times in heard_s.items()}
+    gaps_s = {
+        node: max(b - a for a, b in pairwise(sorted({*times, now_s}))) for node, times in heard_s.items()
+    }
     assert max(gaps_s.values()) <= HOUR_S, gaps_s
     assert gaps_s[8] > HOUR_S / 2, "a node that no query needs should be nearly silent"
 

@@ -93,7 +93,9 @@ def crash_as_it_holds(mesh, victim, waves):
     said = mesh.transcript()
     mesh.run_until(lambda: sum(isinstance(m, Wave) and f.dst == victim for f, m in said) >= waves)
     mesh.fault("crash", victim, for_s=5)
-    assert not any(mesh.has_reached_base(gauge, 480, 540) for gauge in GAUGES if victim in way_up(mesh, gauge))
+    assert not any(
+        mesh.has_reached_base(gauge, 480, 540) for gauge in GAUGES if victim in way_up(mesh, gauge)
+    )
 
 
 @pytest.mark.parametrize("hops_from_base", [1, 2])
@@ -149,7 +151,9 @@ def summing(*more, sql=TOTAL, seed=1):
 def check_sums(mesh):
     mesh.keeps_every_promise()
     totals = [report for report in mesh.reports() if report.query == "total"]
-    assert [(r.window_start // 1000, r.status) for r in totals] == [(s, "complete") for s in range(240, 720, 30)]
+    assert [(r.window_start // 1000, r.status) for r in totals] == [
+        (s, "complete") for s in range(240, 720, 30)
+    ]
     assert {mesh.archive.rows(report)["pairs"][0].as_py() for report in totals} == {FIELD_PAIRS}
 
 

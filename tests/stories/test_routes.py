@@ -76,7 +76,9 @@ def test_the_only_link_to_a_source_is_tried_again_in_the_round_in_which_it_faile
     assert mesh.story_of(390) == [complete(rows=9)] and mesh.now_s < 430
 
 
-@pytest.mark.parametrize("deaf_way", [lambda far, near: (far, near), lambda far, near: (near, far)], ids=["up", "down"])
+@pytest.mark.parametrize(
+    "deaf_way", [lambda far, near: (far, near), lambda far, near: (near, far)], ids=["up", "down"]
+)
 def test_a_link_that_works_one_way_is_never_used(deaf_way):
     """Of each node's two ways toward the base, the one that the map likes better works in one direction only."""
     one_way = [(3, 1), (4, 1), (5, 3), (6, 3)]
