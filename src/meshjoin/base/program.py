@@ -56,7 +56,6 @@ ORPHAN_TRIES = 40  # for the children of a failed relay to hear of it, make sure
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 FAILURE_MJ = 5.0  # that it takes to give a neighbour up
-ORDER_MJ = 3.0  # that a dispatch costs each node on its way, for the accounts
 
 
 class Base:
@@ -96,7 +95,9 @@ class Base:
         self._radio.known_checksums.add(zlib.crc32(self.controller.log))
         self._downlink, self._rechecks = Downlink(deployment), Rechecks(size, now_ms)
         self._roll_call = RollCall(self._timing, size, max(now_ms, self._timing.surveyed_ms))
-        self._end_ms = self._listening_ms = self._step_at_ms = self._catch_up_at_ms = self.wake_at_ms = now_ms
+        self._started_ms = self._listening_ms = self._step_at_ms = self._catch_up_at_ms = self.wake_at_ms = (
+            now_ms
+        )
         self._end_ms, self._is_collecting, self._is_replan_due = -1, False, False
         self._due, self._failed_ms = np.zeros(size, bool), np.full(size, -1)
         self._backlog: Needs = {}
@@ -253,9 +254,10 @@ class Base:
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
         controller = self.controller
-        if controller.plan is None:
+        is_starting_up = self._started_ms < self._timing.surveyed_ms and self._roll_call.is_pending
+        if controller.plan is None and not is_starting_up:
             controller.replan(now_ms, self._end_ms, self._mesh_state(), Effort.KEEP)
-        is_on_air = now_ms >= self._timing.surveyed_ms and not self._radio.is_soliciting
+        is_on_air = not self._radio.is_soliciting
         if (
             is_on_air
             and controller.take_up_plan(now_ms, self._end_ms, self._is_collecting)
@@ -425,7 +427,7 @@ class Base:
         for outgoing in self._downlink.send(now_ms, orders, self.monitor.reach, price, plan_check):
             controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
             self._rechecks.note_try(now_ms, list(outgoing.orders))
-            self.batteries.charge(now_ms, ORDER_MJ * np.isin(np.arange(len(price)), outgoing.hops))
+            self.batteries.charge(now_ms, outgoing.spent_mj)
             self._radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
 
     def _mesh_state(self) -> MeshState:

@@ -18,7 +18,8 @@ from meshjoin.wire.messages import Chunk, Fetch, Version
 NO_PLAN = Version(0, 0, 0)
 LARGEST_PLAN_BYTES = 32_768
 FETCH_GAP_TRIES = 24  # of silence, before asking again
-MOST_IDLE_FETCHES = 6  # then the node waits for another advertisement
+PATIENT_PAUSES = 6  # for which others' chunks can put a request off
+MOST_IDLE_FETCHES = 8  # then the node waits for another advertisement
 SERVED_AT_ONCE = 3
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
 _HEADER = struct.Struct(">IHI")
@@ -45,7 +46,7 @@ class Dissemination:
         self.newest = self.held
         """The one that is being fetched, if it is not that."""
         self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
-        self._server = self._idle_fetches = self._served = 0
+        self._server = self._idle_fetches = self._served = self._latest_fetch_ms = 0
 
     @property
     def advertised(self) -> Version:
@@ -91,9 +92,10 @@ class Dissemination:
         if self._lacking and self._idle_fetches < MOST_IDLE_FETCHES:
             first = (self._lacking & -self._lacking).bit_length() - 1
             fetch = Fetch(first, (self._lacking >> first) % (1 << MOST_CHUNKS_FETCHED))
-            self._transport.deliver(now_ms, self._server, fetch)
+            self._transport.mention(now_ms, self._server, fetch)
             self._idle_fetches += 1
-            self.wake_at_ms = now_ms + (self._pause_ms() << self._idle_fetches - 1)
+            self.wake_at_ms = now_ms + self._pause_ms() * self._idle_fetches
+            self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
 
     def on_fetch(self, now_ms: int, fetch: Fetch) -> None:
         chunks = -(-self.newest.size_bytes // self._chunk_bytes)
@@ -105,6 +107,8 @@ class Dissemination:
         if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS):
             return False
         bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
+        if self._lacking and self.wake_at_ms != NEVER:  # a request would only take air from the chunks
+            self.wake_at_ms = max(self.wake_at_ms, min(now_ms + self._pause_ms(), self._latest_fetch_ms))
         if not self._lacking & bit:
             self._requested &= ~bit  # whoever wanted it has probably heard it too
         if not self._lacking & bit or offset + len(chunk.data) > self.newest.size_bytes:
@@ -137,14 +141,16 @@ class Dissemination:
             self._served = number = (ahead & -ahead).bit_length() - 1
             self._requested ^= 1 << number
             offset = number * self._chunk_bytes
-            data = self._flash.read(_HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset))
+            data = self._flash.read(
+                _HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset)
+            )
             self._transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data))
 
     def _consider(self, now_ms: int, holder: int) -> None:
         """A neighbour that has the plan becomes the server if its link is better, or the present one is silent."""
         neighbours = self._transport.neighbours
         etx = neighbours.entry(self._server).etx
-        if self._idle_fetches > 1 or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5):
+        if self._idle_fetches > 2 or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5):
             self._server, self._idle_fetches = holder, 0
             self.wake_at_ms = now_ms + self._pause_ms()
 

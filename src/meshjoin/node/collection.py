@@ -21,7 +21,18 @@ from meshjoin.wire.batch import Batch, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.facts import size_bytes
 from meshjoin.wire.frame import Frame
-from meshjoin.wire.messages import DUE_STEP_MS, Enrol, Fact, Hole, Logged, Packed, Unplaced, Upward, Wave
+from meshjoin.wire.messages import (
+    DUE_STEP_MS,
+    Enrol,
+    Fact,
+    Hole,
+    Logged,
+    Packed,
+    Status,
+    Unplaced,
+    Upward,
+    Wave,
+)
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
 PATIENCE_TRIES = 40  # beyond its due time, for a child that is late: enough to find that it is gone
@@ -228,6 +239,11 @@ class Collection:
         self._memory.tuples.give_back(self._batch_bytes)
         self._batch, self._batch_bytes, self._closed_ms, self._until_ms = None, 0, batch.end_ms, NEVER
         before, notes = self._context[0] if self._context else None, self._take_notes()
+        notes = [
+            n
+            for n in notes
+            if not (isinstance(n, Status) and batch.wanted >> plan.number_of.get(n.node, plan.size) & 1)
+        ]
         self._keep_context(batch)
         if parent is None or transport.neighbours.has_failed(now_ms, parent):
             self._detours.post(now_ms, [self._pack(batch, plan, before), *notes] if batch.covered else notes)
@@ -249,7 +265,12 @@ class Collection:
             )
         else:
             wave = Wave(promise, notes, self._pack(batch, plan, before))
-        self._send(now_ms, parent, _Sent(batch, before, plan, wave, promise, [], 0), is_expected=bool(told) and not self._is_in_doubt)
+        self._send(
+            now_ms,
+            parent,
+            _Sent(batch, before, plan, wave, promise, [], 0),
+            is_expected=bool(told) and not self._is_in_doubt,
+        )
         self._enrolment = _Enrolment(parent, next_ms, due_ms, promise) if next_ms != NEVER else None
         if now_ms - self._parent_heard_ms > SILENT_PARENT_MS:
             self.check_parent(now_ms)

@@ -285,12 +285,16 @@ class Node:
     def _tell_health(self, now_ms: int) -> None:
         """All nodes do so together, the farthest first, so that a dormant branch sends one packet over each link."""
         hour_ms = next_multiple(now_ms + HEALTH_AHEAD_MS, HEALTH_MS) - HEALTH_MS
-        turn_ms = hour_ms - min(HEALTH_MS_PER_COST * self._transport.neighbours.best(now_ms)[0], HEALTH_AHEAD_MS)
+        turn_ms = hour_ms - min(
+            HEALTH_MS_PER_COST * self._transport.neighbours.best(now_ms)[0], HEALTH_AHEAD_MS
+        )
         if now_ms < turn_ms:
             self.collection.health_at_ms = turn_ms
             return
         speaks = self._source and self._source.next_end_ms(now_ms) < now_ms + NOTES_WAIT_MS
-        self.collection.tell_health(now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS)
+        self.collection.tell_health(
+            now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS
+        )
 
     def _health(self, now_ms: int) -> m.Fact:
         return (self._source and self._source.status(now_ms)) or m.Alive(self._node)

@@ -161,7 +161,9 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
         mended, price = list(tree.parent), tree.price
         gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], LEAST_GAIN_MJ)
-        gain_mj += tree.reroute(random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), LEAST_GAIN_MJ)
+        gain_mj += tree.reroute(
+            random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), LEAST_GAIN_MJ
+        )
         moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
         if moved and gain_mj * REPAID_ROUNDS < _dispatch_mj(mesh, price, moved):
             return tree_of(mended)
@@ -170,6 +172,10 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
 
 def _dispatch_mj(mesh: Mesh, price: np.ndarray, targets: list[int]) -> float:
     """What it would add to the objective to send these nodes an order each. Wear outlasts the price of the moment."""
-    price = np.maximum(price, np.isin(np.arange(mesh.size), mesh.usable(USABLE_ETX)[BASE]) * np.sort(price)[-8:].mean() / 2)
+    price = np.maximum(
+        price, np.isin(np.arange(mesh.size), mesh.usable(USABLE_ETX)[BASE]) * np.sort(price)[-8:].mean() / 2
+    )
     parent = mesh.tree(BASE, mesh.priced(price))[1]
-    return DISPATCH_MJ * float(price[list({hop for target in targets for hop in route(parent, target)[:-1]})].sum())
+    return DISPATCH_MJ * float(
+        price[list({hop for target in targets for hop in route(parent, target)[:-1]})].sum()
+    )

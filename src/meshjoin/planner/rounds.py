@@ -25,7 +25,9 @@ def round_ms(settings: Settings, queries: Sequence[Query], is_hurried: bool = Fa
 
 
 @lru_cache(maxsize=64)
-def _round_ms(deadline_ms: int, fastest_ms: int, windows: tuple[tuple[int, int], ...], is_hurried: bool) -> int:
+def _round_ms(
+    deadline_ms: int, fastest_ms: int, windows: tuple[tuple[int, int], ...], is_hurried: bool
+) -> int:
     if not windows:
         return max(deadline_ms // 2000, 1) * 1000
     longest_ms = max(min(LONGEST_ROUND_MS, MOST_READINGS * fastest_ms), deadline_ms // 2)

@@ -24,6 +24,7 @@ SOFTNESS = 0.12  # of the busiest node's round: nodes within about this much of 
 USABLE_ETX = 6.0
 FIRST_TEMPERATURE_MJ, LAST_TEMPERATURE_MJ = 0.5, 0.03
 DIVERSION_PRICE = 3.0  # of what a node sends, for taking it along on another's new route
+TUPLES_UPHEAVAL, BITS_UPHEAVAL = 0.3, 0.004  # as shares of an order
 IDLE_ROUTE_MJ = 1e-3  # for each hop: a node that carries nothing takes a short route
 
 _Change = tuple[int, int, int, float, float, float]
@@ -121,7 +122,7 @@ class Tree:
                 self._rescale(softness)
             if self.parent[node] == NO_PARENT or node in self._shunned:
                 continue
-            moves = [(-least_gain_mj, self.parent[node], []), *self._moves(node)]
+            moves = [(-least_gain_mj * self._upheaval(node), self.parent[node], []), *self._moves(node)]
             if random:
                 moves = [
                     (rise + temperature_mj * math.log(random.expovariate(1)), *rest) for rise, *rest in moves
@@ -151,7 +152,7 @@ class Tree:
                     if not (moves := self._moves(hop, [int(onward[hop])])):
                         break
                     undo.append((hop, self.parent[hop]))
-                    rise_mj += moves[0][0] + least_gain_mj
+                    rise_mj += moves[0][0] + least_gain_mj * self._upheaval(hop)
                     self._move(hop, *moves[0][1:])
             if rise_mj < 0:
                 gain_mj += len(undo) * least_gain_mj - rise_mj
@@ -168,7 +169,9 @@ class Tree:
                 weight[node] = weight[above] + price[node]
         return np.argsort(-weight * np.array(self._send), kind="stable").tolist()
 
-    def _moves(self, node: int, others: list[int] | None = None, is_forced: bool = False) -> list[tuple[float, int, list[_Change]]]:
+    def _moves(
+        self, node: int, others: list[int] | None = None, is_forced: bool = False
+    ) -> list[tuple[float, int, list[_Change]]]:
         """For each other parent that it could have: the rise in the objective, and what would change."""
         parent, partners, moved, moved_bits = (
             self.parent,
@@ -302,13 +305,23 @@ class Tree:
         self._worth_mj, self._slope = HOTTEST_WORTH * scale_mj, (self._weakness / scale_mj).tolist()
         self._offset = (self._burden_mj * self._weakness / scale_mj - level).tolist()
 
+    def _upheaval(self, node: int) -> float:
+        """A move costs its order, and for a round the tuples that it takes along have nothing to be coded against."""
+        return (
+            1
+            + TUPLES_UPHEAVAL * (self._held[node] & self._load.holding).bit_count()
+            + BITS_UPHEAVAL * self._base_bits[node]
+        )
+
     def _prices(self, step_mj: float) -> np.ndarray:
         def cost(energy_mj: np.ndarray) -> np.ndarray:
             heat = np.array(self._offset) + np.array(self._slope) * energy_mj
             return energy_mj + self._worth_mj * np.where(heat < 0, np.exp(np.minimum(heat, 0)), 1 + heat)
 
         energy_mj = np.array(self.energy)
-        return np.where(np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj)
+        return np.where(
+            np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj
+        )
 
     def _cost(self, node: int, energy_mj: float) -> float:
         """Past the hottest node, the soft maximum grows in a straight line."""

@@ -22,6 +22,9 @@ Reading = tuple[int, Values]
 # How a list of residuals is coded. Two bits give a Rice code's order, or _RARE and one of the rest.
 _RARE = 3
 _ALL_ZERO, _SPARSE, _WIDE_RICE = 0, 1, 2  # then Rice codes of order _RARE, _RARE + 1, ...
+# An anchored series of the usual shape has no heading, and begins with the code of its first residuals.
+_FRESH, _GENERAL = 0b1101, 0b1100  # the others' headings, which no such code begins with
+FIRST_VALUE_ORDER = 9
 
 
 class Shape(NamedTuple):
@@ -37,7 +40,8 @@ class Series(NamedTuple):
 
     @property
     def anchored(self) -> bool:
-        return self.bits << 2 >> self.length != 0
+        heading = self.bits << 5 >> self.length
+        return heading >> 2 != _GENERAL >> 1 or heading == _GENERAL << 1 | 1
 
 
 class _Parts(NamedTuple):
@@ -57,7 +61,13 @@ def encode(
     times = [ts for ts, _ in (*known[-1:], *fresh)]
     gaps = [later - earlier for earlier, later in pairwise(times)]
     columns = len(readings[0][1]) if readings else 0
-    if not out.flag(anchored and (gaps, columns) == _usual(end_ms - start_ms, shape)):
+    usual_gaps, usual_columns = _usual(end_ms - start_ms, shape)
+    is_usual = columns == usual_columns and gaps == usual_gaps[not anchored :] and bool(gaps)
+    if is_usual and not anchored and readings[0][0] - start_ms < shape.period_ms:
+        out.put(_FRESH, 4)
+        out.put(readings[0][0] - start_ms, shape.period_ms.bit_length())
+    elif not (is_usual and anchored):
+        out.put(_GENERAL, 4)
         out.flag(anchored)
         out.golomb(len(readings), 2)
         if readings:
@@ -68,7 +78,7 @@ def encode(
     for column in range(columns):
         past = [values[column] for _, values in known]
         if not anchored:
-            out.signed(past[0], 8)
+            out.signed(past[0], FIRST_VALUE_ORDER)
         _write_residuals(out, residuals_of(past, [values[column] for _, values in fresh]))
     return Series(out.bits, out.length)
 
@@ -109,9 +119,15 @@ def _usual(span_ms: int, shape: Shape) -> tuple[list[int], int]:
 
 def _read_parts(source: BitReader, span_ms: int, shape: Shape) -> _Parts:
     first_offset_ms = None
-    if source.flag():
-        gaps, columns = _usual(span_ms, shape)
-    else:
+    gaps, columns = _usual(span_ms, shape)
+    heading = source.bits << 4 >> source.left
+    if heading == _FRESH:
+        source.take(4)
+        first_offset_ms, gaps = source.take(shape.period_ms.bit_length()), gaps[1:]
+    elif heading != _GENERAL and not gaps:
+        raise Malformed("a series of the usual shape in a span that is too short")
+    elif heading == _GENERAL:
+        source.take(4)
         anchored, count = source.flag(), source.count(2, MAX_READINGS)
         if not count:
             return _Parts(None, [], [], [])
@@ -122,7 +138,7 @@ def _read_parts(source: BitReader, span_ms: int, shape: Shape) -> _Parts:
     firsts, residuals = [], []
     for _ in range(columns):
         if first_offset_ms is not None:
-            firsts.append(source.signed(8))
+            firsts.append(source.signed(FIRST_VALUE_ORDER))
         residuals.append(_read_residuals(source, len(gaps)))
     return _Parts(first_offset_ms, gaps, firsts, residuals)
 
@@ -158,7 +174,7 @@ def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
         for order in range(max(0, guess - 2), guess + 1)
     )
     runs = _zero_runs(codes)
-    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 5 < rice_bits:
+    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 6 < rice_bits:
         _write_rare(out, _SPARSE)
         out.golomb(len(runs) - 1)
         for run, code in runs:
@@ -171,7 +187,7 @@ def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
 
 
 def _write_rare(out: BitWriter, mode: int) -> None:
-    out.put(_RARE, 2)
+    out.put(_RARE << 1 | 1, 3)
     out.golomb(mode, 2)
 
 
@@ -190,6 +206,8 @@ def _read_residuals(source: BitReader, count: int) -> list[int]:
     if not count:
         return residuals
     order = source.take(2)
+    if order == _RARE and not source.flag():
+        raise Malformed("a heading in place of residuals")
     mode = source.count(2, 44) if order == _RARE else _WIDE_RICE
     if mode == _SPARSE:
         index = -1

@@ -14,6 +14,7 @@ import numpy as np
 from meshjoin.base.backfill.routing import routes_to, tree_of
 from meshjoin.base.health.monitor import Reach
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.node.replies import FAILURE_TRIES, PROBE_FAILURE_TRIES
@@ -43,7 +44,7 @@ class Outgoing(NamedTuple):
     first_hop: int
     dispatch: Dispatch
     orders: Mapping[int, Order]  # by station
-    hops: list[int]  # every station on its way
+    spent_mj: np.ndarray  # by station, as it is expected to cost there and back
 
 
 class Downlink:
@@ -74,7 +75,10 @@ class Downlink:
         )
         if not orders or room_bytes < min(self._dispatch_bytes, self._window_bytes) / 2:
             return []
-        price, outgoing = np.minimum(price, DEAREST), []
+        price, outgoing = (
+            1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),
+            [],
+        )
         for flight in self._flights.values():
             price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
         shortest = reach.mesh.shortest
@@ -96,7 +100,7 @@ class Downlink:
                         node,
                         Dispatch(self._issued_ms, plan_check, is_probe, branch),
                         flight.orders,
-                        sorted({hop for hops in own.values() for hop in hops}),
+                        self._spent_mj(flight),
                     )
                 )
         return outgoing
@@ -177,6 +181,15 @@ class Downlink:
         self._flights[self._issued_ms] = flight
         self._recent[self._issued_ms] = _Flight(routes, own, size_bytes, now_ms, flight.until_ms, False)
         return flight
+
+    def _spent_mj(self, flight: _Flight) -> np.ndarray:
+        radio, (carried_bytes, packets) = self._deployment.settings.radio, np.zeros((2, len(self._node_of)))
+        for target, hops in flight.routes.items():
+            carried_bytes[hops] += flight.size_bytes[target] + 1.5 * len(hops) / len(flight.routes)
+            packets[hops] = np.maximum(packets[hops], 1 + flight.orders[target].wants_reply)
+        frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
+        awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
+        return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
 
     def _size_bytes(self, station: int, order: Order) -> int:
         """On the air near the base, there and back."""

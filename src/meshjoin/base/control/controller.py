@@ -91,7 +91,9 @@ class Controller:
     def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
         """The leads, and the followers that spoke until they were suspected, and had not been told to sleep."""
         spoke_ms, lately_ms = self.statistics.spoke_ms, suspected_ms - 2 * self.round_ms
-        return self.leads | (spoke_ms > np.maximum(lately_ms, 0)) & (self.reconciler.dismissed_ms < lately_ms - self.round_ms)
+        return self.leads | (spoke_ms > np.maximum(lately_ms, 0)) & (
+            self.reconciler.dismissed_ms < lately_ms - self.round_ms
+        )
 
     def note_late(self, now_ms: int, end_ms: int) -> None:
         """This round has come near its deadline. If that keeps happening, the next ones are to be shorter."""
@@ -152,7 +154,11 @@ class Controller:
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> bool:
         """If one is ready. Returns whether the nodes have a new edition of the query plan to fetch."""
         self._ready = plan = self._ready or (self._runner.poll(now_ms) if self.is_planning else None)
-        if plan is None or (self.plan and plan.compiled.log != self.log and not self._can_spread(now_ms, end_ms, plan, is_collecting)):
+        if plan is None or (
+            self.plan
+            and plan.compiled.log != self.log
+            and not self._can_spread(now_ms, end_ms, plan, is_collecting)
+        ):
             return False
         self._ready = None
         self.is_planning, parents, before = False, self.reconciler.parent, self.edition
@@ -176,7 +182,9 @@ class Controller:
         """Batches of two editions cannot be merged, so all nodes should change over between the same two rounds."""
         round_ms = min(self.round_ms, plan.round_ms)
         skips_a_round = now_ms - end_ms > round_ms and self.round_ms <= 2 * round_ms
-        return not is_collecting and not skips_a_round and now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms
+        return (
+            not is_collecting and not skips_a_round and now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms
+        )
 
     def close(self) -> None:
         self._runner.close()

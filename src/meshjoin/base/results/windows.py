@@ -121,7 +121,11 @@ class Windows:
             self._unrevised |= self._waiting_for.get(station, {})
         for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
             node = self._deployment.stations[station].node  # it can now be named, in place of a partner
-            self._unrevised |= {w: None for w in self._waiting_for.get(station, ()) if w.latest and node not in w.latest.missing}
+            self._unrevised |= {
+                w: None
+                for w in self._waiting_for.get(station, ())
+                if w.latest and node not in w.latest.missing
+            }
         self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
         for window in list(self._unrevised)[-REVISED_AT_ONCE:]:
             self._judge(window, standing)
