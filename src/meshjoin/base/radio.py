@@ -57,7 +57,7 @@ class Radio:
         on_later_life: Callable[[], None],
     ) -> None:
         """`on_later_life` is called if a neighbour holds a plan that this base cannot have made."""
-        self._transport = transport = Transport(BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed))
+        self._transport = transport = Transport(BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms)
         flash_bytes = settings.hardware.flash_bytes
         self._plans = Dissemination(transport, _Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
         self._discovery = Discovery(transport, lambda: self._plans.held, now_ms)

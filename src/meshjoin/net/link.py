@@ -138,7 +138,7 @@ class Link:
         if payload is None:
             self.rejected_frames += 1
             return None
-        if not self._seal.is_new(frame):
+        if not self._seal.is_new(now_ms, frame):
             return None
         self._neighbours.on_heard(frame.src)
         return self._assemble(frame, payload) if payload[0] & _MORE else payload

@@ -18,12 +18,19 @@ class Transport(Link):
     """One node's end of all its links, with what every layer above needs to know of the node."""
 
     def __init__(
-        self, node: int, settings: Settings, key: bytes, mac: Mac, memory: Memory, random: Random
+        self,
+        node: int,
+        settings: Settings,
+        key: bytes,
+        mac: Mac,
+        memory: Memory,
+        random: Random,
+        booted_ms: int = 0,
     ) -> None:
         self.node, self.memory, self.random = node, memory, random
         self.timing, self.shape = Timing.of(settings), usual_shape(settings)
         self.neighbours = Neighbours(node, memory.neighbours)
-        seal = Seal(node, key, random.getrandbits(COUNT_BITS), memory.neighbours)
+        seal = Seal(node, key, random.getrandbits(COUNT_BITS), memory.neighbours, booted_ms)
         super().__init__(seal, mac, settings.radio.payload_bytes, memory, self.neighbours)
 
     def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:

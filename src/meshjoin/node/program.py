@@ -45,7 +45,7 @@ class Node:
         self.outbox = Outbox()
         self.memory = Memory(settings.hardware.ram_bytes)
         self._transport = transport = Transport(
-            station.node, settings, key, self.outbox, self.memory, Random(seed)
+            station.node, settings, key, self.outbox, self.memory, Random(seed), now_ms
         )
         self._plans = Dissemination(transport, flash, settings.hardware.flash_bytes)
         self._discovery = Discovery(transport, lambda: self._plans.advertised, now_ms)
