@@ -8,15 +8,15 @@ from collections import Counter, deque
 from random import Random
 
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+from meshjoin.wire.cadence import Cadence
+from meshjoin.wire.slots import runs_bits
 
 from meshjoin.emulator.flash import Chip
-from meshjoin.node.log import _Ring
 from meshjoin.net.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
 from meshjoin.net.ports import NEVER
-from meshjoin.wire.cadence import Cadence
+from meshjoin.node.log import _Ring
 from meshjoin.wire.messages import Call, Topic
 from meshjoin.wire.series import Series
-from meshjoin.wire.slots import runs_bits
 
 CHARGED_TO = {
     "Neighbours._table": "neighbours",

@@ -4,9 +4,9 @@ from collections import Counter
 from itertools import count
 
 import pytest
+from meshjoin.node.link import Link
 
 from meshjoin.deployment import Hardware, Radio
-from meshjoin.node.link import Link
 from meshjoin.net.pools import SMALLEST_RAM_BYTES, Memory, Pool
 from tests.node.census import overdrafts, weigh
 from tests.stories.mesh import STORM, WETTER, columns_of

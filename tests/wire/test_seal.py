@@ -110,7 +110,9 @@ def test_no_nonce_is_used_twice_by_a_node_that_keeps_rebooting_with_its_clock_se
     """It has no flash, so a wipe or a rollback is a reboot like any other."""
     chip, used = Random(1), []
     for _ in range(300):
-        transport = Transport(1, SETTINGS, KEY, outbox := Outbox(), Memory(4_096), Random(chip.random()), NOW_MS)
+        transport = Transport(
+            1, SETTINGS, KEY, outbox := Outbox(), Memory(4_096), Random(chip.random()), NOW_MS
+        )
         for _ in range(10):
             transport.send_once(NOW_MS, 2, SECRET)
         used += [frame.payload for frame in outbox]
