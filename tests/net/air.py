@@ -54,8 +54,8 @@ class Root:
     def on_sent(self, now_ms, dst, acked):
         for message, _ in self.transport.on_sent(now_ms, dst, acked):
             self.given_up.append((dst, type(message)))
-            if isinstance(message, m.Poll):
-                self.children.give_up(dst)
+            if isinstance(message, m.Poll) and self.children.give_up(dst):
+                self.transport.broadcast(now_ms, m.Alert(dst))
         self.plans.serve(now_ms)
 
     def on_frame(self, now_ms, frame):
@@ -76,6 +76,8 @@ class Root:
                 self.discovery.on_survey(src, message)
             case m.Solicit():
                 self.discovery.on_solicit(now_ms, src)
+            case m.Beacon() if frame.wants_ack and message.version != self.plans.held:
+                self.transport.deliver(now_ms, src, self.discovery.beacon(now_ms))
             case m.Fetch():
                 self.plans.on_fetch(now_ms, message)
 

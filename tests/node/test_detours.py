@@ -12,6 +12,7 @@ def without_parents(*chains):
     (air := Air(*chains)).measure = lambda node, now_ms: (0,)
     air.surveyed().publish(query.log, query.plan).run_to(END_MS - 10_000)
     air.log.clear()
+    air.root.batches.clear()
     return air
 
 

@@ -68,7 +68,7 @@ class Children:
             assert wave.relative
             round_ms = layout.round_ms if layout else NEVER
             end_ms, source = now_ms // round_ms * round_ms, BitReader(*wave.relative[1:])
-            is_in_turn = child.heard_end_ms + child.rounds * round_ms == end_ms
+            is_in_turn = child.heard_end_ms + round_ms == end_ms  # or it may rest on a wave that was lost
             is_this_round = wave.relative[0] == end_ms // round_ms % (1 << ROUND_BITS)
             is_readable = bool(child.context) and child.checksum == checksum and is_in_turn and is_this_round
         if child.heard_end_ms >= end_ms > 0:

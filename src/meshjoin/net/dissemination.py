@@ -22,7 +22,7 @@ PATIENT_PAUSES = 6  # for which others' chunks can put a request off
 MOST_IDLE_FETCHES = 8  # then the node waits for another advertisement
 SERVED_AT_ONCE = 3
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
-_HEADER = struct.Struct(">IHI")
+_HEADER = struct.Struct(">IHII")  # the version, and a check that it was not torn
 
 
 def plan_area_bytes(flash_bytes: int) -> int:
@@ -34,14 +34,18 @@ def plan_room_bytes(flash_bytes: int) -> int:
     return plan_area_bytes(flash_bytes) - _HEADER.size
 
 
+def _header_of(version: Version) -> bytes:
+    return _HEADER.pack(*version, zlib.crc32(_HEADER.pack(*version, 0)))
+
+
 class Dissemination:
     def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
         self.wake_at_ms = NEVER
         self._transport, self._flash = transport, flash
         self._room_bytes = plan_room_bytes(flash_bytes)
         self._chunk_bytes = transport.payload_bytes - CHUNK_HEADER_BYTES
-        stored = Version(*_HEADER.unpack(flash.read(0, _HEADER.size)))
-        self.held = stored if self._is_intact(stored) else NO_PLAN
+        stored = Version(*_HEADER.unpack(header := flash.read(0, _HEADER.size))[:-1])
+        self.held = stored if header == _header_of(stored) and self._is_intact(stored) else NO_PLAN
         """The version that is whole in the flash."""
         self.newest = self.held
         """The one that is being fetched, if it is not that."""
@@ -113,7 +117,8 @@ class Dissemination:
             self._requested &= ~bit  # whoever wanted it has probably heard it too
         if not self._lacking & bit or offset + len(chunk.data) > self.newest.size_bytes:
             return False
-        if not self._assumed and offset < self.held.size_bytes:
+        shared = chunk.data[: max(self.held.size_bytes - offset, 0)]
+        if self._flash.read(_HEADER.size + offset, len(shared)) != shared:
             self.held = NO_PLAN
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
@@ -166,5 +171,5 @@ class Dissemination:
 
     def _commit(self) -> None:
         self.held, self._lacking, self._assumed, self.wake_at_ms = self.newest, 0, 0, NEVER
-        self._flash.write(0, _HEADER.pack(*self.held))
+        self._flash.write(0, _header_of(self.held))
         self._flash.sync()

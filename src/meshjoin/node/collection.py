@@ -254,7 +254,7 @@ class Collection:
         if told and 0 <= told.due_ms - due_ms <= transport.timing.exchange_ms:
             due_ms = told.due_ms
         promise = ((next_ms - batch.end_ms) // plan.round_ms, due_ms) if next_ms != NEVER else (0, 0)
-        if told and told.promised and before:
+        if told and told.promised and before and before.end_ms + plan.round_ms == batch.end_ms:
             write_batch(out := BitWriter(), batch, plan, before, is_relative=True)
             is_same = promise == (told.promised[0], told.due_ms)
             wave = Wave(

@@ -138,7 +138,7 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, over_s, plan_s, size_bytes = map(source.golomb, _BEACON_ORDERS)
+            cost, flood_s, over_s, plan_s, size_bytes = (source.count(n, 2**32 - 1) for n in _BEACON_ORDERS)
             return m.Beacon(cost, m.Flood(flood_s, over_s), m.Version(plan_s, size_bytes, source.take(32)))
         case m.Fetch:
             return m.Fetch(source.count(4, 1 << CHUNK_NUMBER_BITS), int.from_bytes(source.blob()))
