@@ -35,7 +35,8 @@ def transcript(air):
 
 
 def test_in_clear_air_a_round_is_one_short_frame_and_no_acknowledgement():
-    assert transcript(air := in_step()) == [(m.Wave, False)]
+    air = in_step()
+    assert transcript(air) == [(m.Wave, False)]
     assert len(air.log[0].frame.payload) < 5
 
 
@@ -53,7 +54,8 @@ def test_when_the_nacks_are_lost_too_the_parent_polls():
 def test_whichever_of_the_first_frames_are_lost_the_round_arrives_once_and_the_next_is_short_again():
     air = in_step()
     for pattern in range(1 << 6):
-        air.lose = lambda sent, lost=pattern, numbers=count(): lost >> next(numbers) & 1
+        air.log.clear()
+        air.lose = lambda sent, lost=pattern: lost >> len(air.log) - 1 & 1
         air.run_for(ROUND_MS).lose = lambda sent: False
         air.run_for(ROUND_MS)
         assert air.said(m.Wave)[-1].message.relative, f"{pattern:06b}"
@@ -72,7 +74,8 @@ def test_of_a_long_wave_only_the_frame_that_was_lost_is_repeated(lost):
         return [sent.frame for sent in air.run_for(ROUND_MS).log if sent.frame[:2] == (1, 0)]
 
     frames, air = frames_up(after_a_wild_round()), after_a_wild_round()
-    air.lose = lambda sent, tries=count(): sent.frame == frames[lost] and not next(tries)
+    tries = count()
+    air.lose = lambda sent: sent.frame == frames[lost] and not next(tries)
     assert len(frames) > 2 and frames_up(air) == [*frames, frames[lost]]
     assert air.root.batches[-1].covered.bit_count() == 7
 

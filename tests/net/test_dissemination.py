@@ -101,7 +101,7 @@ def test_a_plan_is_not_held_once_a_fork_has_begun_to_overwrite_it():
 
 
 def test_a_power_cut_while_a_version_is_written_cannot_leave_one_that_nobody_published():
-    """With a stamp from the far future, the node would refuse every later plan, and so would its neighbours."""
+    """With a stamp from the far future, the node and its neighbours would refuse every later plan."""
     for seed in range(100):
         (plans := booted(chip := Chip.in_memory(FLASH_BYTES))).publish(50, PLAN)
         before = plans.held

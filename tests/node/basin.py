@@ -31,14 +31,15 @@ _NEAR = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)"
 _GAUGES = "FROM rain a JOIN rain b ON ST_DWithin(a.pos, b.pos, 200)"
 _RUNOFF = "r.mm > 2 AND r.mm > 2 * (100 - s.saturation)"
 SELECTS = {
-    "listing": f"SELECT r.node AS gauge, r.ts AS rain_ts, s.node AS probe, s.ts AS soil_ts {_NEAR} WHERE {_RUNOFF}",
+    "listing": f"SELECT r.node AS gauge, r.ts AS rain_ts, s.node, s.ts {_NEAR} WHERE {_RUNOFF}",
     "flags": f"SELECT DISTINCT s.node AS probe {_NEAR} WHERE {_RUNOFF}",
     "totals": f"""SELECT r.catchment, count(*) AS pairs, sum(r.mm * s.saturation) AS wetness,
-        min(r.mm - s.saturation) AS least, max(s.saturation) AS most {_NEAR} WHERE r.mm > 0 GROUP BY r.catchment""",
+        min(r.mm - s.saturation) AS least, max(s.saturation) AS most
+        {_NEAR} WHERE r.mm > 0 GROUP BY r.catchment""",
     "by_probe": f"SELECT s.node, sum(r.mm) AS mm {_NEAR} WHERE {_RUNOFF} GROUP BY s.node",
     "self_totals": f"SELECT count(*) AS pairs, sum(a.mm - 2 * b.mm) AS gap {_GAUGES} WHERE a.mm >= b.mm",
-    "self_listing": f"SELECT a.node AS one, a.ts AS one_ts, b.node AS other, b.ts {_GAUGES} WHERE a.mm > b.mm + 9",
-    "one_table": "SELECT catchment, count(*) AS readings, sum(mm) AS mm FROM rain WHERE mm > 1 GROUP BY catchment",
+    "self_listing": f"SELECT a.node AS one, a.ts AS one_ts, b.node, b.ts {_GAUGES} WHERE a.mm > b.mm + 9",
+    "one_table": "SELECT catchment, count(*) AS n, sum(mm) AS mm FROM rain WHERE mm > 1 GROUP BY catchment",
 }
 
 

@@ -1,4 +1,4 @@
-"""A plan comes over the air and stays in the flash, so one that could crash a node would do so at every boot."""
+"""A plan stays in the flash, so one that could crash a node would do so again at every boot."""
 
 from contextlib import suppress
 from random import Random

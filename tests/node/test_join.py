@@ -1,4 +1,4 @@
-"""Whatever the tree, the order of arrival and the overflows, the mesh finds what the base would have found."""
+"""Whatever the tree, the order of arrival and the overflows, the mesh finds what the base would."""
 
 from collections import Counter
 from random import Random
@@ -28,7 +28,7 @@ def over_a_link(plan, batch):
 
 
 def up_a_random_tree(plan, readings, random, overflow):
-    """The batches that reach the base. A node that is full passes a batch on, and any ancestor may join it in."""
+    """The batches that reach the base. A full node passes one on, and any ancestor may join it in."""
     nodes = [*readings, *range(100, 104)]  # with some relays
     random.shuffle(nodes)
     arrived = {node: [] for node in (*nodes, 0)}
@@ -92,7 +92,8 @@ def assert_joined_exactly_among_its_sources(query, batch, readings):
         mode = plan.running[number].mode
         assert mode >= Mode.MATCHES, "it should run in the mesh"
         if mode == Mode.MATCHES:
-            assert matches(join, wanted) == (expected := matches(join, inside))
+            expected = matches(join, inside)
+            assert matches(join, wanted) == expected
             matching |= {node for match in expected for node in match[::2]}
         elif mode == Mode.FLAGS:
             flags = {w: dict.fromkeys(members(s), (1,)) for (n, w), s in batch.flags.items() if n == number}

@@ -25,7 +25,8 @@ def speakers(air):
 
 
 def test_a_follower_is_silent_until_its_lead_passes_its_predicate_and_then_joins_that_very_round():
-    assert speakers(air := dry()) == [GAUGE]
+    air = dry()
+    assert speakers(air) == [GAUGE]
     air.measure = lambda node, now_ms: (90,)
     assert speakers(air) == [GAUGE, PROBE] and air.root.batches[-1].totals
     assert m.Status(GAUGE, (90,)) in air.root.facts

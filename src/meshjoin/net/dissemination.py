@@ -57,6 +57,11 @@ class Dissemination:
         return self.newest if self._is_passing_on else self.held
 
     @property
+    def doubted_server(self) -> int | None:
+        """If half the fetches have brought nothing: it may hold a later plan, whose advertisement was lost."""
+        return self._server if self._lacking and self._idle_fetches == MOST_IDLE_FETCHES // 2 else None
+
+    @property
     def _is_passing_on(self) -> bool:
         chunks = -(-self.newest.size_bytes // self._chunk_bytes)
         return not self._assumed and chunks - self._lacking.bit_count() >= CHUNKS_AHEAD

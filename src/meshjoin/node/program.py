@@ -129,6 +129,8 @@ class Node:
             self._tell_health(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
+        if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
+            self._compare_plans(now_ms, server)
         for part in (self._transport, self._discovery, self._plans, self._replies, self._detours):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)
