@@ -174,6 +174,8 @@ class BatchReader:
         elif latest and wave.relative:
             (plan, before), (number, bits, length) = latest, wave.relative
             end_ms = unwrap(number, codec.ROUND_BITS, now_ms // plan.round_ms) * plan.round_ms
+            if end_ms > before.end_ms + plan.round_ms:  # the wave that it rests on never reached the air
+                return None
             if end_ms > before.end_ms:  # or else it is the answer to a poll, and has been read
                 latest = plan, read_batch(BitReader(bits, length), end_ms, plan, before.as_context())
         if latest:
