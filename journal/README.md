@@ -38,5 +38,6 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [verifying-any-query.md](verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [backups.md](backups.md), [resume.md](resume.md) | a base that loses its disk, and a run that is killed |
+| [past.md](past.md) | questions about the past, beside the live windows |
 | [store.md](store.md) | a store that grows all season |
 | [lost-writes.md](lost-writes.md) | a store that fills up, is wiped or is restored |

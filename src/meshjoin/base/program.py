@@ -26,6 +26,7 @@ from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import QUIET_TRIES, RollCall
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview
+from meshjoin.base.past.questions import Questions
 from meshjoin.base.radio import Arrival, Radio
 from meshjoin.base.results.batches import JoinedBatch, pack_batches
 from meshjoin.base.results.publisher import Publisher
@@ -55,6 +56,7 @@ LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the
 ORPHAN_TRIES = 40  # for the children of a failed relay to hear of it, make sure, and come by a detour
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
+PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
 FAILURE_MJ = 5.0  # that it takes to give a neighbour up
 
 
@@ -89,6 +91,14 @@ class Base:
         self.batteries = Batteries(deployment, store.state("batteries"))
         self._intake = Intake(
             deployment, self.windows.dossier, self._subscriptions, self.monitor.detector.was_away
+        )
+        self.past = Questions(
+            store,
+            self.catalog,
+            self.topology,
+            self.batteries,
+            lambda dossier: Intake(deployment, dossier, self._subscriptions, self.monitor.detector.was_away),
+            self.desk.enforces_season,
         )
         self.outbox = Outbox()
         self._radio = Radio(settings, key, self.outbox, now_ms, seed, self._note_later_life)
@@ -216,6 +226,8 @@ class Base:
         match fact:
             case m.Logged() | m.Bounded() | m.Hole():
                 readings = self._intake.take_fact(station, fact)
+                if self.past.take(station, fact):
+                    readings = ()  # they say nothing of the weather now
                 is_round = fact.end_ms == self._end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
                 controller.statistics.note_readings(
                     station,
@@ -381,6 +393,9 @@ class Base:
         backlog = (
             self.windows.catch_up(now_ms, self._standing(now_ms)) if self.windows.incomplete_windows else {}
         )
+        if self.windows.next_deadline_ms is None and until_end_ms > min(PAST_HUSH_MS, controller.round_ms // 3):
+            past = self.past.step(now_ms, self._standing(now_ms))
+            backlog = {s: need for s, need in past.items() if s not in self._unread} | backlog
         ledger = self.windows.dossier.ledger
         self._unread = {
             station: need

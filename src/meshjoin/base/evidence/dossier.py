@@ -6,8 +6,8 @@ stops is only asked for again.
 
 import json
 import zlib
-from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -15,7 +15,6 @@ from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, counted
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.base.results.publisher import Evidence
-from meshjoin.base.store import Store
 from meshjoin.deployment import Deployment
 from meshjoin.node.join import add_row
 from meshjoin.planner.placement import BlockKey
@@ -37,8 +36,16 @@ class _Pane(NamedTuple):
     batches: list[Coverage]
 
 
+class Saved(Protocol):
+    """The store, or a part of it."""
+
+    def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]: ...
+
+    def evidence_since(self, since_ms: int) -> Iterator[bytes]: ...
+
+
 class Dossier:
-    def __init__(self, deployment: Deployment, store: Store, floor_ms: int) -> None:
+    def __init__(self, deployment: Deployment, store: Saved, floor_ms: int) -> None:
         self._deployment, self._store, self._size = deployment, store, len(deployment.stations)
         self._new_readings: list[tuple[int, ...]] = []
         self._new_spans: list[tuple[int, Span]] = []
@@ -48,6 +55,8 @@ class Dossier:
         self._restore(floor_ms)
 
     def narrow(self, station: int, span: Span) -> None:
+        if span.end_ms <= self.ledger.floor_ms:
+            return
         self.ledger.narrow(station, span)
         self._new_spans.append((station, span._replace(start_ms=max(span.start_ms, self.ledger.floor_ms))))
         self._touch(station)

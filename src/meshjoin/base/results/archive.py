@@ -71,6 +71,11 @@ class Archive:
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
         self._window = lru_cache(maxsize=16)(self._load_window)
 
+    def answer_to(self, question_id: int) -> pa.Table:
+        """Of a question about the past that has been answered."""
+        [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
+        return unpacked(stored)
+
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
         db = self._db()
