@@ -143,7 +143,7 @@ class Deployment:
     @cached_property
     def width(self) -> int:
         """The most columns that any table has."""
-        return max(len(table.columns) for table in self.settings.tables.values())
+        return max((len(table.columns) for table in self.settings.tables.values()), default=0)
 
     def battery_j(self, station: Station) -> float:
         """A `battery_j` column in nodes.csv gives nodes unequal batteries."""
