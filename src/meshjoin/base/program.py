@@ -53,7 +53,7 @@ COLLECTING_SHARE = (
     0.5  # of the time to the deadline, after which requests go out whatever is still on its way
 )
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
-ORPHAN_TRIES = 40  # for the children of a failed relay to hear of it, make sure, and come by a detour
+ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
@@ -195,7 +195,9 @@ class Base:
             heard |= self._downlink.hops_of(
                 arrival.reply.issued_ms, (index_of[f.node] for f in facts if not isinstance(f, m.Broken))
             )
-        self.monitor.heard(now_ms, sorted(heard))
+        self.monitor.heard(
+            now_ms, sorted(heard), {index_of[f.node] for f in facts if isinstance(f, m.Unplaced)}
+        )
         for fact in facts:
             try:
                 self._on_fact(now_ms, index_of[fact.node], fact)
@@ -242,6 +244,8 @@ class Base:
                 )
             case m.Alive():
                 controller.statistics.note_calm(now_ms, station)
+            case m.Spell(length_ms=length_ms):
+                self.monitor.air.note_spell(now_ms, station, length_ms)
             case m.Hello():
                 self.topology.add_hello(station, fact)
             case m.Unplaced():
@@ -286,7 +290,7 @@ class Base:
         controller.reconciler.note_lost(self._downlink.expire(now_ms))
         is_waiting = self.windows.next_deadline_ms is not None
         urgent = self.windows.settle(now_ms, self._standing(now_ms)) if is_waiting else {}
-        if self._roll_call.is_pending:
+        if self._roll_call.called_ms is not None or len(self.topology.hellos) <= 1:
             return True
         is_fetching = bool(urgent) and self._fetch(now_ms, urgent)
         if (
@@ -309,12 +313,19 @@ class Base:
 
     def _call_roll(self, now_ms: int) -> None:
         roll_call, monitor, topology = self._roll_call, self.monitor, self.topology
-        if roll_call.is_due(now_ms, monitor.new_failures) and not self._radio.is_soliciting:
+        if monitor.air.is_news(now_ms) and roll_call.called_ms is None:
+            roll_call.request(now_ms)
+        self._downlink.harshness, deadline_ms = monitor.air.harshness, self.windows.next_deadline_ms
+        has_time = deadline_ms is None or deadline_ms - now_ms > self._deployment.settings.deadline_ms // 4
+        if roll_call.is_due(now_ms, monitor.new_failures) and has_time and not self._radio.is_soliciting:
             wants_hellos = 2 * len(topology.hellos) < len(self._deployment.stations)
             if BASE not in topology.hellos:
                 topology.add_hello(BASE, self._radio.hello())
             hops = (Mesh.mapped(self._deployment) if wants_hellos else topology.mesh).deepest
-            self._radio.flood(now_ms, roll_call.begin(now_ms, hops, wants_hellos))
+            harshness = monitor.air.tell(now_ms)
+            self._radio.flood(
+                now_ms, roll_call.begin(now_ms, hops * (1 + harshness), wants_hellos), harshness
+            )
         elif roll_call.called_ms is not None:
             have_all_answered = (monitor.detector.heard_ms[1:] >= roll_call.called_ms).all() and len(
                 topology.hellos
@@ -346,7 +357,7 @@ class Base:
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
         if elapsed_ms >= COLLECTING_SHARE * min(self._time_left_ms, self.controller.round_ms):
             return True
-        if self._roll_call.is_pending or self._radio.due_ms(self._end_ms) is not None:
+        if self._roll_call.called_ms is not None or self._radio.due_ms(self._end_ms) is not None:
             return False
         spoke = self.controller.statistics.spoke_ms >= self._end_ms
         if not ((self._due | self.controller.leads) & ~spoke & self.monitor.reach.reachable).any():
@@ -354,7 +365,10 @@ class Base:
         is_time = (
             spoke.any() and self._due.any()
         ) or elapsed_ms > TRIES_PER_LEVEL * try_ms * self.topology.mesh.deepest
-        is_time &= now_ms - self.monitor.detector.suspected_ms.max() > ORPHAN_TRIES * try_ms
+        is_time &= (
+            now_ms - self.monitor.detector.suspected_ms.max()
+            > ORPHAN_TRIES * try_ms + self._timing.give_up_ms(self.monitor.air.harshness)
+        )
         return is_time and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
 
     def _standing(self, now_ms: int) -> Standing:
@@ -446,9 +460,10 @@ class Base:
             self._radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
 
     def _mesh_state(self) -> MeshState:
-        is_surveyed = len(self.topology.hellos) > 1 and not self._roll_call.is_pending
+        is_surveyed = len(self.topology.hellos) > 1 and self._roll_call.called_ms is None
         return MeshState(
             self.topology.mesh.quality if is_surveyed else None,
             self.monitor.detector.state == ALIVE,
             self.batteries.spent_mj,
+            self.monitor.air.harshness > 0,
         )

@@ -57,7 +57,9 @@ class Radio:
         on_later_life: Callable[[], None],
     ) -> None:
         """`on_later_life` is called if a neighbour holds a plan that this base cannot have made."""
-        self._transport = transport = Transport(BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms)
+        self._transport = transport = Transport(
+            BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
+        )
         flash_bytes = settings.hardware.flash_bytes
         self._plans = Dissemination(transport, _Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
         self._discovery = Discovery(transport, lambda: self._plans.held, now_ms)
@@ -94,9 +96,9 @@ class Radio:
         self._plans.publish(max(now_ms // 1000, self._plans.held.stamp_s + 1), log)
         self._discovery.advertise(now_ms, 0)
 
-    def flood(self, now_ms: int, hellos_over_s: int = 0) -> None:
+    def flood(self, now_ms: int, hellos_over_s: int, harshness: int) -> None:
         self._discovery.start_flood(
-            now_ms, m.Flood(max(now_ms // 1000, self._discovery.flood.stamp_s + 1), hellos_over_s)
+            now_ms, m.Flood(max(now_ms // 1000, self._discovery.flood.stamp_s + 1), hellos_over_s, harshness)
         )
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:

@@ -119,7 +119,9 @@ class Children:
             child.nack_at_ms = now_ms + transport.timing.exchange_ms * (2 + max(child.nacks - 1, 0)) // 2
             if transport.is_busy(node):
                 continue
-            if child.nacks < NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1):
+            if not transport.harshness and child.nacks < NACKS * max(
+                1, transport.neighbours.etx(node) / 2
+            ) * (2 if received else 1):
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1
             else:

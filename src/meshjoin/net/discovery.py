@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import HARSH_MS, SPELLS_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Flood, Hello, Solicit, Survey, Version
 
@@ -68,7 +69,7 @@ class Discovery:
         self._rearm()
 
     def start_flood(self, now_ms: int, flood: Flood) -> None:
-        self.flood, self._neighbours.flood_s = flood, flood.stamp_s
+        self._adopt(flood)
         self.advertise(now_ms, 0)
 
     def on_timer(self, now_ms: int) -> None:
@@ -116,10 +117,15 @@ class Discovery:
         self._copies += beacon.flood == self.flood
         is_new = beacon.flood.stamp_s > self.flood.stamp_s and beacon.cost < NO_ROUTE
         if is_new:
-            self.flood, neighbours.flood_s = beacon.flood, beacon.flood.stamp_s
+            self._adopt(beacon.flood)
         if is_new or (not had_route and neighbours.best(now_ms)[0] < NO_ROUTE):
             self.advertise(now_ms, min(neighbours.etx(src), UNTRIED_ETX))
         return is_new
+
+    def _adopt(self, flood: Flood) -> None:
+        self.flood, self._neighbours.flood_s = flood, flood.stamp_s
+        self._transport.harshness = min(flood.harshness, len(SPELLS_MS) - 1)
+        self._transport.harsh_until_ms = 1000 * flood.stamp_s + HARSH_MS
 
     def _survey_time_ms(self) -> int:
         """Each beacon goes at a random moment of its own share of the survey."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
-from meshjoin.net.timing import PACKET_LIFE_MS
+from meshjoin.net.timing import PACKET_LIFE_MS, PROBE_MS, SPELLS_MS
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNT_BITS, Seal
 
@@ -23,6 +23,7 @@ PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
 FRAMES_IN_FLIGHT = 8
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
+HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 
@@ -43,6 +44,7 @@ class _Flow:
     unacknowledged: list[Frame] = field(default_factory=list)  # of the first packet
     with_radio: deque[Frame] = field(default_factory=deque)
     failures: int = 0  # since the last acknowledgement
+    failing_since_ms: int = 0
     retry_ms: int = NEVER
 
 
@@ -65,6 +67,9 @@ class Link:
     ) -> None:
         self.wake_at_ms = NEVER
         self.rejected_frames = 0
+        self.harshness, self.harsh_until_ms = 0, 0
+        self.longest_spell_ms = 0
+        """That a link has recovered from, of those that would have been too long in calm air."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
@@ -91,6 +96,10 @@ class Link:
             self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)
             self._mac.transmit(frame)
 
+    def harshness_at(self, now_ms: int) -> int:
+        self.harshness *= now_ms < self.harsh_until_ms
+        return self.harshness
+
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
 
@@ -114,11 +123,15 @@ class Link:
         frame = flow.with_radio.popleft()
         if acked and frame in flow.unacknowledged:
             flow.unacknowledged.remove(frame)
-            self._neighbours.on_delivered(dst, flow.failures + 1)
+            if flow.failures >= TRIES and self.harshness_at(now_ms):
+                self.longest_spell_ms = max(self.longest_spell_ms, now_ms - flow.failing_since_ms)
+            # Tries in one bad spell say nothing of the link's quality.
+            self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if self.harshness else TRIES))
             flow.failures = 0
             if not flow.unacknowledged:
                 self._release(flow)
         elif frame.wants_ack and not any(other.wants_ack for other in flow.with_radio):
+            flow.failing_since_ms = flow.failing_since_ms if flow.failures else now_ms
             flow.failures += 1
         if flow.with_radio or flow.retry_ms != NEVER:
             return []
@@ -140,18 +153,27 @@ class Link:
             return None
         if not self._seal.is_new(now_ms, frame):
             return None
-        self._neighbours.on_heard(frame.src)
+        since_ms = self._neighbours.on_heard(now_ms, frame.src)
+        if since_ms is not None and since_ms < SPELLS_MS[1]:  # it was given up too soon
+            self.longest_spell_ms = max(self.longest_spell_ms, SPELLS_MS[self.harshness] + 100)
         return self._assemble(frame, payload) if payload[0] & _MORE else payload
 
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
         effort = int(flow.failures / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
-        if effort < flow.packets[0].tries:
-            flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), LONGEST_PAUSE_MS)
+        harshness = self.harshness_at(now_ms)
+
+        def is_worth_a_try(packet: _Packet) -> bool:
+            patience_ms = SPELLS_MS[harshness] + PROBE_MS * (packet.tries > TRIES) if harshness else 0
+            return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
+
+        if is_worth_a_try(flow.packets[0]):
+            longest_ms = HARSH_PAUSE_MS if harshness else LONGEST_PAUSE_MS
+            flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
         self._neighbours.on_failure(now_ms, dst)
         given_up = []
-        while flow.packets and flow.packets[0].tries <= effort:
+        while flow.packets and not is_worth_a_try(flow.packets[0]):
             given_up.append((flow.packets[0].about, flow.packets[0].tries))
             self._release(flow)
         self._go_on(now_ms, dst, flow)

@@ -51,9 +51,13 @@ class Neighbours:
         known = self.table.get(node)
         return known.etx if known and known.etx != UNTRIED_ETX else GOOD_ETX
 
-    def on_heard(self, node: int) -> None:
-        if known := self.table.get(node):
-            known.failed_until_ms = 0
+    def on_heard(self, now_ms: int, node: int) -> int | None:
+        """If it had been given up: how long ago."""
+        known = self.table.get(node)
+        if not (known and known.failed_until_ms):
+            return None
+        failed_ms, known.failed_until_ms = known.failed_until_ms - SHUNNED_MS, 0
+        return now_ms - failed_ms
 
     def on_delivered(self, node: int, tries: int) -> None:
         known = self.entry(node)

@@ -7,6 +7,11 @@ from meshjoin.wire.series import Shape
 
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
+HARSH_MS = 1_200_000
+"""For how long a flood's word holds that links fail in spells."""
+SPELLS_MS = (1_400, 3_500, 7_000)
+"""By the air's harshness: how long a working link may stay silent. The base chooses from what nodes have measured."""
+PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
 
 
 class Timing(NamedTuple):
@@ -23,6 +28,10 @@ class Timing(NamedTuple):
     def exchange_ms(self) -> int:
         """A short frame and the frame that answers it."""
         return 2 * self.try_ms
+
+    def give_up_ms(self, harshness: int, is_probe: bool = False) -> int:
+        """About how long it takes to give a neighbour up."""
+        return SPELLS_MS[harshness] + 8 * self.try_ms + (PROBE_MS + 20 * self.try_ms) * is_probe
 
     @property
     def surveyed_ms(self) -> int:

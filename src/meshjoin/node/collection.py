@@ -35,7 +35,7 @@ from meshjoin.wire.messages import (
 )
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
-PATIENCE_TRIES = 40  # beyond its due time, for a child that is late: enough to find that it is gone
+NACKING_TRIES = 14  # that a parent spends on NACKs before it polls
 LARGEST_BATCH_FRAMES = 28
 NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
@@ -170,6 +170,8 @@ class Collection:
     def on_poll(self, now_ms: int, src: int, packed: bool) -> None:
         if not self._is_expected_by(now_ms, src):
             return
+        if self._sent and not packed and not self._sent.frames:
+            return  # it has gone with acknowledgements already
         if sent := self._sent:
             wave = Wave(sent.promise, sent.wave.notes, self._pack_sent(sent)) if packed else sent.wave
             self._transport.deliver(now_ms, src, wave)
@@ -179,7 +181,11 @@ class Collection:
     def on_idle(self, now_ms: int, dst: int) -> None:
         if dst == self.parent and self._handed_ms != NEVER:
             took_ms, self._handed_ms = now_ms - self._handed_ms, NEVER
-            self._sending_ms = max(took_ms, (took_ms + 7 * self._sending_ms) // 8)
+            self._sending_ms = (
+                (took_ms + self._sending_ms) // 2
+                if took_ms > self._sending_ms
+                else (took_ms + 3 * self._sending_ms) // 4
+            )
 
     def check_parent(self, now_ms: int) -> None:
         """Has the parent acknowledge something, so that a failure comes to light."""
@@ -212,7 +218,8 @@ class Collection:
     def _open(self, now_ms: int, end_ms: int) -> None:
         self._forget_sent()
         self._batch, self._is_in_doubt = Batch(end_ms), False
-        self._until_ms = end_ms + self._due_ms(end_ms) + PATIENCE_TRIES * self._transport.timing.try_ms
+        patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(now_ms)
+        self._until_ms = end_ms + self._due_ms(end_ms) + patience_ms
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)
             if own:
@@ -281,7 +288,13 @@ class Collection:
         if self._memory.queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2
-        if is_expected and self._sent and fits and transport.neighbours.etx(parent) < POOR_ETX:
+        if (
+            is_expected
+            and self._sent
+            and fits
+            and transport.neighbours.etx(parent) < POOR_ETX
+            and not transport.harshness
+        ):
             sent.frames, self._handed_ms = transport.send_once(now_ms, parent, data), now_ms
         else:
             transport.send(now_ms, parent, data, sent.wave)
@@ -299,7 +312,10 @@ class Collection:
     def _due_ms(self, end_ms: int) -> int:
         """After the last child, with time to recover its frames twice, and what sending has lately taken."""
         children_ms, timing = self.children.due_ms(end_ms), self._transport.timing
-        ready_ms = 0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms)
+        ready_ms = (
+            0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms * 2 // 3)
+        )
+        ready_ms += timing.exchange_ms * self._transport.harshness
         return ((ready_ms + self._sending_ms + timing.try_ms // 2) // DUE_STEP_MS + 1) * DUE_STEP_MS
 
     def _enrol(self, now_ms: int) -> None:

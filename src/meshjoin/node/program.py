@@ -92,7 +92,7 @@ class Node:
         data = self._transport.on_frame(now_ms, frame)
         if data is None:
             return
-        if self.wake_at_ms <= now_ms:
+        if self.wake_at_ms <= now_ms or self._transport.longest_spell_ms:
             self._do_what_is_due(now_ms)
         try:
             if data:
@@ -116,6 +116,8 @@ class Node:
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:
+        if self._transport.longest_spell_ms:
+            self._tell_of_spell(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
         if self._answer_at_ms <= now_ms:
@@ -297,6 +299,13 @@ class Node:
         self.collection.tell_health(
             now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS
         )
+
+    def _tell_of_spell(self, now_ms: int) -> None:
+        spell, self._transport.longest_spell_ms = m.Spell(self._node, self._transport.longest_spell_ms), 0
+        if self._transport.harshness:
+            self.collection.note(now_ms, [spell])
+        else:  # the base may not know
+            self._detours.post(now_ms, [spell])
 
     def _health(self, now_ms: int) -> m.Fact:
         return (self._source and self._source.status(now_ms)) or m.Alive(self._node)

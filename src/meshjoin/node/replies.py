@@ -13,8 +13,6 @@ from meshjoin.node.detours import PACKET_FRAMES, Detours
 from meshjoin.wire.facts import size_bytes
 from meshjoin.wire.messages import Dispatch, Fact, Reply
 
-FAILURE_TRIES = 24  # the time that it takes to give a neighbour up, in tries without a pause
-PROBE_FAILURE_TRIES = 90
 TRIES_PER_HOP = 5  # down and back, with some losses
 _ECHO_BYTES = 32
 
@@ -45,12 +43,9 @@ class Replies:
             ):
                 awaited.add(node)
         if branch.wants_reply and dispatch.issued_ms not in self._echoes and self._pool.take(_ECHO_BYTES):
-            wait_tries = (
-                PROBE_FAILURE_TRIES if dispatch.probe else FAILURE_TRIES
-            ) + TRIES_PER_HOP * branch.height
-            self._echoes[dispatch.issued_ms] = _Echo(
-                src, awaited, now_ms + wait_tries * transport.timing.try_ms
-            )
+            hop_ms = TRIES_PER_HOP * transport.timing.try_ms * (1 + transport.harshness)
+            wait_ms = transport.give_up_ms(now_ms, dispatch.probe) + hop_ms * branch.height
+            self._echoes[dispatch.issued_ms] = _Echo(src, awaited, now_ms + wait_ms)
         self.add(now_ms, None, Reply(dispatch.issued_ms, False, own))
 
     def add(self, now_ms: int, src: int | None, reply: Reply) -> None:

@@ -139,7 +139,10 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     left_ms = rounds.time_left_ms(
         settings, list(snapshot.queries.values()), rounds.round_ms(settings, list(snapshot.queries.values()))
     )
-    affordable = int(WAVE_SHARE * min(left_ms, round_ms) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms))
+    affordable = int(
+        WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms)
+    )
+    affordable //= 1 + snapshot.is_hurried
     deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
 
     def tree_of(parent: list[int]) -> Tree:
@@ -147,10 +150,10 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
 
     is_fresh = snapshot.parent is None or effort in (Effort.SKETCH, Effort.LAY)
     if strategy in (Strategy.CENTROID, Strategy.REGION) and is_fresh:
-        return tree_of(shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION))
-    tree = tree_of(
-        shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
-    )
+        gathering = shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION)
+        return tree_of(shapes.shortened(mesh, gathering, shunned, USABLE_ETX, deepest + 1))
+    sound = shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
+    tree = tree_of(shapes.shortened(mesh, sound, shunned, USABLE_ETX, deepest + 1))
     random = Random(snapshot.now_ms)
     if is_fresh:
         tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)

@@ -9,9 +9,10 @@ from scipy.sparse.csgraph import connected_components
 
 from meshjoin.deployment import BASE
 from meshjoin.planner.load import Load
-from meshjoin.planner.mesh import NO_PARENT, Mesh, positions, route
+from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, positions, route, sums_to_root
 from meshjoin.wire.sets import members
 
+MOST_SHORT_CUTS = 40
 REGION_RANGES = 3  # the side of a region, in radio ranges
 SOUND_DETOUR = (
     2.0  # a parent's link may be this much worse than the tree search would take, before it is dropped
@@ -81,3 +82,28 @@ def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: 
         NO_PARENT if above != NO_PARENT and not quality[node, above] else above
         for node, above in enumerate(parent)
     ]
+
+
+def shortened(
+    mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: float, deepest: int
+) -> list[int]:
+    """Mending makes paths longer. Each that is now too long takes its best short cut, until none is."""
+    parent = list(parent)
+    for _ in range(MOST_SHORT_CUTS):
+        depth = depths(np.array(parent))
+        is_served = (
+            sums_to_root(np.array(parent), np.isin(np.arange(mesh.size), list(shunned)).astype(int)) == 0
+        )
+        is_served &= sums_to_root(np.array(parent), (np.arange(mesh.size) == BASE).astype(int)) > 0
+        farthest = int((depth * is_served).argmax())
+        cuts = [
+            (depth[hop] - depth[other] - 1, hop, other)
+            for hop in route(parent, farthest)[:-1]
+            for other in mesh.usable(usable_etx / 2)[hop]
+            if is_served[other]
+        ]
+        saved, hop, other = max(cuts, default=(0, 0, 0))
+        if depth[farthest] <= deepest or saved <= 0:
+            break
+        parent[hop] = other
+    return parent

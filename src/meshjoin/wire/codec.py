@@ -91,7 +91,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
     return out.to_bytes()
 
 
-_BEACON_ORDERS = (6, 12, 0, 12, 10)
+_BEACON_ORDERS = (6, 12, 0, 0, 12, 10)
 
 
 def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
@@ -138,8 +138,12 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, over_s, plan_s, size_bytes = (source.count(n, 2**32 - 1) for n in _BEACON_ORDERS)
-            return m.Beacon(cost, m.Flood(flood_s, over_s), m.Version(plan_s, size_bytes, source.take(32)))
+            cost, flood_s, over_s, harshness, plan_s, size_bytes = (
+                source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
+            )
+            return m.Beacon(
+                cost, m.Flood(flood_s, over_s, harshness), m.Version(plan_s, size_bytes, source.take(32))
+            )
         case m.Fetch:
             return m.Fetch(source.count(4, 1 << CHUNK_NUMBER_BITS), int.from_bytes(source.blob()))
         case m.Dispatch:

@@ -23,6 +23,7 @@ from meshjoin.wire.messages import (
     Hole,
     Logged,
     Packed,
+    Spell,
     Status,
     Unplaced,
 )
@@ -34,7 +35,21 @@ BATTERY_STEP_MJ = 2
 MOST_FACTS = 4_096
 SECONDS_BITS = 7  # of the reference: no packet is read as much as two minutes after it was written
 
-_KINDS = (Logged, Bounded, Hole, Confirm, Packed, Hello, Unplaced, Broken, Degraded, Battery, Alive, Status)
+_KINDS = (
+    Logged,
+    Bounded,
+    Hole,
+    Confirm,
+    Packed,
+    Hello,
+    Unplaced,
+    Broken,
+    Degraded,
+    Battery,
+    Alive,
+    Status,
+    Spell,
+)
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _TIMED = _KINDS.index(Packed) + 1  # the kinds before this have times
 
@@ -172,6 +187,8 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.put(fact.quality - 1, 4)
         case Battery():
             out.golomb(fact.level_mj // BATTERY_STEP_MJ, 24)
+        case Spell():
+            out.golomb(fact.length_ms // 100, 5)
         case Status():
             out.golomb(len(fact.values or ()), 1)
             for value in fact.values or ():
@@ -194,6 +211,8 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
         body = source.golomb(NODE_ORDER), source.take(4) + 1
     elif kind is Battery:
         body = (source.golomb(24) * BATTERY_STEP_MJ,)
+    elif kind is Spell:
+        body = (100 * source.golomb(5),)
     elif kind is Status:
         body = (tuple(source.signed(8) for _ in range(source.count(1, MAX_COLUMNS))) or None,)
     return kind(node, *heading, *body)

@@ -76,6 +76,13 @@ class Degraded(NamedTuple):
     quality: int
 
 
+class Spell(NamedTuple):
+    """One of its links has come back after being silent for this long."""
+
+    node: int
+    length_ms: int
+
+
 class Battery(NamedTuple):
     node: int
     level_mj: int
@@ -122,6 +129,7 @@ Fact = (
     | Battery
     | Alive
     | Status
+    | Spell
     | Confirm
     | Packed
 )
@@ -208,6 +216,7 @@ class Flood(NamedTuple):
 
     stamp_s: int
     hellos_over_s: int
+    harshness: int = 0  # of the air, from now on
 
 
 class Beacon(NamedTuple):

@@ -17,7 +17,6 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
-from meshjoin.node.replies import FAILURE_TRIES, PROBE_FAILURE_TRIES
 from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import STAMP_STEP_MS, Dispatch, Order
@@ -51,6 +50,7 @@ class Downlink:
     def __init__(self, deployment: Deployment) -> None:
         settings = deployment.settings
         self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
+        self._timing, self.harshness = Timing.of(settings), 0
         self._frame_bytes = settings.radio.payload_bytes
         self._node_of = [station.node for station in deployment.stations]
         self._dispatch_bytes = min(
@@ -123,7 +123,7 @@ class Downlink:
                 self._hop_ms += error_ms / 8
                 self._hop_spread_ms += (abs(error_ms) - self._hop_spread_ms) / 4
             flight.until_ms, flight.is_timed = (
-                min(flight.until_ms, now_ms + FAILURE_TRIES * self._try_ms),
+                min(flight.until_ms, now_ms + self._timing.give_up_ms(self.harshness)),
                 False,
             )
 
@@ -173,7 +173,7 @@ class Downlink:
             SPARE_HOPS + max(map(len, routes.values())),
         )
         if any(order.wants_reply for order in own.values()):
-            failure_ms = (PROBE_FAILURE_TRIES if is_probe else FAILURE_TRIES) * self._try_ms
+            failure_ms = self._timing.give_up_ms(self.harshness, is_probe)
             wait_ms = failure_ms + hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms

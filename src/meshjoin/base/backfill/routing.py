@@ -9,7 +9,7 @@ from meshjoin.deployment import BASE
 from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.wire.messages import Branch, Order
 
-TRUNK_SHARE = 0.05  # of its cost, for a link that the dispatch takes anyway
+TRUNK_SHARE = 0.3  # of its cost at the lowest price, for a link that the dispatch takes anyway
 TARGET_SHARE = 0.5  # for a link into a node that gets an order anyway
 TRUNKS = 3
 LAST_RESORT = 1e6  # times its cost, for a link that may work one way only
@@ -28,7 +28,7 @@ def routes_to(reach: Reach, targets: Collection[int], price: np.ndarray) -> dict
         distance, parent = mesh.tree(BASE, cost)
         farthest = int(np.where(is_target & np.isfinite(distance), distance, -1).argmax())
         on_trunk = np.isin(mesh.dst, route(parent, farthest)) & (parent[mesh.dst] == mesh.src)
-        cost[on_trunk] *= TRUNK_SHARE
+        cost[on_trunk] = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
     parent = mesh.tree(BASE, cost)[1].tolist()
     return {target: route(parent, target)[-2::-1] for target in targets if parent[target] != NO_PARENT}
 

@@ -34,6 +34,7 @@ class MeshState(NamedTuple):
     quality: np.ndarray | None
     is_alive: np.ndarray
     spent_mj: np.ndarray
+    is_harsh: bool = False
 
 
 class Controller:
@@ -138,7 +139,7 @@ class Controller:
             now_ms=now_ms,
             strategy=self.strategy,
             queries=self.queries,
-            is_hurried=now_ms < self._hurried_until_ms,
+            is_hurried=mesh.is_harsh or now_ms < self._hurried_until_ms,
             effort=effort,
             quality=mesh.quality,
             shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),

@@ -1,11 +1,13 @@
 """Turns what the mesh reports into the detector's events, and the detector's states into who can be reached."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import connected_components
 
+from meshjoin.base.health.air import Air
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
 from meshjoin.base.health.topology import Topology
 from meshjoin.deployment import BASE
@@ -41,7 +43,8 @@ class Presence(NamedTuple):
 class Monitor:
     def __init__(self, topology: Topology, stations: int, now_ms: int) -> None:
         self.topology, self.detector = topology, Detector(stations, now_ms)
-        self.new_failures = 0  # since the round or the latest roll call began
+        self.air = Air(stations)
+        self._counted_from_ms = now_ms
         self._failures: dict[
             tuple[int, int], tuple[int, int]
         ] = {}  # by link: how many, and when the last was
@@ -54,11 +57,25 @@ class Monitor:
         is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
         return Presence(detector.heard_ms.copy(), ~reach.reachable & is_behind, ~reach.reachable)
 
-    def heard(self, now_ms: int, stations: list[int]) -> None:
-        state = self.detector.state
+    @property
+    def new_failures(self) -> int:
+        """The nodes that have failed since the round began or the latest roll call ended, and are still silent."""
+        return int(
+            ((self.detector.state != ALIVE) & (self.detector.suspected_ms > self._counted_from_ms)).sum()
+        )
+
+    def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
+        suspected_ms = self.detector.suspected_ms
         for (one, other), (_, failed_ms) in self._failures.items():
-            if now_ms - failed_ms < FALSE_ALARM_MS and state[other] != ALIVE and other in stations:
-                self.topology.note_false_alarm(now_ms, one, other)
+            is_recent = now_ms - FALSE_ALARM_MS < suspected_ms[other] <= failed_ms
+            if (
+                is_recent
+                and self.detector.state[other] != ALIVE
+                and other in stations
+                and other not in rebooted
+            ):
+                if not self.air.harshness:
+                    self.topology.note_false_alarm(now_ms, one, other)
         self.detector.apply(now_ms, stations, Event.HEARD)
 
     def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
@@ -70,7 +87,6 @@ class Monitor:
             quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
             or neighbour not in self.topology.hellos
         ):
-            self.new_failures += self.detector.state[neighbour] == ALIVE and neighbour != BASE
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
 
     def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
@@ -81,11 +97,11 @@ class Monitor:
         self.topology.forgive(now_ms)
         kept = {link: (1, ms) for link, (_, ms) in self._failures.items() if now_ms - ms < FAILURES_KEPT_MS}
         self._version += kept != self._failures
-        self._failures, self.new_failures = kept, 0
+        self._failures, self._counted_from_ms = kept, now_ms
 
     def end_roll_call(self, now_ms: int, called_ms: int) -> None:
         self.detector.apply(now_ms, np.flatnonzero(self.detector.heard_ms < called_ms), Event.MISSED)
-        self.new_failures = 0
+        self._counted_from_ms = now_ms
 
     @property
     def reach(self) -> Reach:
