@@ -179,6 +179,15 @@ def test_what_live_queries_brought_in_is_used_even_where_the_logs_have_lost_it(t
         assert old.state == "incomplete" and rows_of(client, old) == mesh.truth(old)
 
 
+def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
+    client.load_table("limits", "most\n1000\n")
+    question = client.ask(asking("SELECT count(*) AS below FROM rain, limits WHERE mm < most", 0, 100))
+    client.load_table("limits", "most\n-1\n")
+    mesh.strike_base("crash", 5)
+    question = mesh.answered(client, question)
+    assert [row["below"] for row in client.answer(question.id)] == [10 * len(mesh.gauges)]
+
+
 def test_a_time_in_which_a_gauge_was_down_is_named_but_its_other_readings_count(tmp_path):
     with closing(StormyMesh(tmp_path)) as mesh, mesh.client() as client:
         gauge = mesh.gauges[0]

@@ -15,8 +15,9 @@ It is the cost of a mesh that knows the weather in advance, and pays only for wh
 - Acknowledgements, addresses, times, routing, planning and the meeting of partners cost nothing. Nor does
   a query whose window is longer than a round.
 
-Each of these costs is less than a real protocol's, so the bound is safe but not tight, least of all for the
-days. It holds for joins of two sensor tables, without faults.
+The bound is not tight, least of all for the days. The entropy is its one assumption that a real coder can
+beat: on pure noise, a better predictor than the previous reading saves about half a bit of each. It is for
+joins of two sensor tables, without faults.
 """
 
 from collections import defaultdict
