@@ -11,6 +11,8 @@ from meshjoin.base.store import Report
 from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.listener import listen
+from meshjoin.query.join import Join
+from meshjoin.query.logical import plan_query
 from meshjoin.query.statements import statement_name
 from meshjoin.scenario.model import Air, Fault, Scenario, ScheduledQuery, Trace
 from meshjoin.verify.verdict import Verdict, verify
@@ -40,6 +42,11 @@ TOTAL = query("total", select="count(*) AS pairs, sum(r.mm + s.saturation) AS to
 
 def summary(name, select, window="TUMBLING (SIZE 30 SECONDS)"):
     return f"CREATE QUERY {name} AS {select} WINDOW {window}"
+
+
+def join_of(sql: str, deployment: Deployment) -> Join:
+    [block] = plan_query(sql, deployment).blocks
+    return Join(block, deployment)
 
 
 def line_of(*kinds: str, **options) -> "Mesh":
@@ -225,7 +232,7 @@ class Mesh:
         return [(r.rows, dict(zip(r.missing, r.causes, strict=True))) for r in self.reports(window_s)]
 
     def answers(self, window_s: float) -> list[tuple[list[tuple], tuple[int, ...]]]:
-        """For each revision of a summary's window: its rows, each ending in `provisional`, and whom it excludes."""
+        """For each revision of a summary: its rows, each ending in `provisional`, and whom it excludes."""
         tables = [(self.archive.rows(report), report.excluded) for report in self.reports(window_s)]
         return [
             (sorted(tuple(row.values()) for row in rows.to_pylist()), left_out) for rows, left_out in tables

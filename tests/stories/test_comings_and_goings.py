@@ -1,4 +1,4 @@
-"""Nodes that sleep, wake, are switched on late or die: each is heard when it matters, and costs little otherwise."""
+"""Nodes that sleep, wake, are switched on late or die: each is heard, and costs little."""
 
 from itertools import pairwise
 

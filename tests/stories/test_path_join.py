@@ -1,4 +1,4 @@
-"""The join on the way up: each pair is joined once, wherever its tuples are held and whatever befalls them."""
+"""The join on the way up: each pair is joined once, whatever befalls its tuples."""
 
 from dataclasses import replace
 from decimal import Decimal
@@ -33,7 +33,7 @@ def cluster(strategy, sql=WETTER, ram_bytes=32_768, declared_burst=20):
 
 
 def overflows(mesh):
-    """A list that fills with the batches that go on unmerged: who sent each, and whose tuples it still holds."""
+    """A list that fills with the batches that go on unmerged: who sent each, and whose tuples it holds."""
     found = []
 
     def on_message(frame, message):

@@ -25,7 +25,7 @@ def test_readings_are_fetched_over_a_link_that_the_base_has_never_heard_of():
 
 
 def with_a_probe_to_ask():
-    """It rains, and the gauge's call to wake the probe is lost. With a list of all that is said from then on."""
+    """It rains, and the gauge's call to wake the probe is lost. With a list of all that is said next."""
     mesh = line_of("base", "relay", "relay", "soil", "rain", radio=CLEAR_AIR).running(FLASH_FLOOD)
     mesh.run_to(390).measure(**STORM)
     mesh.set_link(4, 3, delivers=0)
@@ -80,7 +80,7 @@ def test_the_only_link_to_a_source_is_tried_again_in_the_round_in_which_it_faile
     "deaf_way", [lambda far, near: (far, near), lambda far, near: (near, far)], ids=["up", "down"]
 )
 def test_a_link_that_works_one_way_is_never_used(deaf_way):
-    """Of each node's two ways toward the base, the one that the map likes better works in one direction only."""
+    """Of each node's two ways toward the base, one works in one direction only."""
     one_way = [(3, 1), (4, 1), (5, 3), (6, 3)]
     mesh = columns_of("base", "relay relay", "relay relay", "rain soil", seconds=900)
     mesh.with_links({deaf_way(*link): 0 for link in one_way}).running(FLASH_FLOOD).measure(**STORM)
