@@ -52,8 +52,10 @@ FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 COLLECTING_SHARE = (
     0.5  # of the time to the deadline, after which requests go out whatever is still on its way
 )
+WAVE_WAIT_SHARE = 0.6  # the same, while a child has yet to deliver its wave
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
+LATE_SOURCES = 0.03  # of the mesh, that must still be lacking then
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
@@ -295,6 +297,7 @@ class Base:
         is_fetching = bool(urgent) and self._fetch(now_ms, urgent)
         if (
             is_fetching
+            and self.monitor.reach.reachable[list(urgent)].sum() > LATE_SOURCES * len(self._due)
             and now_ms - self._end_ms > LATE_SHARE * self._time_left_ms
             and self._listening_ms <= self._end_ms
         ):
@@ -355,9 +358,10 @@ class Base:
     def _has_collected(self, now_ms: int) -> bool:
         """The children have delivered, and whoever else should have spoken has had time to come by a detour."""
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
-        if elapsed_ms >= COLLECTING_SHARE * min(self._time_left_ms, self.controller.round_ms):
+        is_coming = self._radio.due_ms(self._end_ms) is not None
+        if elapsed_ms >= (WAVE_WAIT_SHARE if is_coming else COLLECTING_SHARE) * min(self._time_left_ms, self.controller.round_ms * 4 // 3):
             return True
-        if self._roll_call.called_ms is not None or self._radio.due_ms(self._end_ms) is not None:
+        if self._roll_call.called_ms is not None or is_coming:
             return False
         spoke = self.controller.statistics.spoke_ms >= self._end_ms
         if not ((self._due | self.controller.leads) & ~spoke & self.monitor.reach.reachable).any():

@@ -34,12 +34,12 @@ from meshjoin.wire.band import NOTHING
 from meshjoin.wire.plan import Mode
 
 HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
-LEAST_GAIN_MJ = 3.0  # in a round, for a move to be worth its part of a dispatch
-REPAID_ROUNDS = 8  # within which the moves together must repay that dispatch, as weather does not last
+LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
+REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
 DISPATCH_MJ = 2.6  # that it costs each node on its way
 MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 ANNEALING_PASSES = 24
-WAVE_SHARE = 0.3  # of the time to the deadline, that the deepest path may take
+WAVE_SHARE = 0.26  # of the time to the deadline, that the deepest path may take
 TRIES_PER_LEVEL = 5  # that a wave is given for each hop
 
 

@@ -20,7 +20,7 @@ from meshjoin.planner.load import IDLE_WEIGHT, Load
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 from meshjoin.wire.sets import members
 
-SOFTNESS = 0.12  # of the busiest node's round: nodes within about this much of the hottest also count
+SOFTNESS = 0.18  # of the busiest node's round: nodes within about this much of the hottest also count
 USABLE_ETX = 6.0
 FIRST_TEMPERATURE_MJ, LAST_TEMPERATURE_MJ = 0.5, 0.03
 DIVERSION_PRICE = 3.0  # of what a node sends, for taking it along on another's new route
@@ -105,7 +105,7 @@ class Tree:
             progress = step / max(passes - 1, 1)
             temperature_mj = FIRST_TEMPERATURE_MJ * (LAST_TEMPERATURE_MJ / FIRST_TEMPERATURE_MJ) ** progress
             random.shuffle(nodes)
-            self.improve(nodes, 0.0, temperature_mj, random, SOFTNESS * (3 - 2 * progress))
+            self.improve(nodes, 0.0, temperature_mj, random, SOFTNESS * (2 - 1.3 * progress))
 
     def improve(
         self,

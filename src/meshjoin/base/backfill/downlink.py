@@ -24,6 +24,7 @@ from meshjoin.wire.messages import STAMP_STEP_MS, Dispatch, Order
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
 ORDER_BYTES = 4
+TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
 DEAREST = 12.0  # price, so that no route goes very far round
@@ -66,13 +67,15 @@ class Downlink:
     def awaited(self) -> set[int]:
         return {station for flight in self._flights.values() for station in flight.routes}
 
+    @property
+    def _awaited_bytes(self) -> int:
+        return sum(flight.size_bytes[station] for flight in self._flights.values() for station in flight.routes)
+
     def send(
         self, now_ms: int, orders: Mapping[int, Order], reach: Reach, price: np.ndarray, plan_check: int
     ) -> list[Outgoing]:
         """As many of them as the window allows, in the order of a walk round the mesh. One for a node on the border is a probe."""
-        room_bytes = self._window_bytes - sum(
-            sum(f.size_bytes[s] for s in f.routes) for f in self._flights.values()
-        )
+        room_bytes = self._window_bytes - self._awaited_bytes
         if not orders or room_bytes < min(self._dispatch_bytes, self._window_bytes) / 2:
             return []
         price, outgoing = (
@@ -174,7 +177,9 @@ class Downlink:
         )
         if any(order.wants_reply for order in own.values()):
             failure_ms = self._timing.give_up_ms(self.harshness, is_probe)
-            wait_ms = failure_ms + hops * (self._hop_ms + 2 * self._hop_spread_ms)
+            queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes
+            wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
+            wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms
         flight = _Flight(dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)

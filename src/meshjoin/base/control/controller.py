@@ -182,7 +182,7 @@ class Controller:
     def _can_spread(self, now_ms: int, end_ms: int, plan: Plan, is_collecting: bool) -> bool:
         """Batches of two editions cannot be merged, so all nodes should change over between the same two rounds."""
         round_ms = min(self.round_ms, plan.round_ms)
-        skips_a_round = now_ms - end_ms > round_ms and self.round_ms <= 2 * round_ms
+        skips_a_round = now_ms - end_ms >= round_ms and self.round_ms <= 2 * round_ms
         return (
             not is_collecting and not skips_a_round and now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms
         )
