@@ -316,8 +316,8 @@ class Base:
 
     def _call_roll(self, now_ms: int) -> None:
         roll_call, monitor, topology = self._roll_call, self.monitor, self.topology
-        if monitor.air.is_news(now_ms) and roll_call.called_ms is None:
-            roll_call.request(now_ms)
+        if monitor.air.is_news(now_ms) and len(topology.hellos) > 1:
+            self._radio.flood(now_ms, 0, monitor.air.tell(now_ms), calls_roll=False)
         self._downlink.harshness, deadline_ms = monitor.air.harshness, self.windows.next_deadline_ms
         has_time = deadline_ms is None or deadline_ms - now_ms > self._deployment.settings.deadline_ms // 4
         if roll_call.is_due(now_ms, monitor.new_failures) and has_time and not self._radio.is_soliciting:
@@ -359,7 +359,9 @@ class Base:
         """The children have delivered, and whoever else should have spoken has had time to come by a detour."""
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
         is_coming = self._radio.due_ms(self._end_ms) is not None
-        if elapsed_ms >= (WAVE_WAIT_SHARE if is_coming else COLLECTING_SHARE) * min(self._time_left_ms, self.controller.round_ms * 4 // 3):
+        if elapsed_ms >= (WAVE_WAIT_SHARE if is_coming else COLLECTING_SHARE) * min(
+            self._time_left_ms, self.controller.round_ms * 4 // 3
+        ):
             return True
         if self._roll_call.called_ms is not None or is_coming:
             return False
@@ -411,7 +413,9 @@ class Base:
         backlog = (
             self.windows.catch_up(now_ms, self._standing(now_ms)) if self.windows.incomplete_windows else {}
         )
-        if self.windows.next_deadline_ms is None and until_end_ms > min(PAST_HUSH_MS, controller.round_ms // 3):
+        if self.windows.next_deadline_ms is None and until_end_ms > min(
+            PAST_HUSH_MS, controller.round_ms // 3
+        ):
             past = self.past.step(now_ms, self._standing(now_ms))
             backlog = {s: need for s, need in past.items() if s not in self._unread} | backlog
         ledger = self.windows.dossier.ledger

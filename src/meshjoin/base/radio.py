@@ -94,11 +94,14 @@ class Radio:
     def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
         self._plan = plan
         self._plans.publish(max(now_ms // 1000, self._plans.held.stamp_s + 1), log)
-        self._discovery.advertise(now_ms, 0)
+        self._discovery.pass_on(now_ms, self._plans.tail)
 
-    def flood(self, now_ms: int, hellos_over_s: int, harshness: int) -> None:
+    def flood(self, now_ms: int, hellos_over_s: int, harshness: int, calls_roll: bool = True) -> None:
         self._discovery.start_flood(
-            now_ms, m.Flood(max(now_ms // 1000, self._discovery.flood.stamp_s + 1), hellos_over_s, harshness)
+            now_ms,
+            m.Flood(
+                max(now_ms // 1000, self._discovery.flood.stamp_s + 1), hellos_over_s, harshness, calls_roll
+            ),
         )
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:
@@ -163,5 +166,7 @@ class Radio:
                 if version.size_bytes and version.checksum not in self.known_checksums and self.is_soliciting:
                     self._on_later_life()
                 if frame.wants_ack and version != self._plans.held:
-                    self._transport.deliver(now_ms, src, self._discovery.beacon(now_ms))
+                    self._transport.deliver(
+                        now_ms, src, self._discovery.beacon(now_ms)._replace(tail=self._plans.tail)
+                    )
         return None

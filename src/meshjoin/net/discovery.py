@@ -18,6 +18,7 @@ COUNT_LISTS = 4  # times that a node broadcasts its counts
 MOST_LISTED = 26
 SOLICITS = 4
 SOLICIT_GAP_TRIES = 6
+TAIL_WAIT_TRIES = 5
 ENOUGH_COPIES = 3  # a node that has heard a flood from fewer neighbours passes it on once more
 
 
@@ -31,6 +32,7 @@ class Discovery:
         self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
         self._solicits_left, self._solicit_at_ms = 0, NEVER
         self._beacon_at_ms, self._copies, self._repeats = NEVER, 0, 0
+        self._tail, self._tail_at_ms, self._tail_copies = b"", NEVER, 0
         self.wake_at_ms = self._survey_at_ms
         if not self._surveyed:
             self.solicit(now_ms)
@@ -68,6 +70,17 @@ class Discovery:
         self._copies = 0
         self._rearm()
 
+    def pass_on(self, now_ms: int, tail: bytes) -> None:
+        """A new version of the plan. A small change goes along, and then, as in Trickle, a node that hears enough
+        neighbours pass it on keeps quiet."""
+        if not tail:
+            self.advertise(now_ms)
+            return
+        try_ms = self._transport.timing.try_ms
+        self._tail, self._tail_copies = tail, 0
+        self._tail_at_ms = now_ms + self._transport.random.randrange(TAIL_WAIT_TRIES * try_ms)
+        self._rearm()
+
     def start_flood(self, now_ms: int, flood: Flood) -> None:
         self._adopt(flood)
         self.advertise(now_ms, 0)
@@ -84,6 +97,13 @@ class Discovery:
             if self._solicits_left:
                 self._solicits_left -= 1
                 transport.broadcast(now_ms, Solicit())
+        if self._tail_at_ms <= now_ms:
+            if self._tail_copies < ENOUGH_COPIES:
+                transport.broadcast(now_ms, self.beacon(now_ms)._replace(tail=self._tail))
+            self._tail_copies += 2  # so that a node with few neighbours sends it twice
+            is_done = self._tail_copies >= ENOUGH_COPIES
+            self._tail_at_ms = NEVER if is_done else now_ms + 2 * TAIL_WAIT_TRIES * try_ms
+            self._tail = b"" if is_done else self._tail
         if self._beacon_at_ms <= now_ms:
             if self._repeats or self._copies < ENOUGH_COPIES:
                 transport.broadcast(now_ms, self.beacon(now_ms))
@@ -115,6 +135,7 @@ class Discovery:
             known.heard = round(QUALITY_STEPS * (answers / SOLICITS) ** 0.5)
             known.etx = min((SOLICITS + 1) / answers, UNTRIED_ETX - 1)
         self._copies += beacon.flood == self.flood
+        self._tail_copies += bool(beacon.tail)
         is_new = beacon.flood.stamp_s > self.flood.stamp_s and beacon.cost < NO_ROUTE
         if is_new:
             self._adopt(beacon.flood)
@@ -139,4 +160,4 @@ class Discovery:
         return NEVER
 
     def _rearm(self) -> None:
-        self.wake_at_ms = min(self._survey_at_ms, self._solicit_at_ms, self._beacon_at_ms)
+        self.wake_at_ms = min(self._survey_at_ms, self._solicit_at_ms, self._beacon_at_ms, self._tail_at_ms)

@@ -21,6 +21,7 @@ FETCH_GAP_TRIES = 24  # of silence, before asking again
 PATIENT_PAUSES = 6  # for which others' chunks can put a request off
 MOST_IDLE_FETCHES = 8  # then the node waits for another advertisement
 SERVED_AT_ONCE = 3
+TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
 _HEADER = struct.Struct(">IHII")  # the version, and a check that it was not torn
 
@@ -49,6 +50,7 @@ class Dissemination:
         """The version that is whole in the flash."""
         self.newest = self.held
         """The one that is being fetched, if it is not that."""
+        self._tail_bytes = 0
         self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
         self._server = self._idle_fetches = self._served = self._latest_fetch_ms = 0
 
@@ -66,6 +68,11 @@ class Dissemination:
         chunks = -(-self.newest.size_bytes // self._chunk_bytes)
         return not self._assumed and chunks - self._lacking.bit_count() >= CHUNKS_AHEAD
 
+    @property
+    def tail(self) -> bytes:
+        """What the held version has added to the one before, if that is little."""
+        return self._flash.read(_HEADER.size + self.held.size_bytes - self._tail_bytes, self._tail_bytes)
+
     def read(self) -> bytes:
         return self._flash.read(_HEADER.size, self.held.size_bytes)
 
@@ -75,7 +82,7 @@ class Dissemination:
         self.newest, self._requested = Version(stamp_s, len(plan), zlib.crc32(plan)), 0
         self._commit()
 
-    def on_version(self, now_ms: int, src: int, version: Version) -> bool:
+    def on_version(self, now_ms: int, src: int, version: Version, tail: bytes = b"") -> bool:
         """Returns whether this node now has something new to advertise."""
         if (
             version.stamp_s < self.newest.stamp_s
@@ -83,6 +90,16 @@ class Dissemination:
             or version.size_bytes > self._room_bytes
         ):
             return False
+        if (
+            version.size_bytes - len(tail) <= self.held.size_bytes < version.size_bytes
+            and version.stamp_s >= self.newest.stamp_s
+        ):
+            addition = tail[self.held.size_bytes - version.size_bytes :]
+            if zlib.crc32(addition, self.held.checksum) == version.checksum:
+                self._flash.write(_HEADER.size + self.held.size_bytes, addition)
+                self.newest, self._requested = version, 0
+                self._commit()
+                return True
         if version != self.newest:
             self.newest, self._requested, self._idle_fetches = version, 0, MOST_IDLE_FETCHES
             if self._is_intact(version):
@@ -175,6 +192,8 @@ class Dissemination:
         return fits and zlib.crc32(self._flash.read(_HEADER.size, version.size_bytes)) == version.checksum
 
     def _commit(self) -> None:
+        added_bytes = self.newest.size_bytes - self.held.size_bytes
+        self._tail_bytes = added_bytes if 0 < added_bytes <= TAIL_FRAMES * self._chunk_bytes else 0
         self.held, self._lacking, self._assumed, self.wake_at_ms = self.newest, 0, 0, NEVER
         self._flash.write(0, _header_of(self.held))
         self._flash.sync()

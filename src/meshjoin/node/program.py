@@ -66,6 +66,7 @@ class Node:
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms = self._alert_at_ms = NEVER
+        self._owes_hello = False
         self._alert, self._alert_ms, self._alert_copies = m.Alert(0), -PACKET_LIFE_MS, 0
         self._reserve_told_mj: float | None = None
         self._etx_told = POOR_ETX
@@ -121,7 +122,7 @@ class Node:
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
         if self._answer_at_ms <= now_ms:
-            self._answer_at_ms, wants_hello = NEVER, self._discovery.flood.hellos_over_s
+            self._answer_at_ms, wants_hello, self._owes_hello = NEVER, self._owes_hello, False
             self._detours.post(now_ms, [self._discovery.hello() if wants_hello else self._health(now_ms)])
         if self._alert_at_ms <= now_ms:
             self._alert_at_ms = NEVER
@@ -220,21 +221,24 @@ class Node:
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
         transport, is_answer = self._transport, frame.dst != BROADCAST
-        is_recent = now_ms - 1000 * beacon.flood.stamp_s < PACKET_LIFE_MS
+        is_recent = beacon.flood.calls_roll and now_ms - 1000 * beacon.flood.stamp_s < PACKET_LIFE_MS
         if self._discovery.on_beacon(now_ms, frame.src, beacon, is_answer) and is_recent:
+            self._owes_hello |= beacon.flood.hellos_over_s > 0
             spread_ms = transport.random.randrange(1000 * beacon.flood.hellos_over_s + 1)
             self._answer_at_ms = now_ms + ANSWER_TRIES * transport.timing.try_ms + spread_ms
             self.collection.check_parent(now_ms)
         self._detours.on_route(now_ms)
-        if self._plans.on_version(now_ms, frame.src, beacon.version):
-            self._discovery.advertise(now_ms)
+        if self._plans.on_version(now_ms, frame.src, beacon.version, beacon.tail):
+            self._discovery.pass_on(now_ms, self._plans.tail)
         elif frame.wants_ack and beacon.version.stamp_s < self._plans.held.stamp_s:
             self._compare_plans(now_ms, frame.src)
         self._follow_plan(now_ms)
 
     def _compare_plans(self, now_ms: int, neighbour: int) -> None:
         """Whichever of the two has the older one will fetch the other's."""
-        self._transport.deliver(now_ms, neighbour, self._discovery.beacon(now_ms))
+        self._transport.deliver(
+            now_ms, neighbour, self._discovery.beacon(now_ms)._replace(tail=self._plans.tail)
+        )
 
     def _follow_plan(self, now_ms: int) -> None:
         held, before = self._plans.held, self._version

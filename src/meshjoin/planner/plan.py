@@ -142,7 +142,7 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     affordable = int(
         WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms)
     )
-    affordable //= 1 + snapshot.is_hurried
+    affordable //= 1 + (snapshot.is_hurried and effort in (Effort.SKETCH, Effort.LAY))
     deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
 
     def tree_of(parent: list[int]) -> Tree:

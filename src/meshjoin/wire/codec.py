@@ -68,10 +68,11 @@ def encode(message: m.Message, now_ms: int) -> bytes:
             if out.flag(heard is not None):
                 out.flag(is_cut_short)
                 write_heard(out, heard or ())
-        case m.Beacon(cost, flood, version):
+        case m.Beacon(cost, flood, version, tail):
             for number, order in zip((cost, *flood, *version[:2]), _BEACON_ORDERS, strict=True):
                 out.golomb(number, order)
             out.put(version.checksum, 32)
+            return out.to_bytes() + tail
         case m.Fetch(first, chunks):
             out.golomb(first, 4)
             out.blob(chunks.to_bytes(-(-chunks.bit_length() // 8)))
@@ -91,7 +92,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
     return out.to_bytes()
 
 
-_BEACON_ORDERS = (6, 12, 0, 0, 12, 10)
+_BEACON_ORDERS = (6, 12, 0, 0, 0, 12, 10)
 
 
 def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
@@ -138,12 +139,12 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, over_s, harshness, plan_s, size_bytes = (
+            cost, flood_s, over_s, harshness, calls_roll, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
-            return m.Beacon(
-                cost, m.Flood(flood_s, over_s, harshness), m.Version(plan_s, size_bytes, source.take(32))
-            )
+            flood, checksum = m.Flood(flood_s, over_s, harshness, bool(calls_roll)), source.take(32)
+            tail = data[len(data) - source.left // 8 :]
+            return m.Beacon(cost, flood, m.Version(plan_s, size_bytes, checksum), tail)
         case m.Fetch:
             return m.Fetch(source.count(4, 1 << CHUNK_NUMBER_BITS), int.from_bytes(source.blob()))
         case m.Dispatch:

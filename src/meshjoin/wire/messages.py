@@ -217,12 +217,14 @@ class Flood(NamedTuple):
     stamp_s: int
     hellos_over_s: int
     harshness: int = 0  # of the air, from now on
+    calls_roll: bool = True  # or it only brings that news
 
 
 class Beacon(NamedTuple):
     cost: int
     flood: Flood
     version: Version
+    tail: bytes = b""  # of the plan, if that is all that has just been added to it
 
 
 class Fetch(NamedTuple):

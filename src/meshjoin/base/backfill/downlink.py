@@ -69,7 +69,9 @@ class Downlink:
 
     @property
     def _awaited_bytes(self) -> int:
-        return sum(flight.size_bytes[station] for flight in self._flights.values() for station in flight.routes)
+        return sum(
+            flight.size_bytes[station] for flight in self._flights.values() for station in flight.routes
+        )
 
     def send(
         self, now_ms: int, orders: Mapping[int, Order], reach: Reach, price: np.ndarray, plan_check: int

@@ -25,9 +25,6 @@ class RollCall:
     def is_pending(self) -> bool:
         return self.called_ms is not None or self._next_at_ms != NEVER
 
-    def request(self, now_ms: int) -> None:
-        self._next_at_ms = min(self._next_at_ms, now_ms)
-
     def is_due(self, now_ms: int, new_failures: int) -> bool:
         is_wide = new_failures >= max(FEWEST_FAILURES, self._nodes // NODES_PER_FAILURE)
         return self.called_ms is None and (
