@@ -13,9 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Table
-from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.pools import Budget
-from meshjoin.net.timing import Timing
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import plan_bytes
@@ -27,8 +26,9 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
-ENERGY_MARGIN = 2.0  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
-COLLECTING_SHARE = 0.7  # of a round, or of the time to the deadline, that the waves may take
+ENERGY_MARGIN = 2.5  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
+AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
+BURST_CROSSINGS = 2  # a burst upsets the round's timing, and much of it is asked for and sent again
 QUEUE_REFILLS = 11  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 
 
@@ -51,15 +51,13 @@ def objections(
     round_ms = rounds.round_ms(settings, queries)
     placed = place(workload, numbered, strategy, round_ms)
     season = traffic_of(workload, numbered, placed, round_ms)
-    # A round that comes near its deadline makes the next ones shorter, so it is those that must fit.
-    short_ms = rounds.round_ms(settings, queries, is_hurried=True)
-    worst, clusters = season.worst().in_rounds_of(short_ms), list(_worst_clusters(mesh, season))
+    clusters, left_ms = list(_worst_clusters(mesh, season)), rounds.time_left_ms(settings, queries, round_ms)
     found = (
         _log(workload, queries[-1]),
         _query_plan(workload, placed, round_ms),
-        _ram(mesh, queries[-1], clusters, short_ms),
+        _ram(mesh, queries[-1], clusters, round_ms),
         _energy(mesh, season.usual()),
-        _air(mesh, worst, clusters, min(short_ms, rounds.time_left_ms(settings, queries, short_ms))),
+        _air(mesh, season.worst(), clusters, min(round_ms, left_ms)),
     )
     return [objection for objection in found if objection]
 
@@ -73,12 +71,11 @@ def _log(workload: Workload, query: Query) -> Objection | None:
             kept_ms = horizon_ms(table, flash_bytes) // table.burst - settings.deadline_ms
             if len(members) and query.size_ms > kept_ms:
                 readings = math.ceil((query.size_ms + settings.deadline_ms) * table.burst / table.period_ms)
-                log_bytes = horizon_ms(table, flash_bytes) // table.period_ms * record_bytes(table)
                 return Objection(
                     "memory",
                     f"memory: node {deployment.stations[members[0]].node} would need "
-                    f"{readings * record_bytes(table):,} bytes of flash to keep one window until its "
-                    f"deadline, and has {log_bytes:,} for its log. "
+                    f"{plan_area_bytes(flash_bytes) + readings * record_bytes(table):,} bytes of flash to keep the query plan, and one window until its "
+                    f"deadline, and has {flash_bytes:,}. "
                     f"A window of at most {max(kept_ms, 0) // 1000} seconds would fit",
                 )
     return None
@@ -156,25 +153,34 @@ def _energy(mesh: Mesh, traffic: Traffic) -> Objection | None:
     )
 
 
-def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[_Cluster], within_ms: int) -> Objection | None:
-    """The busiest place must carry a round of the worst weather, with a cluster of each table in a burst."""
+def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[_Cluster], available_ms: int) -> Objection | None:
+    """A round of the worst weather, with a cluster of each table in a burst, must be home before the next
+    one ends and before its first deadline."""
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()
     for table, _, members in clusters:
-        shipped_bits[members], speaks[members] = _burst_bits(table, worst.round_ms), True
-    deepest = depths(np.array(mesh.shortest))[speaks[:, 0]].max(initial=0)
-    crossing_ms = deepest * Timing.of(mesh.deployment.settings).try_ms
-    available_ms, air_ms = COLLECTING_SHARE * within_ms, np.full(mesh.size, np.inf)
-    for cost in mixtures(mesh, replace(worst, shipped_bits=shipped_bits, speaks=speaks)):
-        air_ms = min(air_ms, cost.air_ms, key=np.max)
-        if crossing_ms + air_ms.max() <= available_ms:
-            return None
+        shipped_bits[members], speaks[members] = BURST_CROSSINGS * _burst_bits(table, worst.round_ms), True
+    worst = replace(worst, shipped_bits=shipped_bits, speaks=speaks)
+
+    def quickest(share: float) -> tuple[float, int]:
+        """If the sources sent this share of it: the time needed, and the busiest station."""
+        best = math.inf, 0
+        less = replace(worst, shipped_bits=share * worst.shipped_bits, held_bits=share * worst.held_bits)
+        for cost in mixtures(mesh, less):
+            best = min(best, (AIR_MARGIN * (cost.wave_ms + cost.air_ms.max()), int(cost.air_ms.argmax())))
+            if best[0] <= available_ms:
+                break
+        return best
+
+    needed_ms, busiest = quickest(1)
+    if needed_ms <= available_ms:
+        return None
+    cuts = (percent for percent in (10, 25, 50, 75, 90) if quickest(1 - percent / 100)[0] <= available_ms)
     change = "Sources nearer the base, or a longer deadline,"
-    if crossing_ms < available_ms:
-        cut = 1 - (available_ms - crossing_ms) / air_ms.max()
-        change = f"Predicates or sources that send {math.ceil(100 * cut)}% less"
+    if cut_percent := next(cuts, None):
+        change = f"Predicates or sources that send {cut_percent}% less"
     return Objection(
         "air time",
-        f"air time: the routes through node {mesh.deployment.stations[int(air_ms.argmax())].node} would need "
-        f"{(crossing_ms + air_ms.max()) / 1000:.1f} s in every {worst.round_ms // 1000} to carry the season's "
-        f"worst weather, and have {available_ms / 1000:.1f} s. {change} would fit",
+        f"air time: the routes through node {mesh.deployment.stations[busiest].node} would need "
+        f"{needed_ms / 1000:.1f} s in every {worst.round_ms // 1000} to carry the season's worst weather, "
+        f"and have {available_ms / 1000:.1f} s. {change} would fit",
     )

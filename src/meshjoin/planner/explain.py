@@ -62,7 +62,7 @@ def describe_blocks(workload: Workload, placements: Sequence[Placement]) -> list
 
 def expected_operands(workload: Workload, placements: Sequence[Placement]) -> list[dict[str, Any]]:
     """Each side of each block, in the mean round of the past season."""
-    described = []
+    described: list[dict[str, Any]] = []
     for each in placements:
         profile = workload.profile(each.block)
         sent = np.logical_or(*profile.passes) if each.mode == Mode.FILTER else profile.sends
@@ -75,7 +75,8 @@ def measured_operands(
     workload: Workload, placements: Sequence[Placement], observed: Observed
 ) -> list[dict[str, Any]]:
     """The same, by the latest values that the base has. A source may be sending for another query's sake."""
-    described, latest = [], Boxes(observed.values, observed.values)
+    described: list[dict[str, Any]] = []
+    latest = Boxes(observed.values, observed.values)
     sent = observed.spoke & (observed.shipped_bits > observed.series_bits / 2)
     for block, *_ in placements:
         join = workload.join(block)

@@ -8,14 +8,16 @@ through partners as laid ones do, so how far a tuple is held is estimated from t
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
 
 from meshjoin.deployment import BASE
+from meshjoin.node.collection import LARGEST_BATCH_FRAMES
 from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost
 from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, Observed, full_bits, load_of
-from meshjoin.planner.mesh import NO_PARENT, Mesh
+from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.planner.placement import BlockKey, Placement, peaks
 from meshjoin.planner.season import in_any
 from meshjoin.planner.workload import Workload
@@ -25,6 +27,7 @@ from meshjoin.wire.sets import members
 
 SAMPLED_ROUNDS = 24  # that stand for the season
 WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
+STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
 MIXED_TREES = 12
 SPARING = 12.0  # how many times dearer the most strained node is made than an idle one, for the next tree
 UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
@@ -48,11 +51,11 @@ class Traffic:
         return self._at((np.arange(SAMPLED_ROUNDS) + 0.5) / SAMPLED_ROUNDS)
 
     def worst(self) -> "Traffic":
-        return self._at(np.array([WORST_WEATHER]))
-
-    def in_rounds_of(self, round_ms: int) -> "Traffic":
-        names, scale = ("shipped_bits", "held_bits", "group_bits"), round_ms / self.round_ms
-        return replace(self, round_ms=round_ms, **{name: getattr(self, name) * scale for name in names})
+        """A snapshot shows one reading of each source. A round holds many, of which any may stray and match."""
+        round_ = self._at(np.array([WORST_WEATHER]))
+        strayed_bits = STRAYING_SHARE * self.shipped_bits.max(axis=1, keepdims=True)
+        shipped_bits = np.maximum(round_.shipped_bits, strayed_bits)
+        return replace(round_, shipped_bits=shipped_bits, speaks=round_.speaks | (shipped_bits > 0))
 
     def _at(self, quantiles: np.ndarray) -> "Traffic":
         ranked = np.argsort((self.shipped_bits + self.held_bits + self.speaks).sum(axis=0), kind="stable")
@@ -61,12 +64,12 @@ class Traffic:
         return replace(self, **{name: getattr(self, name)[:, chosen] for name in names})
 
 
-@dataclass(frozen=True)
-class Cost:
+class Cost(NamedTuple):
     """By station, in the mean round."""
 
     energy_mj: np.ndarray
     air_ms: np.ndarray  # for which its own frames, its children's and its parent's keep each other waiting
+    wave_ms: float  # from the farthest source, as each node waits for its children
 
 
 def traffic_of(
@@ -118,7 +121,7 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
     frames = (speaks * np.maximum(bits / frame_bits(radio) + 0.4, 1)).mean(axis=1)
     bits = bits.mean(axis=1)
     ways = np.column_stack([mesh.quality[nodes, parent[nodes]], mesh.quality[parent[nodes], nodes]])
-    kinds, kind = np.unique(ways.round(2), axis=0, return_inverse=True)
+    kinds, kind = np.unique(np.maximum(ways.round(2), 0.01), axis=0, return_inverse=True)
     link = np.zeros((4, mesh.size))
     if len(nodes):
         link[:, nodes] = np.array([link_cost(radio, *each) for each in kinds.tolist()])[kind.ravel()].T
@@ -127,7 +130,11 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
     link_ms = 1000 * (send_mj + hear_mj) / (radio.tx_mw + radio.rx_mw)
     energy_mj = send_mj + children @ hear_mj
     energy_mj[BASE] = 0
-    return Cost(energy_mj, link_ms + children @ link_ms + children.T @ link_ms)
+    # A batch that outgrows a node goes on in parts, which do not wait for each other.
+    longest_ms = LARGEST_BATCH_FRAMES * radio.airtime_us(radio.payload_bytes) / 1000
+    hop_ms = np.minimum(link_ms, longest_ms) + radio.hop_latency_ms * speaks.mean(axis=1)
+    air_ms = link_ms + children @ link_ms + children.T @ link_ms
+    return Cost(energy_mj, air_ms, float(sums_to_root(parent, hop_ms).max()))
 
 
 def mixtures(mesh: Mesh, traffic: Traffic) -> Iterator[Cost]:
@@ -141,10 +148,7 @@ def mixtures(mesh: Mesh, traffic: Traffic) -> Iterator[Cost]:
         heat = (strain - strain.min()) / max(np.ptp(strain), 1e-12)
         parent = mesh.tree(BASE, mesh.priced(np.append(0, 1 + SPARING * heat**3)))[1]
         cost = cost_on(mesh, parent, traffic)
-        mixed = Cost(
-            mixed.energy_mj + (cost.energy_mj - mixed.energy_mj) / trees,
-            mixed.air_ms + (cost.air_ms - mixed.air_ms) / trees,
-        )
+        mixed = Cost(*(mean + (new - mean) / trees for mean, new in zip(mixed, cost, strict=True)))  # type: ignore[operator,arg-type]
         yield mixed
 
 

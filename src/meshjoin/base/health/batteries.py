@@ -12,6 +12,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.planner.energy import days_left
 
 SHORTEST_SAMPLE_MS = 60_000
+FORECAST_MARGIN = 1.4  # the accounts miss repairs, and have been as low as 0.73 of what a busy radio used
 
 
 class Gauges(NamedTuple):
@@ -63,7 +64,7 @@ class Batteries:
 
     def days_left(self, now_ms: int) -> np.ndarray:
         """If the weather since start-up went on."""
-        return days_left(self._deployment, self.radio_mw(now_ms), self.used_j(now_ms))
+        return days_left(self._deployment, FORECAST_MARGIN * self.radio_mw(now_ms), self.used_j(now_ms))
 
     def gauges(self, now_ms: int) -> Gauges:
         return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
