@@ -9,6 +9,7 @@ from meshjoin.query.logical import Query
 
 LONGEST_ROUND_MS = 300_000
 MOST_READINGS = 64  # of one source in a round, at its usual rate
+BURST_ALLOWANCE = 2  # times as many in a burst, which sets in unforeseen and must still be home in time
 USUAL_SHARE, HURRIED_SHARE = 0.5, 0.9
 """Of the deadline, that is left for collecting and repair after the longest wait for a round to end."""
 
@@ -20,7 +21,8 @@ def time_left_ms(settings: Settings, queries: Sequence[Query], round_ms: int) ->
 
 def round_ms(settings: Settings, queries: Sequence[Query], is_hurried: bool = False) -> int:
     """The longest that leaves enough time. In a hurry, no less than a quarter of the deadline."""
-    fastest_ms = min(table.period_ms for table in settings.tables.values())
+    tables = settings.tables.values()
+    fastest_ms = min(min(t.period_ms, BURST_ALLOWANCE * t.period_ms // t.burst) for t in tables)
     return _round_ms(settings.deadline_ms, fastest_ms, _windows(queries), is_hurried)
 
 
