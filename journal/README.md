@@ -13,6 +13,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [bands.md](bands.md) | what keeps readings at home, and what proves a window complete |
 | [placement.md](placement.md) | when a path, a region or a centroid beats the base |
 | [admission.md](admission.md) | refusing what would not fit, and only that |
+| [joined-in-mesh.md](joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [waves.md](waves.md) | gathering a round into full frames |
 | [trains.md](trains.md) | one acknowledgement for a packet |
 | [trust.md](trust.md) | and none for a round |

@@ -32,7 +32,10 @@ def test_a_tuple_that_leaves_one_path_enters_the_path_that_it_ends_on():
 def test_every_tuple_reaches_the_base_when_the_join_is_there():
     mesh = line_of("base", "relay", "rain", "soil").running(FLAG_WHERE, strategy="at-base")
     plan = explain(mesh, "flag_where")
-    assert (plan["place"], plan["paths"]) == ("base", [{"nodes": [3, 2, 1, 0], "tuples_in": 2, "tuples_out": 2}])
+    assert (plan["place"], plan["paths"]) == (
+        "base",
+        [{"nodes": [3, 2, 1, 0], "tuples_in": 2, "tuples_out": 2}],
+    )
 
 
 def test_only_the_paths_of_the_querys_own_sources_are_shown():

@@ -1,7 +1,8 @@
 """Whether one query fits, where it is joined and what that costs.
 
-Working that out takes seconds on a large mesh, and no report or repair may wait for it. So the base only takes a
-`Study`, which is quick and holds nothing that the base will change. A live base has it finished in another process.
+Working that out takes seconds on a large mesh, and no report or repair may wait for it. So the base only
+takes a `Study`, which is quick and holds nothing that the base will change. A live base has it finished in
+another process.
 """
 
 import threading
@@ -42,7 +43,7 @@ class Study:
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
-    """The paths are those that the mesh has, or before its survey those that the planner would sketch on the map."""
+    """The paths are those that the mesh has. Before its survey, they are sketched on the map."""
     deployment, snapshot, strategy = workload.deployment, study.snapshot, study.snapshot.strategy
     mesh = Mesh.mapped(deployment) if snapshot.quality is None else Mesh(deployment, snapshot.quality)
     others = dict(snapshot.queries)
@@ -99,7 +100,7 @@ class InThisProcess:
 
 
 class InAnotherProcess:
-    """Not the planner's, whose plans must not wait either. It starts when first needed, and again if killed."""
+    """Not the planner's, whose plans must not wait either. It starts when needed, even if killed."""
 
     def __init__(self, deployment: Deployment) -> None:
         self._deployment, self._lock = deployment, threading.Lock()

@@ -1,4 +1,4 @@
-"""`meshjoin explain`: where a query is joined, what that costs, and what the other strategies would have cost."""
+"""`meshjoin explain`: where a query is joined, along which paths, and what each strategy would cost."""
 
 from __future__ import annotations
 

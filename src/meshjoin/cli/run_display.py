@@ -115,7 +115,7 @@ class RunDisplay:
 
 
 def _describe(reports: list[Report], in_mesh: set[int]) -> str:
-    """One line for reports that came together, on windows with the same end. The oldest queries come first."""
+    """One line for reports that came together, on windows with the same end. Older queries come first."""
     last, rows = reports[-1], Counter[str]()
     for report in sorted(reports, key=lambda report: report.query_id):
         rows[report.query + "*" * (report.query_id in in_mesh)] += report.rows

@@ -1,8 +1,8 @@
 """Would these queries fit the nodes' memory, their batteries and the air?
 
-Each check prices the queries together, placed as the planner would place them, with the sums that the nodes and
-the planner use. An objection names the budget, the node, what is needed and what there is, and a change that
-would fit. The limits below were fitted to runs: see journal/admission.md.
+Each check prices the queries together, placed as the planner would place them, with the sums that the nodes
+and the planner use. An objection names the budget, the node, what is needed and what there is, and a change
+that would fit. The limits below were fitted to runs: see journal/admission.md.
 """
 
 import math
@@ -71,10 +71,11 @@ def _log(workload: Workload, query: Query) -> Objection | None:
             kept_ms = horizon_ms(table, flash_bytes) // table.burst - settings.deadline_ms
             if len(members) and query.size_ms > kept_ms:
                 readings = math.ceil((query.size_ms + settings.deadline_ms) * table.burst / table.period_ms)
+                needed_bytes = plan_area_bytes(flash_bytes) + readings * record_bytes(table)
                 return Objection(
                     "memory",
                     f"memory: node {deployment.stations[members[0]].node} would need "
-                    f"{plan_area_bytes(flash_bytes) + readings * record_bytes(table):,} bytes of flash to keep the query plan, and one window until its "
+                    f"{needed_bytes:,} bytes of flash to keep the query plan, and one window until its "
                     f"deadline, and has {flash_bytes:,}. "
                     f"A window of at most {max(kept_ms, 0) // 1000} seconds would fit",
                 )

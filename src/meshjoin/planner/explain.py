@@ -1,8 +1,9 @@
 """What the planner does with one query, and what each strategy would have cost, as plain data.
 
-A *path* is a stretch of the collection tree. Where branches meet, the path goes on from the one that has the
-most of the query's sources, and the others end there (a heavy-path decomposition). Tuples are counted for a round
-in which every source passes its own predicates, so the numbers show the tree's shape and not the weather.
+A *path* is a stretch of the collection tree. Where branches meet, the path goes on from the one that has
+the most of the query's sources, and the others end there (a heavy-path decomposition). Tuples are counted
+for a round in which every source passes its own predicates, so the numbers show the tree's shape and not
+the weather.
 """
 
 from collections.abc import Iterator, Mapping, Sequence

@@ -1,9 +1,10 @@
 """What some queries would cost each node, over a season like the past one, without laying a tree for them.
 
-Each snapshot of history is taken for one round, and priced as `tree` prices a link. The planner moves its paths
-as nodes wear, so a season is spent on many trees. They are stood in for by a mixture of shortest-path trees, each
-of which avoids the nodes that those before it have strained (the Frank-Wolfe method). Such trees do not pass
-through partners as laid ones do, so how far a tuple is held is estimated from the distance to its partners.
+Each snapshot of history is taken for one round, and priced as `tree` prices a link. The planner moves its
+paths as nodes wear, so a season is spent on many trees. They are stood in for by a mixture of shortest-path
+trees, each of which avoids the nodes that those before it have strained (the Frank-Wolfe method). Such
+trees do not pass through partners as laid ones do, so how far a tuple is held is estimated from the
+distance to its partners.
 """
 
 from collections.abc import Iterator, Mapping
@@ -51,7 +52,7 @@ class Traffic:
         return self._at((np.arange(SAMPLED_ROUNDS) + 0.5) / SAMPLED_ROUNDS)
 
     def worst(self) -> "Traffic":
-        """A snapshot shows one reading of each source. A round holds many, of which any may stray and match."""
+        """A snapshot shows one reading of a source. A round holds many, and any may stray and match."""
         round_ = self._at(np.array([WORST_WEATHER]))
         strayed_bits = STRAYING_SHARE * self.shipped_bits.max(axis=1, keepdims=True)
         shipped_bits = np.maximum(round_.shipped_bits, strayed_bits)
@@ -126,7 +127,7 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
     if len(nodes):
         link[:, nodes] = np.array([link_cost(radio, *each) for each in kinds.tolist()])[kind.ravel()].T
     send_mj, hear_mj = frames * link[0] + bits * link[1], frames * link[2] + bits * link[3]
-    # Both ends pay for as long as the link is on the air, one at the sender's power and one at the receiver's.
+    # Both ends pay while the link is on the air, one at the sender's power and one at the receiver's.
     link_ms = 1000 * (send_mj + hear_mj) / (radio.tx_mw + radio.rx_mw)
     energy_mj = send_mj + children @ hear_mj
     energy_mj[BASE] = 0
@@ -181,7 +182,7 @@ def _series_bits(
 def _summaries(
     workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """By station, the bits of its own flags and totals. Then the groups that share a total, and their bits."""
+    """By station, the bits of its own flags and totals. Then the groups that share totals, and theirs."""
     size = len(workload.deployment.stations)
     summaries = {key: each for key, each in placed.items() if each.mode >= Mode.FLAGS}
     if not summaries:

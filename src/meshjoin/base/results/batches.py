@@ -1,9 +1,9 @@
 """Which sources reached the base in one batch, and so which pairs a battery node joined.
 
-The base never merges batches, and every pair of sources in one has been joined. So a pair was joined in the mesh
-exactly when both its sources are in one batch that ran its block there. The base cannot know how many pairs
-matched inside a flag or a sum. It keeps this record, and whoever holds the readings can work out the share.
-No answer depends on any of this.
+The base never merges batches, and every pair of sources in one has been joined. So a pair was joined in the
+mesh exactly when both its sources are in one batch that ran its block there. The base cannot know how many
+pairs matched inside a flag or a sum. It keeps this record, and whoever holds the readings can work out the
+share. No answer depends on any of this.
 """
 
 import json
