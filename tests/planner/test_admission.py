@@ -165,18 +165,18 @@ def test_a_query_whose_plan_would_not_fit_the_flash_is_refused_and_a_drop_makes_
     assert submit(mesh, refused).admitted
 
 
-def test_flags_are_admitted_on_batteries_on_which_the_listing_of_the_same_matches_is_not():
-    def decide(select):
-        mesh = mesh_with([(9, 97)], CROWD, period_ms=2_000, hardware=Hardware(battery_j=10_000))
-        return submit(mesh.running(until_s=1), query(select=select))
+def test_flags_need_less_energy_than_the_listing_of_the_same_matches():
+    def needed_j(select):
+        mesh = mesh_with([(9, 97)], CROWD, period_ms=2_000, hardware=Hardware(battery_j=5_500))
+        return numbers("would need # J", submit(mesh.running(until_s=1), query(select=select)).reason)[0]
 
-    assert decide("DISTINCT s.node").admitted and decide(None).reason.startswith("energy")
+    assert needed_j("DISTINCT s.node") < needed_j(None) / 2
 
 
-def test_a_link_that_the_survey_finds_poorer_than_the_map_counts_against_a_query():
+def test_links_that_the_survey_finds_poorer_than_the_data_sheet_count_against_a_query():
     def needed_j(at_s):
         mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, hardware=Hardware(battery_j=6_000))
-        mesh.with_links({(5, 6): 0.5, (6, 5): 0.5}).running(FLASH_FLOOD, until_s=at_s)
+        mesh.in_air(loss=0.35).running(FLASH_FLOOD, until_s=at_s)
         return numbers("would need # J", submit(mesh, EVERYTHING).warning)[0]
 
     assert needed_j(at_s=240) > 1.1 * needed_j(at_s=1)

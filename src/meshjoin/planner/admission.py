@@ -16,6 +16,7 @@ from meshjoin.deployment import Table
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.pools import Budget
 from meshjoin.node.log import horizon_ms, record_bytes
+from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import plan_bytes
 from meshjoin.planner.forecast import Traffic, mixtures, season_days, traffic_of
@@ -159,7 +160,9 @@ def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[_Cluster], available_ms:
     one ends and before its first deadline."""
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()
     for table, _, members in clusters:
-        shipped_bits[members], speaks[members] = BURST_CROSSINGS * _burst_bits(table, worst.round_ms), True
+        bits = _burst_bits(table, worst.round_ms)
+        is_asked_for = bits > PIECE_VALUES * VALUE_BITS  # no batch holds so many of one source's readings
+        shipped_bits[members], speaks[members] = (BURST_CROSSINGS + is_asked_for) * bits, True
     worst = replace(worst, shipped_bits=shipped_bits, speaks=speaks)
 
     def quickest(share: float) -> tuple[float, int]:
