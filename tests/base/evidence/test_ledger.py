@@ -1,4 +1,4 @@
-"""The ledger against a model that keeps one entry for every millisecond."""
+"""The ledger, and its way to the disk and back, against a model that keeps one entry for every millisecond."""
 
 from pathlib import Path
 
@@ -6,7 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from meshjoin.base.catalog import Catalog
-from meshjoin.base.ledger import Ledger, Span
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.store import Store
 from meshjoin.wire.band import NOTHING, everything, meet
@@ -26,17 +27,17 @@ spans = st.builds(lambda stretch, band: Span(*stretch, band), stretches, bands) 
 )
 
 
-def save(ledger, store):
-    Publisher(store, Catalog(DEPLOYMENT, store)).publish(0, [], ledger.unsaved())
-    ledger.note_saved()
+def save(dossier, store):
+    Publisher(store, Catalog(DEPLOYMENT, store)).publish(0, [], dossier.unsaved())
+    dossier.mark_saved()
 
 
 def new_store():
     return Store(Path(":memory:"), durable=False, now_ms=0)
 
 
-def by_moment(ledger, start_ms=0, end_ms=END_MS):
-    found = ledger.unseen(GAUGE, start_ms, end_ms)
+def by_moment(dossier, start_ms=0, end_ms=END_MS):
+    found = dossier.ledger.unseen(GAUGE, start_ms, end_ms)
     moments = {ms: (s.unseen, s.lost) for s in found for ms in range(s.start_ms, s.end_ms)}
     assert list(moments) == sorted(moments) and len(moments) == sum(s.end_ms - s.start_ms for s in found)
     return moments
@@ -49,14 +50,14 @@ def truth(start_ms, end_ms):
 @given(st.lists(spans, max_size=12), stretches)
 def test_each_moment_is_bounded_by_all_that_was_said_of_it_before_and_after_a_restart(said, asked):
     store, model = new_store(), dict.fromkeys(range(*asked), (ANYTHING, False))
-    ledger = Ledger(DEPLOYMENT, store, 0)
+    dossier = Dossier(DEPLOYMENT, store, 0)
     for span in said:
-        ledger.narrow(GAUGE, span)
+        dossier.narrow(GAUGE, span)
         for ms in model.keys() & range(span.start_ms, span.end_ms):
             model[ms] = meet(model[ms][0], span.unseen), model[ms][1] or span.lost
-    save(ledger, store)
+    save(dossier, store)
     expected = {ms: entry for ms, entry in model.items() if entry[0]}
-    assert by_moment(ledger, *asked) == by_moment(Ledger(DEPLOYMENT, store, 0), *asked) == expected
+    assert by_moment(dossier, *asked) == by_moment(Dossier(DEPLOYMENT, store, 0), *asked) == expected
 
 
 steps = st.one_of(
@@ -70,28 +71,26 @@ steps = st.one_of(
 @given(st.lists(steps, max_size=14))
 def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and_stores_each_once(story):
     store = new_store()
-    ledger = Ledger(DEPLOYMENT, store, 0)
+    dossier = Dossier(DEPLOYMENT, store, 0)
     for step, argument in story:
         if step == "answer":
-            ledger.add_readings(GAUGE, truth(*argument))
-            ledger.narrow(GAUGE, Span(*argument, NOTHING))
+            dossier.add_readings(GAUGE, *argument, truth(*argument))
         elif step == "forget":
-            ledger.forget_before(argument)
+            dossier.forget_before(argument)
         elif step == "restart":
-            ledger = Ledger(DEPLOYMENT, store, argument)
+            dossier = Dossier(DEPLOYMENT, store, argument)
         else:
-            save(ledger, store)
-        held, lacking = ledger.readings_of(GAUGE, 0, END_MS), by_moment(ledger)
+            save(dossier, store)
+        held, lacking = dossier.ledger.readings_of(GAUGE, 0, END_MS), by_moment(dossier)
         assert held == sorted(set(held) & set(truth(0, END_MS)))
         assert {ts for ts, _ in held} | lacking.keys() == set(range(END_MS))
-    save(ledger, store)
+    save(dossier, store)
     stored = [ts for chunk in store.readings_since(0, 1) for ts in chunk[:, 1].tolist()]
     assert len(stored) == len(set(stored))
 
 
 def test_a_floor_that_moves_back_lets_older_answers_in():
-    ledger = Ledger(DEPLOYMENT, new_store(), 10)
-    ledger.forget_before(0)
-    ledger.add_readings(GAUGE, truth(0, END_MS))
-    ledger.narrow(GAUGE, Span(0, END_MS, NOTHING))
-    assert (ledger.readings_of(GAUGE, 0, END_MS), by_moment(ledger)) == (truth(0, END_MS), {})
+    dossier = Dossier(DEPLOYMENT, new_store(), 10)
+    dossier.forget_before(0)
+    dossier.add_readings(GAUGE, 0, END_MS, truth(0, END_MS))
+    assert (dossier.ledger.readings_of(GAUGE, 0, END_MS), by_moment(dossier)) == (truth(0, END_MS), {})

@@ -1,18 +1,16 @@
 """Whatever the sources are holding back, a pair that is settled lacks no row."""
 
-from pathlib import Path
+from functools import cache
 from random import Random
 
 import numpy as np
 import pytest
 
-from meshjoin.base.ledger import Ledger, Span
-from meshjoin.base.proof import View, find_gaps
-from meshjoin.base.store import Store
-from meshjoin.query.join import Join
-from meshjoin.query.parse import parse
+from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.base.evidence.proof import find_gaps, missed_by_being_down
+from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.wire import band
-from tests.stories.mesh import deployment_of, query
+from tests.stories.mesh import deployment_of, join_of, query
 
 DEPLOYMENT = deployment_of("base", "rain rain soil soil")
 GAUGES, PROBES, END_MS = (1, 2), (3, 4), 30_000
@@ -26,13 +24,21 @@ PREDICATES = {
 
 
 def new_ledger():
-    return Ledger(DEPLOYMENT, Store(Path(":memory:"), durable=False, now_ms=0), 0)
+    return Ledger(DEPLOYMENT, 0)
 
 
-def gaps_of(where, ledger, joined=(), away=()):
-    join, stations = Join(parse(query(where=where), DEPLOYMENT), DEPLOYMENT), np.arange(5)
-    masks = [tuple(np.isin(stations, side) for side in site) for site in joined]
-    return find_gaps(join, View(ledger, 0, END_MS, 1), masks, stations < 0, np.isin(stations, away))
+@cache
+def join_where(where):
+    return join_of(query(where=where), DEPLOYMENT)
+
+
+def view_of(ledger, vouched=()):
+    voucher = Voucher(0, END_MS, np.isin(np.arange(5), vouched), {})
+    return View(SpanView(ledger, 0, END_MS, 1).refresh(), [voucher], {})
+
+
+def gaps_of(where, ledger, vouched=(), away=()):
+    return find_gaps(join_where(where), view_of(ledger, vouched), 1 + np.isin(np.arange(5), away))
 
 
 def tell(ledger, station, readings, span, random):
@@ -58,12 +64,12 @@ def test_every_row_that_the_base_lacks_involves_a_source_that_it_names(where):
             for span in [(0, END_MS), (0, 15_000), (15_000, END_MS)] * random.randint(1, 2):
                 tell(ledger, station, [r for r in truth[station] if span[0] <= r[0] < span[1]], span, random)
         gaps = gaps_of(where, ledger, away=[random.randint(1, 4)])
-        named = gaps.name([np.arange(5) == random.randint(1, 4), np.ones(5, bool)]) if gaps else set()
+        named = gaps.name([np.arange(5) == random.randint(1, 4), np.ones(5, bool)]) if gaps else None
         held = {(station, *r) for station in truth for r in ledger.readings_of(station, 0, END_MS)}
         left, right = ([(s, *r) for s in side for r in truth[s]] for side in (GAUGES, PROBES))
         for one, other in ((a, b) for a in left for b in right if PREDICATES[where](*a[2], *b[2])):
             if not {one, other} <= held:
-                assert named & {one[0], other[0]}
+                assert named[one[0]] or named[other[0]]
                 lacking_rows += 1
         completes += gaps is None
     assert completes and lacking_rows
@@ -78,6 +84,20 @@ def test_dry_gauges_settle_their_pairs_with_probes_that_say_nothing():
     assert gaps_of(where, ledger) is None
 
 
-def test_a_site_settles_only_pairs_of_which_it_has_joined_both():
-    gaps = gaps_of("r.mm = s.saturation", new_ledger(), joined=[([1], [3]), ([2], [4])])
-    assert set(zip(gaps.left, gaps.right, strict=True)) == {(1, 4), (2, 3)}
+def test_a_tuple_that_was_still_held_at_the_base_leaves_its_pairs_with_the_uncovered_open():
+    ledger = new_ledger()
+    ledger.add_readings(1, [(0, (5,))])
+    gaps = gaps_of("r.mm = s.saturation", ledger, vouched=[1, 2, 3])
+    assert [*zip(gaps.left, gaps.right, strict=True)] == [(1, 4)] and gaps.wanted.tolist() == [4]
+
+
+def test_of_two_silent_partners_the_one_that_is_away_is_waited_for_and_the_other_is_not_woken():
+    assert gaps_of("r.mm = s.saturation", new_ledger(), vouched=[2, 4], away=[3]).wanted.tolist() == [3]
+
+
+def test_a_source_that_was_down_is_named_only_where_it_could_have_matched():
+    ledger, join = new_ledger(), join_where("r.mm > 8 AND s.saturation >= 95")
+    ledger.narrow(3, Span(0, END_MS, band.NOTHING, lost=True, was_down=True))
+    assert not missed_by_being_down(join, view_of(ledger, vouched=[1, 2, 4])).any()
+    ledger.add_readings(1, [(0, (90,))])
+    assert missed_by_being_down(join, view_of(ledger, vouched=[1, 2, 4])).nonzero()[0].tolist() == [3]
