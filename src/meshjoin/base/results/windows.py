@@ -20,6 +20,7 @@ from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
+from meshjoin.query.logical import Totals
 
 HORIZON_MS = 24 * 3_600_000
 """How long an incomplete window is kept open for its sources to return."""
@@ -46,7 +47,7 @@ class Window:
     latest: Report | None = None
     gaps: list[Gaps | None] = field(default_factory=list)  # by block
     needs: Needs = field(default_factory=dict)  # of the sources that may yet fill them
-    involved: np.ndarray | None = None  # the stations in its gaps
+    involved: np.ndarray | None = None  # the stations whose word could change its gaps
     judged_at: int = -1  # the dossier's version
     revised_ms: int = 0
 
@@ -155,7 +156,8 @@ class Windows:
             return
         self._index(window, is_waiting=False)
         window.gaps, window.needs, window.judged_at = [], {}, self.dossier.version
-        for join, view in self._joins(window):
+        joins = self._joins(window)
+        for join, view in joins:
             window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
             for station in gaps.wanted.tolist() if gaps else ():
                 if spans := [span for span in view.lacking(station) if not span.lost]:
@@ -163,9 +165,11 @@ class Windows:
                         window.needs,
                         [(station, Need(spans[0].start_ms, spans[-1].end_ms, frozenset([join])))],
                     )
-        window.involved = np.unique(
-            np.concatenate([np.zeros(0, int), *(side for g in window.gaps if g for side in g[:2])])
-        )
+        involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
+        # A partial sum can be displaced by a larger one that overlaps it, so there any word may open a new gap.
+        sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
+        involved += [np.flatnonzero(join.sources) for join in sums]
+        window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
         self._index(window, is_waiting=window in self._open)
 
     def _index(self, window: Window, is_waiting: bool) -> None:
