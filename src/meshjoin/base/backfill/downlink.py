@@ -123,14 +123,13 @@ class Downlink:
         """The last reply to a dispatch has come. What it lacks may be on a detour, and gets a moment longer."""
         if flight := self._flights.get(issued_ms):
             if flight.is_timed and not flight.routes:
-                hops = SPARE_HOPS + max(map(len, self._recent[issued_ms].routes.values()), default=0)
-                error_ms = (now_ms - flight.sent_ms) / hops - self._hop_ms
-                self._hop_ms += error_ms / 8
-                self._hop_spread_ms += (abs(error_ms) - self._hop_spread_ms) / 4
+                self._time(now_ms, self._recent[issued_ms])
             flight.until_ms, flight.is_timed = (
                 min(flight.until_ms, now_ms + self._timing.give_up_ms(self.harshness)),
                 False,
             )
+        elif (late := self._recent.get(issued_ms)) and late.is_timed:  # or a timeout that is too short would stay so
+            self._time(now_ms, late)
 
     def broken(self, station: int, neighbour: int) -> dict[int, Order]:
         """Returns the orders that were routed over this link, by station."""
@@ -140,6 +139,7 @@ class Downlink:
                 if neighbour in hops and (BASE, *hops)[hops.index(neighbour)] == station:
                     lost[target] = recent.orders[target]
                     del recent.routes[target]
+                    recent.is_timed = False
                     if flight := self._flights.get(issued_ms):
                         flight.routes.pop(target, None)
                         flight.is_timed = False
@@ -151,6 +151,8 @@ class Downlink:
         for issued_ms, flight in list(self._flights.items()):
             if flight.until_ms <= now_ms:
                 del self._flights[issued_ms]
+                if issued_ms in self._recent:
+                    self._recent[issued_ms].is_timed = flight.is_timed
                 if lacking := {s: flight.orders[s] for s in flight.routes if flight.orders[s].wants_reply}:
                     self._window_bytes = max(
                         0.75 * self._window_bytes, LEAST_WINDOW_FRAMES * self._frame_bytes
@@ -163,6 +165,13 @@ class Downlink:
         """The nodes that a reply from these stations has shown to be alive."""
         routes = self._recent[issued_ms].routes if issued_ms in self._recent else {}
         return {hop for station in answering for hop in routes.get(station, ())}
+
+    def _time(self, now_ms: int, recent: _Flight) -> None:
+        hops = SPARE_HOPS + max(map(len, recent.routes.values()), default=0)
+        error_ms = (now_ms - recent.sent_ms) / hops - self._hop_ms
+        self._hop_ms += error_ms / 8
+        self._hop_spread_ms += (abs(error_ms) - self._hop_spread_ms) / 4
+        recent.is_timed = False
 
     def _launch(
         self,
