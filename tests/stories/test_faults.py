@@ -107,6 +107,9 @@ def test_a_storm_too_large_for_the_air_is_reported_on_time_as_late_and_completed
     assert {cause for report in mesh.reports() for cause in report.causes} == {"late"}
 
 
+TOO_LONG_FOR_A_BEACON = "".join(f" AND r.mm <> {mm}" for mm in range(100, 3_000, 77))
+
+
 def the_new_plan_is_announced(frame, message, victim):
     return isinstance(message, Beacon) and message.version.stamp_s >= 300
 
@@ -118,9 +121,13 @@ def it_fetches_or_serves_the_plan(frame, message, victim):
 
 @pytest.mark.parametrize("strategy", ["auto", "path"])
 @pytest.mark.parametrize("victim", [0, 1, 3, 5])
-@pytest.mark.parametrize("is_moment", [the_new_plan_is_announced, it_fetches_or_serves_the_plan])
-def test_a_crash_in_the_middle_of_a_plan_change_costs_no_answer(is_moment, victim, strategy):
-    damp = ScheduledQuery("damp", query("damp", where="r.mm >= 0 AND s.saturation < 50"), 300_000)
+@pytest.mark.parametrize(
+    ("is_moment", "padding"),
+    [(the_new_plan_is_announced, ""), (it_fetches_or_serves_the_plan, TOO_LONG_FOR_A_BEACON)],
+    ids=["announced", "fetched"],
+)
+def test_a_crash_in_the_middle_of_a_plan_change_costs_no_answer(is_moment, padding, victim, strategy):
+    damp = ScheduledQuery("damp", query("damp", where="r.mm >= 0 AND s.saturation < 50" + padding), 300_000)
     mesh = columns_of("base", "relay relay", "relay relay", "rain soil soil")
     mesh.running(FLASH_FLOOD, damp, strategy=strategy).run_to(300)
     said = mesh.transcript()

@@ -11,7 +11,7 @@ from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import series
 from meshjoin.wire.batch import read_batch
 from meshjoin.wire.bits import BitReader, Malformed
-from meshjoin.wire.messages import Chunk, Detour, Packed, Upward, Wave
+from meshjoin.wire.messages import Detour, Packed, Upward, Wave
 from meshjoin.wire.sets import members
 from tests.stories.mesh import FLAGS, STORM, TOTAL, WETTER, Mesh, columns_of, complete, deployment_of, query
 
@@ -199,17 +199,18 @@ def test_a_sum_is_neither_dropped_nor_counted_twice_when_its_relay_fails(hops_fr
     check_sums(mesh)
 
 
-@pytest.mark.parametrize("before_s", [0.6, 1.0, 1.4, 1.8, 2.2, 3.0])
+@pytest.mark.parametrize("behind", [(7,), (5, 6), (7, 8), (5, 6, 7, 8), (3, 4, 5, 6, 7, 8)], ids=str)
 @pytest.mark.parametrize("size_s", [30, 20], ids=["same round", "shorter round"])
-def test_nor_when_the_query_plan_changes_in_mid_round(size_s, before_s):
-    """The new plan is spreading as the round ends, so that partners speak under different ones."""
-    mesh, _ = summing()
-    said = mesh.transcript()
-    mesh.run_to(600 - before_s).base.submit(mesh.simulation.now_ms, sql := query("late", size_s=size_s))
-    late = ScheduledQuery("late", sql, mesh.simulation.now_ms)
-    mesh.scenario = replace(mesh.scenario, queries=(*mesh.scenario.queries, late))
+def test_nor_when_partners_speak_under_different_query_plans(size_s, behind):
+    """Some have their radios off while the new plan spreads, until just before the round ends."""
+    mesh, _ = summing(ScheduledQuery("late", query("late", size_s=size_s), 545_000))
+    old = mesh.run_to(544).base.controller.edition.plan.checksum
+    mesh.fault("sleep", *behind, for_s=55.9)
+    said = mesh.run_to(599.9).transcript()
+    assert mesh.base.controller.edition.plan.checksum != old
     check_sums(mesh)
-    assert any(isinstance(message, Chunk) for _, message in said)
+    words = (getattr(message, "facts", [getattr(message, "packed", None)]) for _, message in said)
+    assert any(isinstance(fact, Packed) and fact.checksum == old for facts in words for fact in facts)
 
 
 @pytest.mark.parametrize("hop", range(3))
