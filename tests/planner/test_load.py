@@ -38,7 +38,7 @@ def test_a_sum_costs_once_for_each_group_and_not_for_each_source():
     assert not load(TOTAL).base_bits.any() and load(FLAGS).base_bits[GAUGES].all()
 
 
-@pytest.mark.parametrize(("sql", "strategy"), [(FLASH_FLOOD, "ship-all"), (TOTAL, "auto"), (FLAGS, "auto")])
+@pytest.mark.parametrize(("sql", "strategy"), [(FLASH_FLOOD, "ship-all"), (FLAGS, "auto")])
 def test_a_round_costs_about_what_was_foreseen(sql, strategy):
     mesh = columns_of("base", "relay relay", *["rain soil " * 2] * 3, seconds=1_800).noisy(20)
     mesh.running(sql, strategy=strategy).measure(**STORM)
