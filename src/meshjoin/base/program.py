@@ -446,7 +446,9 @@ class Base:
         owed = {
             s: order
             for s, order in controller.reconciler.owed.items()
-            if reach.reachable[s] and not controller.is_planning
+            if reach.reachable[s]
+            and not controller.is_planning
+            and (order.parent is None or reach.reachable[self._deployment.index_of[order.parent]])
         }
         self._send(
             now_ms,
