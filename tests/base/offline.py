@@ -1,4 +1,4 @@
-"""The base's evidence and windows with no radio: a test makes the batches that a mesh would, and hands them in."""
+"""The base's evidence and windows with no radio: a test hands in the batches that a mesh would make."""
 
 from functools import cache
 from pathlib import Path
@@ -61,7 +61,9 @@ class Offline:
     def restart(self, is_first_life=False) -> None:
         """Only what is in the store survives."""
         self.catalog = catalog = Catalog(self.deployment, self.store)
-        self.windows = Windows(self.workload, self.store, catalog, Publisher(self.store, catalog), self.now_ms)
+        self.windows = Windows(
+            self.workload, self.store, catalog, Publisher(self.store, catalog), self.now_ms
+        )
         self.dossier = self.windows.dossier
         self.subscriptions = Subscriptions(self.dossier.ledger.anything, is_first_life)
         self.intake = Intake(self.deployment, self.dossier, self.subscriptions, lambda *_: self.was_away)
@@ -115,7 +117,9 @@ class Offline:
     def truth(self, report, without=()) -> list[tuple]:
         """The query's own SQL over the logs."""
         span = report.window_start, report.window_end
-        rows = [(n, ts, *values) for n in self.sources if n not in without for ts, values in self.log(n, *span)]
+        rows = [
+            (n, ts, *values) for n in self.sources if n not in without for ts, values in self.log(n, *span)
+        ]
         table = np.array(rows, np.int64).reshape(-1, 3)
         answerer = self.catalog.entry(report.query_id).answerer
         return as_tuples(answerer.answer(Readings(table[:, 0], table[:, 1], table[:, 2:])))

@@ -8,7 +8,9 @@ DEPLOYMENT = deployment_of("base", "relay", "relay", "rain")
 
 
 def surveyed(heard, solicited=()):
-    hellos = {node: Hello(node, node not in solicited, tuple(counts.items())) for node, counts in heard.items()}
+    hellos = {
+        node: Hello(node, node not in solicited, tuple(counts.items())) for node, counts in heard.items()
+    }
     return Mesh.surveyed(DEPLOYMENT, hellos)
 
 
@@ -19,7 +21,7 @@ def test_a_link_is_believed_only_if_both_its_ends_have_counted_it():
     assert not quality[3].any(), "it is only on the map"
 
 
-def test_the_map_stands_in_for_a_node_that_has_not_reported_and_its_answers_to_a_late_joiner_count_both_ways():
+def test_the_map_stands_in_for_a_silent_node_and_answers_to_a_late_joiner_count_both_ways():
     counted = {0: {1: 16}, 1: {0: 16, 2: 16}, 2: {1: 16}}
     assert surveyed(counted).quality[3].tolist() == [0, 0, np.float32(WEAK), 0]
     quality = surveyed(counted | {3: {2: 16, 77: 16}}, solicited=[3]).quality
@@ -35,4 +37,9 @@ def test_routes_and_depths():
     mesh = Mesh.mapped(DEPLOYMENT)
     assert (route(mesh.shortest, 3), depths(np.array(mesh.shortest)).tolist()) == ([3, 2, 1, 0], [0, 1, 2, 3])
     assert mesh.link_index(0, 2) is None and mesh.dst[mesh.link_index(2, 3)] == 3
-    assert mesh.tree(0, np.where(mesh.dst == 2, np.inf, 1))[1].tolist() == [NO_PARENT, 0, NO_PARENT, NO_PARENT]
+    assert mesh.tree(0, np.where(mesh.dst == 2, np.inf, 1))[1].tolist() == [
+        NO_PARENT,
+        0,
+        NO_PARENT,
+        NO_PARENT,
+    ]

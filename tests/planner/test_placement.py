@@ -31,7 +31,12 @@ def test_each_strategy_joins_where_it_says(strategy):
 
 
 @pytest.mark.parametrize(
-    "window", ["TUMBLING (SIZE 5 MINUTES)", "TUMBLING (SIZE 25 SECONDS)", "HOPPING (SIZE 1 MINUTE, ADVANCE BY 30 SECONDS)"]
+    "window",
+    [
+        "TUMBLING (SIZE 5 MINUTES)",
+        "TUMBLING (SIZE 25 SECONDS)",
+        "HOPPING (SIZE 1 MINUTE, ADVANCE BY 30 SECONDS)",
+    ],
 )
 def test_not_even_a_forced_path_joins_a_window_that_no_round_holds_whole(window):
     [block] = placed(TOTAL.replace("TUMBLING (SIZE 30 SECONDS)", window), strategy="path")
@@ -43,7 +48,11 @@ def test_not_even_a_forced_path_joins_a_window_that_no_round_holds_whole(window)
     [
         (HOURLY, "TUMBLING (SIZE 1 HOUR)", (Mode.TOTALS, 3_600_000, True)),
         ("SELECT sum(mm) FROM rain", "TUMBLING (SIZE 30 SECONDS)", (Mode.TOTALS, 30_000, False)),
-        ("SELECT sum(mm) FROM rain", "HOPPING (SIZE 1 HOUR, ADVANCE BY 25 MINUTES)", (Mode.TOTALS, 300_000, True)),
+        (
+            "SELECT sum(mm) FROM rain",
+            "HOPPING (SIZE 1 HOUR, ADVANCE BY 25 MINUTES)",
+            (Mode.TOTALS, 300_000, True),
+        ),
         (HOURLY, "TUMBLING (SIZE 30 SECONDS)", (Mode.FILTER, 0, False)),  # no smaller than its three readings
         (HOURLY, "TUMBLING (SIZE 630 SECONDS)", (Mode.FILTER, 0, False)),  # it would end in mid-round
     ],
@@ -55,7 +64,10 @@ def test_one_table_is_summed_up_at_the_source_in_panes(select, window, expected)
 
 def test_nothing_is_joined_in_the_mesh_whose_readings_other_queries_bring_to_the_base():
     everything = [summary(table, f"SELECT * FROM {table}") for table in ("rain", "soil")]
-    assert [placed(TOTAL, *others)[0].mode for others in (everything[:1], everything)] == [Mode.TOTALS, Mode.FILTER]
+    assert [placed(TOTAL, *others)[0].mode for others in (everything[:1], everything)] == [
+        Mode.TOTALS,
+        Mode.FILTER,
+    ]
 
 
 def test_the_smaller_table_leads_and_only_if_it_has_a_predicate_to_wake_the_other_by():
@@ -65,7 +77,7 @@ def test_the_smaller_table_leads_and_only_if_it_has_a_predicate_to_wake_the_othe
 
 
 def regions(road, selectivity):
-    """Gauges and probes at the two ends of a road, and a past in which their values seldom or often came near."""
+    """Gauges and probes at the two ends of a road, and a past in which they seldom or often matched."""
     deployment, times = deployment_of("base", "rain rain", *["relay"] * road, "soil soil"), np.arange(100)
     history = {}
     for table, values in (("rain", 0 * times), ("soil", np.where(times < 100 * selectivity, 0, 900))):

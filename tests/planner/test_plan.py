@@ -8,7 +8,16 @@ from meshjoin.planner.mesh import route
 from meshjoin.planner.plan import Effort, make_plan
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
-from tests.planner.snapshots import DEPLOYMENT, GAUGES, MESH, SIZE, SOURCES, WORKLOAD, assert_is_a_tree, snapshot_of
+from tests.planner.snapshots import (
+    DEPLOYMENT,
+    GAUGES,
+    MESH,
+    SIZE,
+    SOURCES,
+    WORKLOAD,
+    assert_is_a_tree,
+    snapshot_of,
+)
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER
 
 
@@ -51,5 +60,7 @@ def test_in_steady_weather_a_good_tree_is_left_alone(effort):
 def test_a_path_moves_off_its_relay_once_that_is_worn():
     parent = make_plan(WORKLOAD, snapshot_of(TOTAL, effort=Effort.LAY)).parent
     worn = route(parent, SOURCES[-1])[-2]
-    snapshot = snapshot_of(TOTAL, effort=Effort.ADJUST, parent=parent, spent_mj=5e3 * (np.arange(SIZE) == worn))
+    snapshot = snapshot_of(
+        TOTAL, effort=Effort.ADJUST, parent=parent, spent_mj=5e3 * (np.arange(SIZE) == worn)
+    )
     assert worn not in make_plan(WORKLOAD, snapshot).parent

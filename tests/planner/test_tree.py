@@ -46,7 +46,9 @@ def random_load(random):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_whatever_the_load_and_whoever_is_down_it_stays_a_tree_whose_costs_are_those_of_one_built_afresh(seed):
+def test_whatever_the_load_and_whoever_is_down_it_stays_a_tree_whose_costs_are_those_of_one_built_afresh(
+    seed,
+):
     random, rng = Random(seed), np.random.default_rng(seed)
     mesh = Mesh(MESH.deployment, MESH.quality * rng.uniform(0.55, 1.15, (SIZE, SIZE)).astype(np.float32))
     parent, moves = shapes.shortest(mesh), 0

@@ -29,7 +29,8 @@ def replanned(base, controller, is_collecting=False):
 
 def running(tmp_path, sql=TOTAL):
     base = Offline(tmp_path, COLUMNS, sql)
-    assert replanned(base, controller := controller_of(base))
+    controller = controller_of(base)
+    assert replanned(base, controller)
     return base, controller
 
 

@@ -20,7 +20,11 @@ def test_in_virtual_time_a_plan_takes_effect_only_after_a_delay_that_grows_with_
 
 
 def test_another_process_makes_the_same_plan_even_if_it_is_killed_at_first():
-    others, runner, snapshot = set(multiprocessing.active_children()), Subprocess(DEPLOYMENT), snapshot_of(TOTAL)
+    others, runner, snapshot = (
+        set(multiprocessing.active_children()),
+        Subprocess(DEPLOYMENT),
+        snapshot_of(TOTAL),
+    )
     try:
         runner.start(snapshot)
         assert runner.poll(0) is None

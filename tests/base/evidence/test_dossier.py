@@ -15,7 +15,14 @@ def pairs(base, excluded=()):
 
 @pytest.mark.parametrize(
     "batches",
-    [[(1, 2, 3, 4)], [(1, 3), (2, 4)], [(1,), (2,), (3, 4)], [(1, 3), (1, 2, 3), (4,), (4,)], [(1, 3, 4)], []],
+    [
+        [(1, 2, 3, 4)],
+        [(1, 3), (2, 4)],
+        [(1,), (2,), (3, 4)],
+        [(1, 3), (1, 2, 3), (4,), (4,)],
+        [(1, 3, 4)],
+        [],
+    ],
     ids=str,
 )
 def test_each_pair_counts_once_whether_the_mesh_or_the_base_joined_it(tmp_path, batches):

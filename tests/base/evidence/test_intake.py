@@ -53,7 +53,9 @@ def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):
 def test_after_a_restart_silence_behind_a_band_says_nothing(tmp_path):
     base, band = Offline(tmp_path, PAIR, FLASH_FLOOD), ((0, 100),)
     base.subscriptions.give(GAUGE, 0, band)
-    assert base.take_batch([GAUGE], base.edition("at-base"), bands={GAUGE: band}).coverage.bands == {GAUGE: band}
+    assert base.take_batch([GAUGE], base.edition("at-base"), bands={GAUGE: band}).coverage.bands == {
+        GAUGE: band
+    }
     base.restart()
     taken = base.take_batch([GAUGE], base.edition("at-base"), bands={GAUGE: band})
     assert taken.coverage.bands == {GAUGE: everything(1)}

@@ -1,4 +1,4 @@
-"""The ledger, and its way to the disk and back, against a model that keeps one entry for every millisecond."""
+"""The ledger, saved and restored, against a model that keeps one entry for every millisecond."""
 
 from pathlib import Path
 

@@ -7,7 +7,9 @@ KEY, OTHER = (1, 0), (2, 0)
 
 
 def batch(*covered, end_s=60, mode=Mode.TOTALS, size_s=30, unread=(), key=KEY):
-    return Coverage(1000 * end_s - 60_000, 1000 * end_s, {key: (mode, 1000 * size_s)}, covered, unread, {}, {}, {})
+    return Coverage(
+        1000 * end_s - 60_000, 1000 * end_s, {key: (mode, 1000 * size_s)}, covered, unread, {}, {}, {}
+    )
 
 
 def rounds_of(*batches):

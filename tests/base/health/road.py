@@ -12,7 +12,9 @@ GAUGE, PROBE = 5, 6
 
 def hello_of(station, deaf_to=()):
     others = (s for s in DEPLOYMENT.stations if s.node not in (station.node, *deaf_to))
-    return Hello(station.node, True, tuple((s.node, QUALITY_STEPS) for s in others if abs(s.x - station.x) < 200))
+    return Hello(
+        station.node, True, tuple((s.node, QUALITY_STEPS) for s in others if abs(s.x - station.x) < 200)
+    )
 
 
 def topology() -> Topology:
@@ -23,7 +25,7 @@ def topology() -> Topology:
 
 
 def monitor(suspect=(), down=()) -> Monitor:
-    """Each was given up by a neighbour nearer the base, and each that is `down` also failed another's probe."""
+    """Each was given up by a neighbour nearer the base. Each that is `down` also failed a probe."""
     watching = Monitor(topology(), SIZE, 0)
     watching.heard(1_000, list(range(SIZE)))
     for node in (*suspect, *down):

@@ -11,7 +11,11 @@ NOBODY = np.zeros(SIZE, bool)
 
 def test_a_suspect_is_routed_round_but_cuts_nobody_off():
     reach = monitor(suspect=[3, 4]).reach
-    assert (members(reach.reachable), members(reach.border), members(reach.cut_off)) == ([0, 1, 2], [3, 4], [])
+    assert (members(reach.reachable), members(reach.border), members(reach.cut_off)) == (
+        [0, 1, 2],
+        [3, 4],
+        [],
+    )
 
 
 def test_an_area_is_cut_off_only_when_every_way_into_it_has_failed_a_probe():
@@ -37,7 +41,9 @@ def test_missing_a_roll_call_is_never_enough_to_be_named():
     watching = monitor()
     watching.heard(61_000, [1, 2])
     watching.end_roll_call(70_000, called_ms=60_000)
-    assert watching.detector.state.tolist() == [ALIVE] * 3 + [SUSPECT] * 4 and not watching.reach.cut_off.any()
+    assert (
+        watching.detector.state.tolist() == [ALIVE] * 3 + [SUSPECT] * 4 and not watching.reach.cut_off.any()
+    )
 
 
 def test_only_a_node_that_would_announce_its_return_is_given_up_for_good():

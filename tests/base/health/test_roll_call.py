@@ -11,7 +11,9 @@ def called(nodes=100, hops=5, wants_hellos=False):
 
 
 def ends_ms(roll_call, last_frame_ms=lambda now_ms: 0):
-    return next(ms for ms in range(0, 600_000, 100) if roll_call.end(ms, last_frame_ms(ms), False) is not None)
+    return next(
+        ms for ms in range(0, 600_000, 100) if roll_call.end(ms, last_frame_ms(ms), False) is not None
+    )
 
 
 def test_it_is_called_at_the_start_and_after_that_only_for_wide_damage():

@@ -1,4 +1,4 @@
-"""When a window is published, whom it names, and that its answer is right whatever arrives in whatever order."""
+"""When a window is published, whom it names, and that its answer is right whatever arrives."""
 
 from collections import Counter
 from random import Random
@@ -77,7 +77,9 @@ def test_with_a_full_disk_nothing_is_published_and_nothing_is_lost(tmp_path, dis
     assert [base.rows(report)[0][0] for report in base.reports()] == [18, 18]
 
 
-@pytest.mark.parametrize(("hole_ms", "excluded"), [(40_000, ()), (640_000, (OTHER,))], ids=["crash", "rollback"])
+@pytest.mark.parametrize(
+    ("hole_ms", "excluded"), [(40_000, ()), (640_000, (OTHER,))], ids=["crash", "rollback"]
+)
 def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_readings(
     tmp_path, hole_ms, excluded
 ):
@@ -93,7 +95,7 @@ def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_
 
 
 def test_a_sum_that_was_proved_is_judged_again_when_a_larger_copy_takes_the_place_of_its_batch(tmp_path):
-    """The copy shares a source with the batch, so only one of them can count, and the first gauge is left out."""
+    """The copy shares a source with the batch, so only one can count, and the first gauge is left out."""
     base = Offline(tmp_path, ("rain " * 5,), READINGS)
     base.take_batch([1, 2])
     for node, start_ms in ((3, START_MS), (4, START_MS), (5, MIDDLE_MS)):
@@ -166,7 +168,9 @@ def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatev
         for _ in range(40):
             something_arrives(base, random, editions, bands)
             if random.random() < 0.4:
-                base.step(random.sample(base.sources, random.randint(0, 3)), random.choice([200, 9_000]), 360_000)
+                base.step(
+                    random.sample(base.sources, random.randint(0, 3)), random.choice([200, 9_000]), 360_000
+                )
             if random.random() < 0.05:
                 base.restart()
         for _ in range(8):

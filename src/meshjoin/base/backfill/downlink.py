@@ -128,8 +128,8 @@ class Downlink:
                 min(flight.until_ms, now_ms + self._timing.give_up_ms(self.harshness)),
                 False,
             )
-        elif (late := self._recent.get(issued_ms)) and late.is_timed:  # or a timeout that is too short would stay so
-            self._time(now_ms, late)
+        elif (late := self._recent.get(issued_ms)) and late.is_timed:
+            self._time(now_ms, late)  # or a timeout that is too short would stay so
 
     def broken(self, station: int, neighbour: int) -> dict[int, Order]:
         """Returns the orders that were routed over this link, by station."""

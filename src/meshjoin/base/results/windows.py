@@ -166,7 +166,7 @@ class Windows:
                         [(station, Need(spans[0].start_ms, spans[-1].end_ms, frozenset([join])))],
                     )
         involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
-        # A partial sum can be displaced by a larger one that overlaps it, so there any word may open a new gap.
+        # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
         sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
         involved += [np.flatnonzero(join.sources) for join in sums]
         window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
