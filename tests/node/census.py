@@ -17,7 +17,7 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
-from meshjoin.wire.frame import Frame
+from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.series import Series, Shape
 
 POOLS = ("reassembly", "queue", "tuples", "contexts")
@@ -44,18 +44,13 @@ RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4
 
 
 def overdrafts(node) -> dict[str, tuple[int, int]]:
-    """By account: the bytes held and the bytes charged, wherever more is held."""
+    """By account: the bytes held and the bytes charged, wherever more is held, or a pool has leaked."""
     memory = node.memory
     charged = {name: getattr(memory, name).used_bytes for name in POOLS}
     charged |= {"registers": REGISTER_BYTES, "neighbours": memory.neighbours * NEIGHBOUR_BYTES}
-    return {name: (held, charged[name]) for name, held in weigh(node).items() if int(held) > charged[name]}
-
-
-def leaks(node) -> dict[str, int]:
-    """The pools that are charged for something while they hold nothing."""
     held = weigh(node)
-    used = {name: getattr(node.memory, name).used_bytes for name in POOLS}
-    return {name: size for name, size in used.items() if size < 0 or (size and held[name] < 1)}
+    leaked = {name for name in POOLS if charged[name] and not held[name]}
+    return {name: (held[name], most) for name, most in charged.items() if int(held[name]) > most or name in leaked}
 
 
 def weigh(node) -> Counter[str]:
@@ -72,9 +67,11 @@ def weigh(node) -> Counter[str]:
                 continue
             for name, part in _parts(thing):
                 if name == "_Flow.with_radio":
-                    with_radio += [(frame, "queue") for frame in part if not frame.wants_ack]
+                    unqueued = (frame for frame in part if not frame.wants_ack)
+                    with_radio += [(f, "registers" if f.dst == BROADCAST else "neighbours") for f in unqueued]
                 elif name not in SAME_BYTES:
-                    waiting.append((part, CHARGED_TO.get(name, account)))
+                    is_vacant = part is None or (name == "Collection._batch" and not part.covered)
+                    waiting.append((part, account if is_vacant else CHARGED_TO.get(name, account)))
     return held
 
 

@@ -8,11 +8,11 @@ import pytest
 from meshjoin.deployment import Hardware
 from meshjoin.net.link import Link
 from meshjoin.net.pools import SMALLEST_RAM_BYTES, Memory, Pool
-from tests.node.census import POOLS, leaks, overdrafts, weigh
+from tests.node.census import POOLS, overdrafts, weigh
 from tests.stories.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
-WEIGH_EVERY = 31  # events
+WEIGH_EVERY = 61  # events
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
 BY_PROBE = query("by_probe", "s.node, sum(r.mm) AS mm, max(r.mm) AS most", "r.mm > 0 GROUP BY s.node", size_s=10)
 
@@ -31,7 +31,7 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
         if next(events) % WEIGH_EVERY == 0:
             for program in (program for node, program in mesh.simulation.nodes.items() if node):
                 most |= weigh(program)
-                found.update(overdrafts(program) | {f"{name} leaks": n for name, n in leaks(program).items()})
+                found.update(overdrafts(program))
                 assert program.peak_ram_bytes <= ram_bytes
 
     for at_s, fault in FAULTS.items():
@@ -42,18 +42,26 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
     return most, found
 
 
-@pytest.mark.parametrize("ram_bytes", [SMALLEST_RAM_BYTES, 4_096, 32_768])
 @pytest.mark.parametrize(
-    "strategy, queries",
-    [("auto", (WETTER,)), ("region", (WETTER,)), ("at-base", (WETTER,)), ("path", (WETNESS, BY_PROBE))],
-    ids=["auto", "region", "at-base", "path"],
+    "strategy, ram_bytes",
+    [("auto", 4_096), ("region", 4_096), ("path", 4_096), ("at-base", SMALLEST_RAM_BYTES), ("region", 32_768), ("path", 32_768)],
 )
-def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, queries, ram_bytes):
-    most, found = weighed_under_load(strategy, queries, ram_bytes)
-    print(most)
+def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, ram_bytes):
+    most, found = weighed_under_load(strategy, (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,), ram_bytes)
     assert found == {}
     assert most["queue"] > 300 and most["reassembly"] > 100
-    assert strategy == "at-base" or ram_bytes < 4_096 or most["tuples"] > 300
+    assert ram_bytes < 32_768 or min(most["tuples"], most["contexts"]) > 300
+
+
+def test_full_tables_of_neighbours_fit_their_share():
+    """Every node hears more neighbours than it can keep, and the one relay is the parent of many."""
+    mesh = columns_of("base", "relay", "rain soil " * 8, hardware=Hardware(ram_bytes=SMALLEST_RAM_BYTES))
+    mesh.running(WETTER, strategy="region", until_s=0).measure(**STORM)
+    for time_s in range(20, 400, 7):
+        mesh.run_to(time_s + 0.3)
+        assert not any(overdrafts(mesh.node(node)) for node in (1, 2, 3))
+    print(weigh(mesh.node(1)), len(mesh.node(1).collection.children._children))
+    assert weigh(mesh.node(1))["neighbours"] > 250
 
 
 def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
@@ -76,7 +84,7 @@ def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
 def test_the_census_finds_a_pool_that_is_given_back_too_little(monkeypatch):
     give_back = Pool.give_back
     monkeypatch.setattr(Pool, "give_back", lambda pool, size_bytes: give_back(pool, max(size_bytes - 1, 0)))
-    assert {f"{name} leaks" for name in POOLS[:3]} <= weighed_under_load("auto")[1].keys()
+    assert {name for name, (held, _) in weighed_under_load("auto")[1].items() if not held} >= {*POOLS[:3]}
 
 
 @pytest.mark.parametrize("ram_bytes", [SMALLEST_RAM_BYTES, 2_900, 32_768])

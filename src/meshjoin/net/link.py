@@ -25,6 +25,7 @@ FRAMES_IN_FLIGHT = 8
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
+_ASSEMBLY_BYTES = 8  # kept with each partial packet: its sender, first counter and length
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 
 
@@ -210,7 +211,7 @@ class Link:
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
         if key in self._assemblies and self._assemblies[key].first_count != first_count:
             self._drop(key)
-        size_bytes = len(payload) + 2
+        size_bytes = len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies)
         while not self._memory.reassembly.take(size_bytes):
             if not self._assemblies:
                 return b""

@@ -48,7 +48,6 @@ class _Sent:
     """The latest wave, kept for NACKs, polls and detours."""
 
     batch: Batch
-    before: Batch | None
     plan: Fragments
     wave: Wave
     promise: tuple[int, int]
@@ -275,7 +274,7 @@ class Collection:
         self._send(
             now_ms,
             parent,
-            _Sent(batch, before, plan, wave, promise, [], 0),
+            _Sent(batch, plan, wave, promise, [], 0),
             is_expected=bool(told) and not self._is_in_doubt,
         )
         self._enrolment = _Enrolment(parent, next_ms, due_ms, promise) if next_ms != NEVER else None
@@ -351,7 +350,7 @@ class Collection:
         return False
 
     def _pack_sent(self, sent: _Sent) -> Packed:
-        return sent.wave.packed or self._pack(sent.batch, sent.plan, sent.before)
+        return sent.wave.packed or self._pack(sent.batch, sent.plan, None)
 
     def _pack(self, batch: Batch, plan: Fragments, before: Batch | None) -> Packed:
         write_batch(out := BitWriter(), batch, plan, before, is_relative=False)
