@@ -17,7 +17,10 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
+from meshjoin.wire.bits import BitWriter
+from meshjoin.wire.facts import write_facts
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import Hello
 from meshjoin.wire.series import Series, Shape
 
 POOLS = ("reassembly", "queue", "tuples", "contexts")
@@ -50,7 +53,9 @@ def overdrafts(node) -> dict[str, tuple[int, int]]:
     charged |= {"registers": REGISTER_BYTES, "neighbours": memory.neighbours * NEIGHBOUR_BYTES}
     held = weigh(node)
     leaked = {name for name in POOLS if charged[name] and not held[name]}
-    return {name: (held[name], most) for name, most in charged.items() if int(held[name]) > most or name in leaked}
+    return {
+        name: (held[name], most) for name, most in charged.items() if int(held[name]) > most or name in leaked
+    }
 
 
 def weigh(node) -> Counter[str]:
@@ -62,7 +67,7 @@ def weigh(node) -> Counter[str]:
             held[account] += _number_bytes(thing)
         elif id(thing) not in seen and not isinstance(thing, NOT_RAM):
             seen.add(id(thing))
-            if isinstance(thing, bytes | str | Random | Series | Frame):
+            if isinstance(thing, bytes | str | Random | Series | Frame | Hello):
                 held[account] += _packed_bytes(thing)
                 continue
             for name, part in _parts(thing):
@@ -87,6 +92,9 @@ def _packed_bytes(thing) -> float:
     """A name, as the key of a dictionary, is not there at run time."""
     if isinstance(thing, Series):
         return thing.length / 8
+    if isinstance(thing, Hello):
+        write_facts(out := BitWriter(), [thing], 0)
+        return out.length / 8
     if isinstance(thing, Frame):
         return len(thing.payload) + COUNTER_BYTES
     return RANDOM_BYTES if isinstance(thing, Random) else 0 if isinstance(thing, str) else len(thing)

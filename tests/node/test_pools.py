@@ -1,20 +1,25 @@
 """No state escapes the pools: every node is weighed again and again through a storm with faults."""
 
 from collections import Counter
+from dataclasses import replace
 from itertools import count
 
 import pytest
 
 from meshjoin.deployment import Hardware
 from meshjoin.net.link import Link
-from meshjoin.net.pools import SMALLEST_RAM_BYTES, Memory, Pool
+from meshjoin.net.pools import NEIGHBOUR_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
+from tests.net.air import Air
+from tests.node.basin import ROUND_MS, SETTINGS, SOURCES, compiled
 from tests.node.census import POOLS, overdrafts, weigh
 from tests.stories.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
 WEIGH_EVERY = 61  # events
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
-BY_PROBE = query("by_probe", "s.node, sum(r.mm) AS mm, max(r.mm) AS most", "r.mm > 0 GROUP BY s.node", size_s=10)
+BY_PROBE = query(
+    "by_probe", "s.node, sum(r.mm) AS mm, max(r.mm) AS most", "r.mm > 0 GROUP BY s.node", size_s=10
+)
 
 
 def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
@@ -44,24 +49,36 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
 
 @pytest.mark.parametrize(
     "strategy, ram_bytes",
-    [("auto", 4_096), ("region", 4_096), ("path", 4_096), ("at-base", SMALLEST_RAM_BYTES), ("region", 32_768), ("path", 32_768)],
+    [
+        ("auto", 4_096),
+        ("region", 4_096),
+        ("path", 4_096),
+        ("at-base", SMALLEST_RAM_BYTES),
+        ("region", 32_768),
+        ("path", 32_768),
+    ],
 )
 def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, ram_bytes):
-    most, found = weighed_under_load(strategy, (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,), ram_bytes)
+    most, found = weighed_under_load(
+        strategy, (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,), ram_bytes
+    )
     assert found == {}
     assert most["queue"] > 300 and most["reassembly"] > 100
     assert ram_bytes < 32_768 or min(most["tuples"], most["contexts"]) > 300
 
 
-def test_full_tables_of_neighbours_fit_their_share():
-    """Every node hears more neighbours than it can keep, and the one relay is the parent of many."""
-    mesh = columns_of("base", "relay", "rain soil " * 8, hardware=Hardware(ram_bytes=SMALLEST_RAM_BYTES))
-    mesh.running(WETTER, strategy="region", until_s=0).measure(**STORM)
-    for time_s in range(20, 400, 7):
-        mesh.run_to(time_s + 0.3)
-        assert not any(overdrafts(mesh.node(node)) for node in (1, 2, 3))
-    print(weigh(mesh.node(1)), len(mesh.node(1).collection.children._children))
-    assert weigh(mesh.node(1))["neighbours"] > 250
+def test_full_tables_of_neighbours_and_children_fit_their_share():
+    """The relay hears more neighbours than it can keep, and is the parent of them all."""
+    relay, hardware = SOURCES + 1, Hardware(ram_bytes=SMALLEST_RAM_BYTES)
+    parents = {relay: 0} | dict.fromkeys(range(1, relay), relay)
+    air = Air(*parents.items(), settings=replace(SETTINGS, hardware=hardware))
+    air.collecting(compiled("totals"), parents)
+    node, fullest = air.programs[relay], 0
+    while air.now_ms < 400_000:
+        air.run_for(50 if air.now_ms % ROUND_MS < 3_000 else -air.now_ms % ROUND_MS)
+        assert overdrafts(node) == {}
+        fullest = max(fullest, weigh(node)["neighbours"])
+    assert fullest > node.memory.neighbours * NEIGHBOUR_BYTES / 2
 
 
 def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):

@@ -211,8 +211,9 @@ class Link:
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
         if key in self._assemblies and self._assemblies[key].first_count != first_count:
             self._drop(key)
-        size_bytes = len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies)
-        while not self._memory.reassembly.take(size_bytes):
+        while not self._memory.reassembly.take(
+            size_bytes := len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies)
+        ):
             if not self._assemblies:
                 return b""
             self._drop(next(iter(self._assemblies)))

@@ -19,7 +19,7 @@ from meshjoin.node.source import Source
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter
-from meshjoin.wire.facts import size_bytes
+from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import (
     DUE_STEP_MS,
@@ -107,7 +107,7 @@ class Collection:
         if self._batch is None and min(self._next_end_ms(now_ms), self.health_at_ms) > now_ms + NOTES_WAIT_MS:
             self._send_up(now_ms, facts, hops)
             return
-        self._notes += [fact for fact in facts if self._memory.queue.take(size_bytes(fact))]
+        self._notes += [fact for fact in facts if self._memory.queue.take(held_bytes(fact))]
         if sum(map(size_bytes, self._notes)) > self._largest_bytes // 4:
             self._send_up(now_ms, self._take_notes(), hops)
 
@@ -228,7 +228,7 @@ class Collection:
     def _add(self, now_ms: int, other: Batch, hops: int) -> None:
         batch, plan, pool = self._batch, self._plan, self._memory.tuples
         assert plan
-        if batch and batch.end_ms == other.end_ms and not batch.covered & other.covered:
+        if batch and batch.end_ms == other.end_ms and other.covered and not batch.covered & other.covered:
             fits = batch.air_bytes + other.air_bytes <= self._largest_bytes
             if fits and pool.take(other_bytes := other.size_bytes):
                 merge(plan, batch, other)
@@ -283,7 +283,7 @@ class Collection:
 
     def _send(self, now_ms: int, parent: int, sent: _Sent, is_expected: bool) -> None:
         transport, data = self._transport, codec.encode(sent.wave, now_ms)
-        sent.size_bytes = 2 * len(data) + sent.batch.size_bytes
+        sent.size_bytes = 2 * len(data) + sent.batch.size_bytes + sum(map(held_bytes, sent.wave.notes))
         if self._memory.queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2
@@ -358,7 +358,7 @@ class Collection:
 
     def _take_notes(self) -> list[Fact]:
         notes, self._notes = self._notes, []
-        self._memory.queue.give_back(sum(map(size_bytes, notes)))
+        self._memory.queue.give_back(sum(map(held_bytes, notes)))
         return notes
 
     def _keep_context(self, batch: Batch | None) -> None:

@@ -12,7 +12,7 @@ from meshjoin.net.discovery import Discovery
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
-from meshjoin.wire.facts import size_bytes
+from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import Detour, Fact
 
 MOST_CLIMBS = 8
@@ -38,7 +38,7 @@ class Detours:
     def post(self, now_ms: int, facts: list[Fact], climbs: int = 0) -> None:
         """They wait a moment for company."""
         for fact in facts if climbs <= MOST_CLIMBS else ():
-            if self._pool.take(size_bytes(fact)):
+            if self._pool.take(held_bytes(fact)):
                 self._waiting.append(_Waiting(fact, climbs, now_ms + PACKET_LIFE_MS))
                 self.wake_at_ms = min(self.wake_at_ms, now_ms + self._transport.timing.try_ms)
 
@@ -54,7 +54,7 @@ class Detours:
     def on_timer(self, now_ms: int) -> None:
         transport, waiting, self.wake_at_ms = self._transport, self._waiting, NEVER
         while waiting and waiting[0].expires_ms <= now_ms:
-            self._pool.give_back(size_bytes(waiting.popleft().fact))
+            self._pool.give_back(held_bytes(waiting.popleft().fact))
         if not waiting or (self._next_hop is not None and transport.is_busy(self._next_hop)):
             return
         cost, self._next_hop = transport.neighbours.best(now_ms)
@@ -68,7 +68,7 @@ class Detours:
         while waiting and (not packet or packet_bytes + size_bytes(waiting[0].fact) <= self._packet_bytes):
             packet.append(waiting.popleft())
             packet_bytes += size_bytes(packet[-1].fact)
-        self._pool.give_back(packet_bytes)
+        self._pool.give_back(sum(held_bytes(each.fact) for each in packet))
         detour = Detour(cost, max(each.climbs for each in packet), [each.fact for each in packet])
         if not transport.deliver(now_ms, self._next_hop, detour) and waiting:
             self.wake_at_ms = now_ms

@@ -10,7 +10,7 @@ from meshjoin.net.link import PROBE_TRIES, TRIES
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.node.detours import PACKET_FRAMES, Detours
-from meshjoin.wire.facts import size_bytes
+from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import Dispatch, Fact, Reply
 
 TRIES_PER_HOP = 5  # down and back, with some losses
@@ -53,7 +53,7 @@ class Replies:
         if echo is None:
             self._detours.post(now_ms, reply.facts)
             return
-        if self._pool.take(reply_bytes):
+        if self._pool.take(sum(map(held_bytes, reply.facts))):
             echo.facts += reply.facts
             echo.size_bytes += reply_bytes
         if reply.last:
@@ -69,7 +69,7 @@ class Replies:
 
     def _flush(self, now_ms: int, issued_ms: int, last: bool) -> None:
         echo = self._echoes.pop(issued_ms) if last else self._echoes[issued_ms]
-        self._pool.give_back(echo.size_bytes + _ECHO_BYTES * last)
+        self._pool.give_back(sum(map(held_bytes, echo.facts)) + _ECHO_BYTES * last)
         self._transport.deliver(now_ms, echo.upstream, Reply(issued_ms, last, echo.facts))
         echo.facts, echo.size_bytes = [], 0
 

@@ -109,6 +109,12 @@ def size_bytes(fact: Fact) -> int:
     return 5
 
 
+def held_bytes(fact: Fact) -> int:
+    """What it takes of a node's RAM while it waits: it shares no heading there, and has an expiry."""
+    columns = len(getattr(fact, "band", None) or getattr(fact, "values", None) or ())
+    return size_bytes(fact) + 5 + 8 * (_NUMBERS[type(fact)] < _TIMED) + 5 * columns
+
+
 def write_span(out: BitWriter, start_ms: int, end_ms: int, reference_ms: int) -> None:
     for span_ms in (reference_ms - end_ms, end_ms - start_ms):
         out.signed(span_ms // 1000, 6)
