@@ -81,6 +81,16 @@ def test_full_tables_of_neighbours_and_children_fit_their_share():
     assert fullest > node.memory.neighbours * NEIGHBOUR_BYTES / 2
 
 
+def test_a_join_whose_results_outgrow_its_pool_sends_them_on():
+    """Short windows and several sums make far more bytes of results than the two tuples had."""
+    parents, hardware = {10: 0, 1: 10, 4: 10}, Hardware(ram_bytes=SMALLEST_RAM_BYTES)
+    air = Air(*parents.items(), settings=replace(SETTINGS, hardware=hardware))
+    air.collecting(compiled("totals", "by_probe", size_s=10), parents).run_to(3 * ROUND_MS - 1).crash(4)
+    for _ in range(100):
+        assert overdrafts(air.run_for(50).programs[10]) == {}
+    assert [len(batch.totals) for batch in air.root.batches if batch.end_ms == 3 * ROUND_MS and batch.covered] == [12]
+
+
 def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
     on_frame = Link.on_frame
 

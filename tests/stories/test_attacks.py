@@ -164,6 +164,7 @@ class Insider:
             m.Battery(number(), number() << 20),
             m.Status(number(), (self.value(),) * random.choice([0, 1, 1, 3])),
             m.Unplaced(number()),
+            m.Spell(number(), 1000 * number()),
             m.Alive(number()),
         ]
         return random.sample(facts, 2)
@@ -191,7 +192,7 @@ class Insider:
         stamp_s = now_ms // 1000 + random.choice([-30, 0, 0, 0, 30])
         words = [
             m.Beacon(
-                number(), m.Flood(stamp_s, number()), m.Version(stamp_s - number() % 200, number(), number())
+                number(), m.Flood(stamp_s, number(), number()), m.Version(stamp_s - number() % 200, number(), number())
             ),
             m.Survey(random.choice([None, ((number(), 16),)])),
             m.Enrol(random.choice([None, self.end_ms(now_ms)]), 40 * number()),

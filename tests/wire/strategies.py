@@ -57,6 +57,7 @@ notes = st.one_of(
     st.builds(m.Degraded, nodes, nodes, qualities),
     st.builds(m.Battery, nodes, st.integers(0, 10**8).map(lambda steps: steps * BATTERY_STEP_MJ)),
     st.builds(m.Alive, nodes),
+    st.builds(m.Spell, nodes, st.integers(0, 600).map(lambda tenths: 100 * tenths)),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
 )
@@ -94,7 +95,7 @@ MESSAGES = {
     m.Wake: st.just(m.Wake()),
     m.Survey: st.just(m.Survey(None)) | st.builds(m.Survey, heard, st.booleans()),
     m.Solicit: st.just(m.Solicit()),
-    m.Beacon: st.builds(m.Beacon, small, st.builds(m.Flood, stamps_s, small), versions),
+    m.Beacon: st.builds(m.Beacon, small, st.builds(m.Flood, stamps_s, small, small), versions),
     m.Fetch: st.builds(m.Fetch, small, st.integers(0, 2**256 - 1)),
     m.Chunk: st.builds(m.Chunk, st.integers(0, 63), small, st.binary(max_size=37)),
     m.Dispatch: st.builds(m.Dispatch, stamps_ms, st.integers(0, 15), st.booleans(), branches),

@@ -233,9 +233,10 @@ class Collection:
             if fits and pool.take(other_bytes := other.size_bytes):
                 merge(plan, batch, other)
                 pool.give_back(self._batch_bytes + other_bytes)
-                self._batch_bytes = min(batch.size_bytes, pool.capacity_bytes)
-                pool.take(self._batch_bytes)
-                return
+                if pool.take(merged_bytes := batch.size_bytes):
+                    self._batch_bytes = merged_bytes
+                    return
+                self._batch, self._batch_bytes, other = Batch(batch.end_ms), 0, batch  # its results outgrew it
         if other.covered:
             self._send_up(now_ms, [self._pack(other, plan, None)], hops)
 
