@@ -40,5 +40,6 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [backups.md](backups.md), [resume.md](resume.md) | a base that loses its disk, and a run that is killed |
 | [past.md](past.md) | questions about the past, beside the live windows |
+| [replays.md](replays.md) | turning replays away when the nonce does not come from the clock |
 | [store.md](store.md) | a store that grows all season |
 | [lost-writes.md](lost-writes.md) | a store that fills up, is wiped or is restored |
