@@ -41,6 +41,7 @@ NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
+_SENT_BYTES = 12  # kept with a wave: its promise and its first counter
 
 
 @dataclass(slots=True)
@@ -284,7 +285,7 @@ class Collection:
 
     def _send(self, now_ms: int, parent: int, sent: _Sent, is_expected: bool) -> None:
         transport, data = self._transport, codec.encode(sent.wave, now_ms)
-        sent.size_bytes = 2 * len(data) + sent.batch.size_bytes + sum(map(held_bytes, sent.wave.notes))
+        sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + sum(map(held_bytes, sent.wave.notes))
         if self._memory.queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2

@@ -69,6 +69,8 @@ class Intake:
             )
             dossier.add_readings(station, start_ms, end_ms, readings)
         elif isinstance(fact, Bounded):
+            if len(fact.band) not in (0, dossier.ledger.columns[station]):
+                raise Malformed("a band that does not fit its source's table")
             dossier.narrow(station, Span(start_ms, end_ms, fact.band))
         else:
             is_short = start_ms > 0 and end_ms - start_ms < STALE_FLASH_MS
