@@ -88,7 +88,9 @@ def test_a_join_whose_results_outgrow_its_pool_sends_them_on():
     air.collecting(compiled("totals", "by_probe", size_s=10), parents).run_to(3 * ROUND_MS - 1).crash(4)
     for _ in range(100):
         assert overdrafts(air.run_for(50).programs[10]) == {}
-    assert [len(batch.totals) for batch in air.root.batches if batch.end_ms == 3 * ROUND_MS and batch.covered] == [12]
+    assert [
+        len(batch.totals) for batch in air.root.batches if batch.end_ms == 3 * ROUND_MS and batch.covered
+    ] == [12]
 
 
 def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):

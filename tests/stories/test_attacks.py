@@ -192,7 +192,9 @@ class Insider:
         stamp_s = now_ms // 1000 + random.choice([-30, 0, 0, 0, 30])
         words = [
             m.Beacon(
-                number(), m.Flood(stamp_s, number(), number()), m.Version(stamp_s - number() % 200, number(), number())
+                number(),
+                m.Flood(stamp_s, number(), number()),
+                m.Version(stamp_s - number() % 200, number(), number()),
             ),
             m.Survey(random.choice([None, ((number(), 16),)])),
             m.Enrol(random.choice([None, self.end_ms(now_ms)]), 40 * number()),
