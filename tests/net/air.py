@@ -1,6 +1,7 @@
 """A few programs, and air between them that loses exactly the frames that a test chooses."""
 
 import heapq
+from contextlib import suppress
 from itertools import count, pairwise
 from random import Random
 from typing import NamedTuple
@@ -17,7 +18,7 @@ from meshjoin.review.wiretap import Listener
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
-from meshjoin.wire.bits import BitReader
+from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
 from tests.node.basin import PERIOD_MS, SETTINGS, STATIONS
 
@@ -59,6 +60,10 @@ class Root:
         self.plans.serve(now_ms)
 
     def on_frame(self, now_ms, frame):
+        with suppress(Malformed):
+            self._on_frame(now_ms, frame)
+
+    def _on_frame(self, now_ms, frame):
         data, src = self.transport.on_frame(now_ms, frame), frame.src
         if data == b"":
             self.children.on_progress(now_ms, src)
@@ -129,7 +134,7 @@ class Air:
     def publish(self, log, plan=None):
         self.root.plan = plan
         self.root.plans.publish(self.now_ms // 1000, log)
-        self.root.discovery.advertise(self.now_ms, 0)
+        self.root.discovery.pass_on(self.now_ms, self.root.plans.tail)
         return self
 
     def collecting(self, compiled, parents):

@@ -53,6 +53,13 @@ def test_a_plan_that_has_grown_costs_only_its_end():
     assert len(air.said(m.Chunk, since_ms=since_ms)) <= 3 * 3
 
 
+def test_a_few_more_bytes_travel_in_the_advertisements():
+    air = holding(PLAN)
+    since_ms = air.now_ms
+    assert held_by_all(air.publish(PLAN + MORE[:9]).run_for(10_000)) == PLAN + MORE[:9]
+    assert air.said(m.Chunk, since_ms=since_ms) == []
+
+
 @pytest.mark.parametrize("fork", [OTHER, OTHER[:700], PLAN[:700], OTHER[:1] + PLAN[1:] + MORE, b"x"], ids=len)
 def test_a_plan_that_does_not_continue_the_one_before_replaces_it(fork):
     assert held_by_all(holding(PLAN).publish(fork).run_for(90_000)) == fork
@@ -94,10 +101,11 @@ def test_an_older_version_and_one_that_cannot_fit_are_ignored():
 
 def test_a_plan_is_not_held_once_a_fork_has_begun_to_overwrite_it():
     (plans := booted(Chip.in_memory(FLASH_BYTES))).publish(50, PLAN)
+    plans.publish(50, PLAN + MORE[:20])
     plans.on_version(0, 1, m.Version(51, len(OTHER), 1))
-    number = len(PLAN) // CHUNK_BYTES
+    number = plans.held.size_bytes // CHUNK_BYTES
     plans.on_chunk(0, 1, m.Chunk(51, number, OTHER[number * CHUNK_BYTES :][:CHUNK_BYTES]))
-    assert plans.held == NO_PLAN
+    assert (plans.held, plans.tail) == (NO_PLAN, b"")
 
 
 def test_a_power_cut_while_a_version_is_written_cannot_leave_one_that_nobody_published():

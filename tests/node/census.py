@@ -40,7 +40,7 @@ CHARGED_TO = {
     "Replies._echoes": "queue",
 }
 SAME_BYTES = {"_Packet.about", "_Flow.unacknowledged"}
-"""A queued packet, decoded and sealed. Both follow from its bytes and its first counter, which are weighed."""
+"""A queued packet, decoded and sealed. Both follow from its bytes and its first counter."""
 NOT_RAM = (Chip, _Ring, Fragments, Settings, Timing, Shape, AESCCM, FunctionType, MethodType, Memory, Pool)
 """Hardware, what lies in the flash, the program itself, and the accounts."""
 RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4

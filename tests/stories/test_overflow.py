@@ -29,9 +29,7 @@ def through_a_burst(ram_bytes):
     for end_s in (*CALM_S, *BURST_S):
         print(f"The round that ends at {end_s} s")
         for src, kind, batch in rounds[end_s]:
-            print(
-                f"  {src} sends {kind.__name__:6} covering {batch.covered}, holding {batch.held}, {pairs(batch)} pairs"
-            )
+            print(f"  {src}: {kind.__name__} of {batch.covered}, holding {batch.held}, {pairs(batch)} pairs")
     return rounds
 
 

@@ -71,7 +71,8 @@ class Dissemination:
     @property
     def tail(self) -> bytes:
         """What the held version has added to the one before, if that is little."""
-        return self._flash.read(_HEADER.size + self.held.size_bytes - self._tail_bytes, self._tail_bytes)
+        size_bytes = self._tail_bytes if self.held != NO_PLAN else 0
+        return self._flash.read(_HEADER.size + self.held.size_bytes - size_bytes, size_bytes)
 
     def read(self) -> bytes:
         return self._flash.read(_HEADER.size, self.held.size_bytes)

@@ -148,7 +148,7 @@ class BatchReader:
         found: list[tuple[fragments.Fragments, Batch] | None] = []
         with suppress(Malformed):
             match message:
-                case Beacon() if self._spread.on_version(now_ms, src, message.version):
+                case Beacon() if self._spread.on_version(now_ms, src, message.version, message.tail):
                     self._learn_plan()
                 case Chunk() if self._spread.on_chunk(now_ms, src, message):
                     self._learn_plan()
