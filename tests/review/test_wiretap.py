@@ -5,6 +5,8 @@ from meshjoin.review.wiretap import BatchReader, Role, Wiretap, frame_log
 from meshjoin.wire.messages import Wave
 from tests.cli.test_scenario import meshjoin
 
+SLEEPER = 3
+
 
 def test_every_frame_is_traced_to_the_message_that_it_carried(run):
     tapped = list(Wiretap(run, as_played(run, None).deployment.settings).read(frame_log(run)))
@@ -17,22 +19,21 @@ def test_every_frame_is_traced_to_the_message_that_it_carried(run):
         assert each.frame.dst == original.src if each.role == Role.ACK else each.frame == original
 
 
-def test_every_wave_can_be_opened_with_the_plan_that_was_overheard(run):
+def test_every_wave_can_be_opened_unless_it_rests_on_one_that_was_never_sent(run):
     deployment = as_played(run, None).deployment
-    reader, relative, covered, unread = BatchReader(deployment.settings), 0, set(), set()
+    reader, relative, covered, rounds = BatchReader(deployment.settings), 0, set(), set()
     for each in Wiretap(run, deployment.settings).read(frame_log(run)):
-        now_ms = each.start_us // 1000
-        batches = [] if each.message is None else reader.read(now_ms, each.frame.src, each.message)
-        if isinstance(each.message, Wave):
-            if not batches:
-                unread.add((each.frame.src, now_ms // 60_000))
-                continue
+        now_ms, src, message = each.start_us // 1000, each.frame.src, each.message
+        batches = [] if message is None else reader.read(now_ms, src, message)
+        if isinstance(message, Wave) and not batches:
+            assert src == SLEEPER and message.relative and (src, now_ms // 60_000 - 1) not in rounds
+        elif isinstance(message, Wave):
             (batch,) = batches
             assert 0 <= now_ms - batch.end_ms < 60_000
-            relative += bool(each.message.relative)
+            relative += bool(message.relative)
+            rounds.add((src, batch.end_ms // 60_000))
             covered.update(batch.covered)
     assert relative > 100
-    assert unread <= {(3, 11)}, "only the first after its sleep rests on a wave that was never sent"
     assert {station.node for station in deployment.stations if station.kind == "rain"} <= covered
 
 

@@ -8,6 +8,7 @@ node passes it on after a wait in proportion to its link's ETX, so that the best
 
 from collections.abc import Callable
 
+from meshjoin.deployment import BASE
 from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import HARSH_MS, SPELLS_MS
@@ -19,6 +20,7 @@ MOST_LISTED = 26
 SOLICITS = 4
 SOLICIT_GAP_TRIES = 6
 TAIL_WAIT_TRIES = 5
+BASE_REPEATS = 4  # of a new version, which nobody else can tell of
 ENOUGH_COPIES = 3  # a node that has heard a flood from fewer neighbours passes it on once more
 
 
@@ -73,8 +75,11 @@ class Discovery:
     def pass_on(self, now_ms: int, tail: bytes) -> None:
         """A new version of the plan. A small change goes along, and then, as in Trickle, a node that hears enough
         neighbours pass it on keeps quiet."""
+        is_base = self._transport.node == BASE
+        if is_base or not tail:
+            self.advertise(now_ms, 3 * TAIL_WAIT_TRIES if tail else 1)
+            self._repeats += BASE_REPEATS * is_base
         if not tail:
-            self.advertise(now_ms)
             return
         try_ms = self._transport.timing.try_ms
         self._tail, self._tail_copies = tail, 0
@@ -108,7 +113,7 @@ class Discovery:
             if self._repeats or self._copies < ENOUGH_COPIES:
                 transport.broadcast(now_ms, self.beacon(now_ms))
             self._beacon_at_ms = now_ms + SOLICIT_GAP_TRIES * try_ms if self._repeats else NEVER
-            self._repeats = 0
+            self._repeats = max(self._repeats - 1, 0)
         self._rearm()
 
     def on_survey(self, src: int, survey: Survey) -> None:
