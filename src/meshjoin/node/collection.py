@@ -237,7 +237,8 @@ class Collection:
                 if pool.take(merged_bytes := batch.size_bytes):
                     self._batch_bytes = merged_bytes
                     return
-                self._batch, self._batch_bytes, other = Batch(batch.end_ms), 0, batch  # its results outgrew it
+                # The join's results have outgrown the pool, so the whole batch goes on.
+                self._batch, self._batch_bytes, other = Batch(batch.end_ms), 0, batch
         if other.covered:
             self._send_up(now_ms, [self._pack(other, plan, None)], hops)
 
@@ -285,7 +286,8 @@ class Collection:
 
     def _send(self, now_ms: int, parent: int, sent: _Sent, is_expected: bool) -> None:
         transport, data = self._transport, codec.encode(sent.wave, now_ms)
-        sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + sum(map(held_bytes, sent.wave.notes))
+        notes_bytes = sum(map(held_bytes, sent.wave.notes))
+        sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + notes_bytes
         if self._memory.queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2

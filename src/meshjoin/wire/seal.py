@@ -1,9 +1,10 @@
 """Encrypts and authenticates frames with AES-CCM, and turns replays away.
 
-A frame's counter starts from a random number at every boot, so a nonce is new whatever has happened to
-the clock or the flash. The clock only bounds a frame's age: its epoch, the second in which it was sealed, is part
-of the nonce, and its low bits are sent. While a frame is fresh, a sliding window for each sender catches repeats.
-A receiver that has lost a window, to a reboot or a full table, accepts nothing from the epochs before that.
+A frame's counter starts from a random number at every boot, so a nonce is new whatever has happened to the
+clock or the flash. The clock only bounds a frame's age: its epoch, the second in which it was sealed, is
+part of the nonce, and its low bits are sent. While a frame is fresh, a sliding window for each sender
+catches repeats. A receiver that has lost a window, to a reboot or a full table, accepts nothing from the
+epochs before that.
 """
 
 from cryptography.exceptions import InvalidTag
@@ -27,7 +28,7 @@ class Seal:
         self._cipher = AESCCM(key, TAG_BYTES)
         self._count = first_count % _COUNTS
         self._senders = senders
-        # By sender, oldest first: its latest count, those seen, its latest epoch, and the first that is accepted.
+        # By sender, oldest first: latest count, counts seen, latest epoch, and first epoch accepted.
         self._windows: dict[int, tuple[int, int, int, int]] = {}
         self._forgotten_before = booted_ms // EPOCH_MS
 
