@@ -399,7 +399,7 @@ class Base:
         is_pressing = controller.reconciler.parent is None or (
             controller.is_out_of_date and until_end_ms > 45_000
         )
-        if self._is_replan_due or is_pressing:
+        if self._is_replan_due or is_pressing or self._is_sending_to_a_suspect():
             controller.replan(
                 now_ms,
                 self._end_ms,
@@ -446,9 +446,7 @@ class Base:
         owed = {
             s: order
             for s, order in controller.reconciler.owed.items()
-            if reach.reachable[s]
-            and not controller.is_planning
-            and (order.parent is None or reach.reachable[self._deployment.index_of[order.parent]])
+            if reach.reachable[s] and not controller.is_planning
         }
         self._send(
             now_ms,
@@ -456,6 +454,16 @@ class Base:
             | pings
             | dict.fromkeys(strangers, m.Order(introduce=True))
             | orders_for(needs, reach, self.workload),
+        )
+
+    def _is_sending_to_a_suspect(self) -> bool:
+        """Holding back only such orders could close a loop, so the tree is mended first."""
+        state, index_of = self.monitor.detector.state, self._deployment.index_of
+        return any(
+            order.parent is not None
+            and state[index_of[order.parent]] != ALIVE
+            and self.monitor.reach.reachable[station]
+            for station, order in self.controller.reconciler.owed.items()
         )
 
     def _send(self, now_ms: int, orders: dict[int, m.Order]) -> None:
