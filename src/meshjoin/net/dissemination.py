@@ -142,7 +142,7 @@ class Dissemination:
             return False
         shared = chunk.data[: max(self.held.size_bytes - offset, 0)]
         if self._flash.read(_HEADER.size + offset, len(shared)) != shared:
-            self.held = NO_PLAN
+            self.held, self._tail_bytes = NO_PLAN, 0
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
         was_passing_on, self._lacking = self._is_passing_on, self._lacking ^ bit

@@ -26,6 +26,7 @@ DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long bef
 BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 
+BANDED_FLAGS = False
 BlockKey = tuple[int, int]
 """A query's id, and the place of one of its blocks."""
 
@@ -59,6 +60,11 @@ def place(
         key: _place(workload, query, block, strategy, round_ms) for key, (query, block) in blocks.items()
     }
     shipped = np.zeros(len(workload.deployment.stations), bool)
+    in_every_round = {p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER}
+    for key, placement in placed.items():
+        # Readings that continue the round before take hardly more than a source's own totals, and serve every query.
+        if placement.mode == Mode.TOTALS and placement.by_source and placement.block.tables[0] in in_every_round:
+            placed[key] = Placement(placement.block, Mode.FILTER)
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and len(block.tables) == 1 and block.own[0] == TRUE:
             shipped |= workload.join(block).sources
@@ -79,7 +85,7 @@ def peaks(
     needs: dict[str, set[tuple[int, int]]] = {}
     for (id_, _), (block, mode, *_) in placed.items():
         query = queries[id_]
-        is_whole = _is_whole(query, round_ms) and mode != Mode.BAND
+        is_whole = _is_whole(query, round_ms)
         for side, table in enumerate(block.tables):
             needs.setdefault(table, set()).add(
                 (workload.join(block).direction(side) * is_whole, query.size_ms)
@@ -99,7 +105,7 @@ def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, r
         return _place_summary(workload, query, block, mode, round_ms)
     bands_pay = mode == Mode.MATCHES and _bands_keep_much_at_home(workload, block)
     if strategy == Strategy.AT_BASE:
-        return Placement(block, Mode.BAND if mode == Mode.MATCHES else Mode.FILTER)
+        return Placement(block, Mode.BAND if mode == Mode.MATCHES or (BANDED_FLAGS and mode == Mode.FLAGS) else Mode.FILTER)
     lengths_m = workload.pair_lengths_m(block)
     is_distant = (
         len(lengths_m) and np.median(lengths_m) > DISTANT_RANGES * workload.deployment.settings.radio.range_m

@@ -189,6 +189,8 @@ def _read_totals(source: BitReader, before: Groups, among: int, width: int) -> G
 
 def _order(position: int, last: int) -> int:
     """The number of matches, which comes first, often stays as it was."""
+    if not last:
+        return 9 if position else 3
     return max(last.bit_length() - NOISY_BITS, 2) if position else 0
 
 

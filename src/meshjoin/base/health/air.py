@@ -9,7 +9,7 @@ from bisect import bisect_left
 
 from meshjoin.net.timing import HARSH_MS, SPELLS_MS
 
-REMEMBERED_MS = 600_000
+REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
 
 
@@ -25,10 +25,14 @@ class Air:
         self._spells[station, min(bisect_left(SPELLS_MS, length_ms), len(SPELLS_MS) - 1)] = now_ms
 
     def is_news(self, now_ms: int) -> bool:
-        """Whether the mesh must be told. That the air has calmed needs no flood: the last word lapses."""
+        """Whether the mesh must be told: the air has worsened or calmed, or the last word is about to lapse."""
         if now_ms - self._told_ms >= HARSH_MS:
             self.harshness = 0
         measured = self._measured(now_ms)
+        recent = {station for (station, level), ms in self._spells.items() if level and now_ms - ms < CALM_MS}
+        if self.harshness and now_ms - self._told_ms > CALM_MS and len(recent) <= self._enough // 3:
+            self._spells.clear()
+            return True
         return measured > self.harshness or (measured > 0 and now_ms - self._told_ms > 0.85 * HARSH_MS)
 
     def tell(self, now_ms: int) -> int:
