@@ -23,8 +23,8 @@ def contents(store):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_a_rollback_restores_exactly_what_was_held_whatever_happened_since(tmp_path, seed):
-    """That includes checkpoints, restarts, failed transactions, wipes and other rollbacks."""
+def test_a_rollback_restores_exactly_what_was_held_and_has_not_been_lost_since(tmp_path, seed):
+    """Checkpoints, restarts and failed transactions lose nothing. Wipes and rollbacks lose it for good."""
     path, random, held = tmp_path / "base.sqlite", Random(seed), {}
     store, backups = opened(path), Backups(path)
     for now_ms in range(0, 3_000_000, STEP_MS):
@@ -42,6 +42,8 @@ def test_a_rollback_restores_exactly_what_was_held_whatever_happened_since(tmp_p
         held[now_ms] = contents(store)
         if event in ("wipe", "rollback"):
             assert held[now_ms] == (held.get(now_ms - 600_000, []) if event == "rollback" else [])
+            lost_after_ms = now_ms - 600_000 if event == "rollback" else -1
+            held |= {ms: held[now_ms] for ms in held if ms > lost_after_ms}
         backups.update(now_ms)
     store.close()
 
@@ -49,6 +51,7 @@ def test_a_rollback_restores_exactly_what_was_held_whatever_happened_since(tmp_p
 def test_backups_that_no_rollback_can_reach_are_removed(tmp_path):
     backups = Backups(tmp_path / "base.sqlite")
     for minute in range(60):
-        with closing(opened(tmp_path / "base.sqlite")):
-            backups.wipe(minute * 60_000)
+        with closing(opened(tmp_path / "base.sqlite")) as store:
+            store.execute("INSERT INTO things VALUES (?, 0)", [minute])
+            backups.update(minute * 60_000)
     assert len(list((tmp_path / "base.backups").glob("*.copy"))) == 11

@@ -7,10 +7,11 @@ whenever the log starts afresh, so no commit can be missed, and the rest of the 
 as much as was written. Nobody may be writing to the store during a call.
 """
 
+import os
 import shutil
 import sqlite3
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing
 from io import BytesIO
 from pathlib import Path
@@ -46,18 +47,23 @@ class Backups:
                     file.write(_PIECE.pack(now_ms, len(piece)) + piece)
 
     def wipe(self, now_ms: int) -> None:
-        self._remove_store()
-        self.update(now_ms)
+        self._go_back(-1, now_ms)
 
     def roll_back(self, now_ms: int) -> None:
-        """Like a wipe, this is itself recorded, so a later rollback can reach back past it."""
-        then_ms = now_ms - ROLLBACK_MS
+        self._go_back(now_ms - ROLLBACK_MS, now_ms)
+
+    def _go_back(self, then_ms: int, now_ms: int) -> None:
+        """What is lost is lost from the backups too. The contract counts it as an outage of the base,
+        whatever follows, so a later rollback must not bring it back."""
         self._remove_store()
-        older = [ms for ms in self._generations_ms() if ms <= then_ms]
+        self._remove_generations(ms for ms in self._generations_ms() if ms > then_ms)
+        older = self._generations_ms()
         if older and self._path(older[-1], "copy").stat().st_size:
             shutil.copyfile(self._path(older[-1], "copy"), self._store_path)
-            pieces = _pieces(self._path(older[-1], "log").read_bytes())
-            self._log_path.write_bytes(b"".join(piece for at_ms, piece in pieces if at_ms <= then_ms))
+            log = self._path(older[-1], "log")
+            kept = [(at_ms, piece) for at_ms, piece in _pieces(log.read_bytes()) if at_ms <= then_ms]
+            self._log_path.write_bytes(b"".join(piece for _, piece in kept))
+            os.truncate(log, sum(_PIECE.size + len(piece) for _, piece in kept))
         self.update(now_ms)
 
     def _begin_generation(self, now_ms: int) -> None:
@@ -71,7 +77,10 @@ class Backups:
                 copy.execute("PRAGMA synchronous = OFF")
                 store.backup(copy)
         draft.replace(self._path(now_ms, "copy"))
-        for ms in [ms for ms in self._generations_ms() if ms <= now_ms - ROLLBACK_MS][:-1]:
+        self._remove_generations([ms for ms in self._generations_ms() if ms <= now_ms - ROLLBACK_MS][:-1])
+
+    def _remove_generations(self, generations_ms: Iterable[int]) -> None:
+        for ms in generations_ms:
             self._path(ms, "copy").unlink()
             self._path(ms, "log").unlink()
 
