@@ -1,9 +1,9 @@
 """The receiving half of a round: which children are expected, and recovering what is lost on their links.
 
-For a short frame, an acknowledgement and the repeats that its loss causes cost more than the frame. So a child
-promises when its next wave will come, and sends it once. If it is overdue, the parent sends a NACK. After a
-few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or shows
-that the child is gone.
+For a short frame, an acknowledgement and the repeats that its loss causes cost more than the frame. So a
+child promises when its next wave will come, and sends it once. If it is overdue, the parent sends a NACK.
+After a few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or
+shows that the child is gone.
 """
 
 from dataclasses import dataclass

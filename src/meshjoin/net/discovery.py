@@ -3,7 +3,8 @@
 When the mesh is first switched on, every node broadcasts a fixed number of beacons, and then the counts that
 it has heard, so both ends know each link in both directions. A node that starts later solicits instead, and
 counts the answers, each of which has crossed the link both ways. The base's flood gives every node a cost. A
-node passes it on after a wait in proportion to its link's ETX, so that the best routes tend to be heard first.
+node passes it on after a wait in proportion to its link's ETX, so that the best routes tend to be heard
+first.
 """
 
 from collections.abc import Callable
@@ -73,8 +74,8 @@ class Discovery:
         self._rearm()
 
     def pass_on(self, now_ms: int, tail: bytes) -> None:
-        """A new version of the plan. A small change goes along, and then, as in Trickle, a node that hears enough
-        neighbours pass it on keeps quiet."""
+        """A new version of the plan. A small change goes along, and then, as in Trickle, a node that hears
+        enough neighbours pass it on keeps quiet."""
         is_base = self._transport.node == BASE
         if is_base or not tail:
             self.advertise(now_ms, 3 * TAIL_WAIT_TRIES if tail else 1)

@@ -60,7 +60,7 @@ class Dissemination:
 
     @property
     def doubted_server(self) -> int | None:
-        """If half the fetches have brought nothing: it may hold a later plan, whose advertisement was lost."""
+        """If half the fetches brought nothing: it may hold a later plan, whose advertisement was lost."""
         return self._server if self._lacking and self._idle_fetches == MOST_IDLE_FETCHES // 2 else None
 
     @property
@@ -175,7 +175,7 @@ class Dissemination:
             self._transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data))
 
     def _consider(self, now_ms: int, holder: int) -> None:
-        """A neighbour that has the plan becomes the server if its link is better, or the present one is silent."""
+        """A neighbour with the plan becomes the server if its link is better or the present one is silent."""
         neighbours = self._transport.neighbours
         etx = neighbours.entry(self._server).etx
         if self._idle_fetches > 2 or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5):

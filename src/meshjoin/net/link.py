@@ -1,9 +1,10 @@
 """Packets to a neighbour, over frames that get lost. It knows nothing of what packets hold.
 
 A packet that fits one frame has no header. The frames of a longer one have consecutive counters, and a byte
-each with their number. `send` has every frame acknowledged, and backs off between tries, so that together they
-outlast a bad spell. `send_once` asks for no acknowledgement, and leaves recovery to the receiver's NACKs. A
-repeat is the very same sealed frame, so the replay filter also drops the copies that lost acknowledgements cause.
+each with their number. `send` has every frame acknowledged, and backs off between tries, so that together
+they outlast a bad spell. `send_once` asks for no acknowledgement, and leaves recovery to the receiver's
+NACKs. A repeat is the very same sealed frame, so the replay filter also drops the copies that lost
+acknowledgements cause.
 """
 
 from collections import deque
@@ -18,7 +19,8 @@ from meshjoin.wire.seal import COUNT_BITS, Seal
 
 MAX_FRAMES = 48
 TRIES = 7
-"""On a good link, and more in proportion on a poor one. At 15% loss each way they all fail once in 8,000 frames, and take 1.3 s."""
+"""On a good link, and more in proportion on a poor one. At 15% loss each way they all fail once in 8,000
+frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
 FRAMES_IN_FLIGHT = 8
@@ -117,7 +119,7 @@ class Link:
         self._drop((src, False))
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> list[tuple[object, int]]:
-        """If `dst` has to be given up: what each of its packets was about, and the tries that it was given."""
+        """If `dst` has to be given up: what each of its packets was about, and the tries it was given."""
         flow = self._flows.get(dst)
         if flow is None or not flow.with_radio:
             return []

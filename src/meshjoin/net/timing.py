@@ -10,7 +10,8 @@ PACKET_LIFE_MS = 30_000
 HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
 SPELLS_MS = (1_400, 3_500, 7_000)
-"""By the air's harshness: how long a working link may stay silent. The base chooses from what nodes have measured."""
+"""By the air's harshness: how long a working link may stay silent. The base chooses from what nodes
+have measured."""
 PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
 
 

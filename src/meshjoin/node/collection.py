@@ -1,9 +1,9 @@
 """The sending half of a round: one wave to the planned parent, with all that the children have brought.
 
-When a round ends, a node starts a batch with its own readings, merges each child's into it, and sends it on when
-the last has come. It keeps what it sent. If the parent then turns out to have failed, the same batch takes a
-detour, within the round. A batch that is late, or that would overflow this node, goes up the tree by itself, and
-any ancestor that is still gathering and has room joins it in.
+When a round ends, a node starts a batch with its own readings, merges each child's into it, and sends it on
+when the last has come. It keeps what it sent. If the parent then turns out to have failed, the same batch
+takes a detour, within the round. A batch that is late, or that would overflow this node, goes up the tree by
+itself, and any ancestor that is still gathering and has room joins it in.
 """
 
 from dataclasses import dataclass
@@ -104,7 +104,7 @@ class Collection:
         self._rearm(now_ms)
 
     def note(self, now_ms: int, facts: list[Fact], hops: int = 0) -> None:
-        """They ride in the next wave, if there is one soon, or else with this node's own news of its health."""
+        """They ride in the next wave, if there is one soon, or else with this node's news of its health."""
         if self._batch is None and min(self._next_end_ms(now_ms), self.health_at_ms) > now_ms + NOTES_WAIT_MS:
             self._send_up(now_ms, facts, hops)
             return
@@ -144,7 +144,8 @@ class Collection:
         self.on_timer(now_ms)
 
     def on_upward(self, now_ms: int, upward: Upward) -> None:
-        plan, notes = self._plan, [fact for fact in upward.facts if not isinstance(fact, Packed)]
+        plan = self._plan
+        notes: list[Fact] = [fact for fact in upward.facts if not isinstance(fact, Packed)]
         for packed in (fact for fact in upward.facts if isinstance(fact, Packed)):
             if (
                 plan

@@ -64,7 +64,8 @@ class Detours:
             self._discovery.solicit(now_ms)
             self.wake_at_ms = now_ms + PACKET_LIFE_MS // 3
             return
-        packet, packet_bytes = [], 0
+        packet: list[_Waiting] = []
+        packet_bytes = 0
         while waiting and (not packet or packet_bytes + size_bytes(waiting[0].fact) <= self._packet_bytes):
             packet.append(waiting.popleft())
             packet_bytes += size_bytes(packet[-1].fact)

@@ -23,7 +23,7 @@ FOLDS = 3
 
 
 class Function(NamedTuple):
-    """Code, and for each source the start of its rows: a time of zero, and the static values that the code uses."""
+    """Code, and for each source the start of its rows: a time of zero, and the static values it uses."""
 
     run: Callable[[Row, Row], Any]
     statics: list[Row]

@@ -1,9 +1,9 @@
 """The path join: one operator, which every node runs on whatever passes through it.
 
 A source starts a batch of its own. Where two batches meet, the tuples that one holds are joined with their
-partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined exactly
-once, at the first node that has both, whatever the shape of the tree, and only results go further. Batches that
-share a source are never merged, and so nothing can count twice.
+partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined
+exactly once, at the first node that has both, whatever the shape of the tree, and only results go further.
+Batches that share a source are never merged, and so nothing can count twice.
 """
 
 from collections.abc import Callable, Iterable

@@ -1,7 +1,7 @@
 """The node: events in, frames out.
 
-It hands each event to the part that it concerns. What it keeps itself is its standing in the mesh: asking for a
-parent, answering a roll call, passing on an alert, and news of its health.
+It hands each event to the part that it concerns. What it keeps itself is its standing in the mesh: asking for
+a parent, answering a roll call, passing on an alert, and news of its health.
 """
 
 from random import Random
@@ -52,14 +52,14 @@ class Node:
         self._detours = Detours(transport, self._discovery)
         self._replies = Replies(transport, self._detours)
         table = settings.tables.get(station.kind)
-        self._source = table and Source(
-            Log(flash, table, settings.hardware.flash_bytes, now_ms), transport, table.period_ms
-        )
+        self._source = None
+        if table:
+            log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
+            self._source = Source(log, transport, table.period_ms)
         self.collection = Collection(transport, self._source, self._detours, now_ms)
         self._version = NO_PLAN
-        self._ordered_ms = dict.fromkeys(
-            ("parent", "awake", "band"), now_ms
-        )  # orders may overtake each other
+        # Orders may overtake each other.
+        self._ordered_ms = dict.fromkeys(("parent", "awake", "band"), now_ms)
         timing = transport.timing
         is_late = self._discovery.is_soliciting
         self._plead_at_ms = now_ms + 20 * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
@@ -141,9 +141,10 @@ class Node:
 
     def _rearm(self) -> None:
         self.wake_at_ms = min(
-            self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms, self._replies.wake_at_ms,
-            self._detours.wake_at_ms, self.collection.wake_at_ms, self.collection.children.wake_at_ms,
-            self._plead_at_ms, self._answer_at_ms, self._alert_at_ms, self.collection.health_at_ms,
+            self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms,
+            self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
+            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms, self._alert_at_ms,
+            self.collection.health_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -291,7 +292,7 @@ class Node:
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
 
     def _tell_health(self, now_ms: int) -> None:
-        """All nodes do so together, the farthest first, so that a dormant branch sends one packet over each link."""
+        """All nodes do so together, the farthest first, so a dormant branch sends one packet on each link."""
         hour_ms = next_multiple(now_ms + HEALTH_AHEAD_MS, HEALTH_MS) - HEALTH_MS
         turn_ms = hour_ms - min(
             HEALTH_MS_PER_COST * self._transport.neighbours.best(now_ms)[0], HEALTH_AHEAD_MS

@@ -105,7 +105,7 @@ class Source:
         return None, notes + self.answer(now_ms, Request(start_ms, end_ms, band.NOTHING))
 
     def status(self, now_ms: int) -> Status | None:
-        """If there is more to say than that it is alive: it needs followers, or has taken no reading for a while."""
+        """If there is more to say than that it is alive: it needs followers, or has read nothing lately."""
         stretches = self.log.read(now_ms - 6 * self._period_ms, now_ms, now_ms)
         readings = [values for stretch in stretches for _, values in stretch.readings]
         if readings and self._plan:
