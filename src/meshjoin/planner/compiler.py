@@ -1,6 +1,6 @@
 """Writes the placed blocks as the query plan that nodes hold, by appending to the one that they have."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -66,7 +66,9 @@ class _Writer:
         plan = plan if plan and plan.directory == directory else None
         self.log = bytearray(log if plan else wire.encode(directory))
         self._selection = plan and plan.selection
-        lists = (plan.columns, plan.codes, plan.fragments) if plan else ([], [], [])
+        lists: tuple[Sequence[Record], ...] = (
+            (plan.columns, plan.codes, plan.fragments) if plan else ([], [], [])
+        )
         self._numbers = {
             kind: {record: number for number, record in enumerate(records)}
             for kind, records in zip((Column, Code, Fragment), lists, strict=True)
@@ -129,5 +131,5 @@ class _Writer:
 
 
 def _timeless(predicate: Expr) -> Expr:
-    """Nodes do not look at a reading's time. A weaker predicate only sends more, and the base applies the whole one."""
+    """Nodes ignore a reading's time. A weaker predicate only sends more, and the base applies all of it."""
     return conjunction(*(c for c in conjuncts(predicate) if not any(isinstance(f, Time) for f in fields(c))))

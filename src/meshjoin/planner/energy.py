@@ -26,7 +26,7 @@ class LinkCost(NamedTuple):
 
 
 def link_cost(radio: Radio, forward: float, back: float) -> LinkCost:
-    """A wave's frames are repeated until they arrive, and each repeat takes a NACK that must itself arrive."""
+    """A wave's frames are repeated until they arrive, and each repeat takes a NACK that must arrive too."""
     is_acknowledged = 1 / (forward * back) >= POOR_ETX
     tries = 1 / (forward * back) if is_acknowledged else 1 / forward
     replies = 1 / back if is_acknowledged else (1 / forward - 1) / back

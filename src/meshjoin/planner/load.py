@@ -1,4 +1,4 @@
-"""What a round asks of the tree: who speaks, whose tuples are held until they meet, and what goes on to the base.
+"""What a round asks of the tree: who speaks, whose tuples are held until they meet, and what goes on.
 
 It is the weather of the moment, with some weight on that which may come: a source that is dormant or calm now
 counts for a fraction of what it would send. So the tree is ready for a storm that it has not seen.
@@ -86,7 +86,8 @@ def load_of(
             sent = np.logical_or(*profile.passes) if mode == Mode.FILTER else profile.sends
             expected = np.maximum(expected, sent.mean(axis=0))
             continue
-        members, windows = np.unique((join.left, join.right)[block.result.side]), round_ms / window_ms  # type: ignore[union-attr]
+        side = block.result.side  # type: ignore[union-attr]
+        members, windows = np.unique((join.left, join.right)[side]), round_ms / window_ms
         row_bits = windows * (
             COUNT_BITS + TERM_BITS * len(block.result.terms)
             if isinstance(block.result, Totals)

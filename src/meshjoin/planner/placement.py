@@ -5,8 +5,8 @@
     one table, with flags or totals over whole panes          a summary at the source, merged on the way
     any other, or one whose readings all go to the base       a filter at the source, and a join at the base
 
-Bands are cheaper where partners lie far apart and their own predicates keep little at home: tuples would then be
-held nearly all the way to the base.
+Bands are cheaper where partners lie far apart and their own predicates keep little at home: tuples would then
+be held nearly all the way to the base.
 """
 
 import math
@@ -60,10 +60,17 @@ def place(
         key: _place(workload, query, block, strategy, round_ms) for key, (query, block) in blocks.items()
     }
     shipped = np.zeros(len(workload.deployment.stations), bool)
-    in_every_round = {p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER}
+    in_every_round = {
+        p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER
+    }
     for key, placement in placed.items():
-        # Readings that continue the round before take hardly more than a source's own totals, and serve every query.
-        if placement.mode == Mode.TOTALS and placement.by_source and placement.block.tables[0] in in_every_round:
+        # Readings that continue the round before take hardly more than a source's own totals, and serve every
+        # query.
+        if (
+            placement.mode == Mode.TOTALS
+            and placement.by_source
+            and placement.block.tables[0] in in_every_round
+        ):
             placed[key] = Placement(placement.block, Mode.FILTER)
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and len(block.tables) == 1 and block.own[0] == TRUE:
@@ -83,7 +90,7 @@ def peaks(
 ) -> tuple[Peak, ...]:
     """The tables of which every block needs only the highest reading in each window, or only the lowest."""
     needs: dict[str, set[tuple[int, int]]] = {}
-    for (id_, _), (block, mode, *_) in placed.items():
+    for (id_, _), (block, *_) in placed.items():
         query = queries[id_]
         is_whole = _is_whole(query, round_ms)
         for side, table in enumerate(block.tables):
@@ -105,7 +112,9 @@ def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, r
         return _place_summary(workload, query, block, mode, round_ms)
     bands_pay = mode == Mode.MATCHES and _bands_keep_much_at_home(workload, block)
     if strategy == Strategy.AT_BASE:
-        return Placement(block, Mode.BAND if mode == Mode.MATCHES or (BANDED_FLAGS and mode == Mode.FLAGS) else Mode.FILTER)
+        return Placement(
+            block, Mode.BAND if mode == Mode.MATCHES or (BANDED_FLAGS and mode == Mode.FLAGS) else Mode.FILTER
+        )
     lengths_m = workload.pair_lengths_m(block)
     is_distant = (
         len(lengths_m) and np.median(lengths_m) > DISTANT_RANGES * workload.deployment.settings.radio.range_m

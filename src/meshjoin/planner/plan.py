@@ -44,7 +44,7 @@ TRIES_PER_LEVEL = 5  # that a wave is given for each hop
 
 
 class Effort(Enum):
-    """How far the tree may change, and how long planning may take for each node of the mesh, in milliseconds."""
+    """How far the tree may change, and how many milliseconds planning may take for each node of the mesh."""
 
     KEEP = 0.5  # only mend it
     ADJUST = 1.5  # the few moves that repay their orders
@@ -174,7 +174,7 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
 
 
 def _dispatch_mj(mesh: Mesh, price: np.ndarray, targets: list[int]) -> float:
-    """What it would add to the objective to send these nodes an order each. Wear outlasts the price of the moment."""
+    """What an order to each of these nodes would add to the objective. Wear outlasts the present price."""
     price = np.maximum(
         price, np.isin(np.arange(mesh.size), mesh.usable(USABLE_ETX)[BASE]) * np.sort(price)[-8:].mean() / 2
     )

@@ -40,7 +40,8 @@ def _round_ms(
         for length_ms in range(longest_ms // 1000 * 1000, shortest_ms, -1000)
         if deadline_ms - _longest_wait_ms(windows, length_ms) >= needed_ms
     ]
-    # Only a window that a round holds whole can be joined in the mesh, which is worth a slightly shorter round.
+    # Only a window that a round holds whole can be joined in the mesh, which is worth a slightly shorter
+    # round.
     near = [length_ms for length_ms in fitting if 4 * length_ms >= 3 * fitting[0]]
     return max(near, key=lambda ms: sum(ms % size_ms == 0 for size_ms, _ in windows), default=shortest_ms)
 

@@ -1,4 +1,4 @@
-"""Trees that are drawn instead of searched for: the shortest, the gathering ones, and a damaged one mended."""
+"""Trees that are drawn, not searched for: the shortest, the gathering ones, and a damaged one mended."""
 
 from collections.abc import Collection
 from itertools import pairwise
@@ -72,7 +72,7 @@ def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: 
         return is_sound[node]
 
     for node in sorted(range(1, mesh.size), key=lambda node: len(route(best, node))):
-        if best[node] == NO_PARENT or node in shunned and parent[node] != NO_PARENT or has_link(node):
+        if best[node] == NO_PARENT or (node in shunned and parent[node] != NO_PARENT) or has_link(node):
             continue
         hops = route(best, node)
         first_sound = next(at for at, hop in enumerate(hops) if check(hop))

@@ -1,9 +1,10 @@
 """The collection tree, which is also the join's path: who sends to whom, so that the first battery dies last.
 
-A link carries the results of the subtree below it, and the tuples of those of its sources that still have a partner
-outside it. So a tree that passes through partners is a cheap one, and the search finds such paths without being told.
-The objective is a round's total energy plus a soft maximum of *strain*: what a node will have spent by the end of a
-horizon, relative to its battery. As strain includes the past, paths move off nodes as they wear.
+A link carries the results of the subtree below it, and the tuples of those of its sources that still have a
+partner outside it. So a tree that passes through partners is a cheap one, and the search finds such paths
+without being told. The objective is a round's total energy plus a soft maximum of *strain*: what a node will
+have spent by the end of a horizon, relative to its battery. As strain includes the past, paths move off nodes
+as they wear.
 
 The search moves one subtree at a time to its best parent, or, while annealing, to a good one at random.
 """
@@ -28,7 +29,7 @@ TUPLES_UPHEAVAL, BITS_UPHEAVAL = 0.3, 0.004  # as shares of an order
 IDLE_ROUTE_MJ = 1e-3  # for each hop: a node that carries nothing takes a short route
 
 _Change = tuple[int, int, int, float, float, float]
-"""Of one node: itself, and its subtree, held set, bits for the base, and the cost of its link at either end."""
+"""Of one node: itself, and its subtree, held set, bits for the base, and its link's cost at either end."""
 
 
 class Tree:
@@ -125,8 +126,9 @@ class Tree:
             moves = [(-least_gain_mj * self._upheaval(node), self.parent[node], []), *self._moves(node)]
             if random:
                 moves = [
-                    (rise + temperature_mj * math.log(random.expovariate(1)), *rest) for rise, *rest in moves
-                ]  # type: ignore[misc]
+                    (rise + temperature_mj * math.log(random.expovariate(1)), to, changed)
+                    for rise, to, changed in moves
+                ]
             rise_mj, new_parent, changes = min(moves, key=lambda move: move[0])
             if changes:
                 self._move(node, new_parent, changes)
@@ -134,8 +136,8 @@ class Tree:
         return gain_mj
 
     def reroute(self, nodes: Iterable[int], least_gain_mj: float) -> float:
-        """Tries each of these subtrees on the whole route that is cheapest for its load, which no single move would
-        find when the way round a hot spot is long. Returns how much the objective has fallen."""
+        """Tries each of these subtrees on the whole route that is cheapest for its load, which no single
+        move would find when the way round a hot spot is long. Returns how much the objective has fallen."""
         mesh, gain_mj = self._mesh, 0.0
         is_barred = (mesh.tries > USABLE_ETX) | np.isin(mesh.src, list(self._shunned))
         for node in nodes:
@@ -162,7 +164,7 @@ class Tree:
         return gain_mj
 
     def hottest_first(self) -> list[int]:
-        """All nodes, by how much a move could matter: the load that they put on a strained part of the tree."""
+        """All nodes, by how much a move could matter: the load they put on a strained part of the tree."""
         price, weight = self.price, np.zeros(self._mesh.size)
         for node in np.argsort(depths(np.array(self.parent)), kind="stable").tolist():
             if (above := self.parent[node]) != NO_PARENT:
@@ -306,7 +308,7 @@ class Tree:
         self._offset = (self._burden_mj * self._weakness / scale_mj - level).tolist()
 
     def _upheaval(self, node: int) -> float:
-        """A move costs its order, and for a round the tuples that it takes along have nothing to be coded against."""
+        """A move costs its order, and for a round the tuples that move have nothing to be coded against."""
         return (
             1
             + TUPLES_UPHEAVAL * (self._held[node] & self._load.holding).bit_count()

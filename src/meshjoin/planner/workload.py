@@ -1,4 +1,7 @@
-"""What can be known of a query's blocks before they run. All of it follows from the deployment, and is only remembered here."""
+"""What can be known of a query's blocks before they run.
+
+All of it follows from the deployment, and is only remembered here.
+"""
 
 from functools import cached_property, lru_cache
 
