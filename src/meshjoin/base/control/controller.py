@@ -1,4 +1,4 @@
-"""Takes a snapshot after each round, has the planner run on it, and hands the plan that comes back to the reconciler."""
+"""Takes a snapshot after each round, runs the planner on it, and hands the plan to the reconciler."""
 
 from contextlib import suppress
 from copy import deepcopy
@@ -90,7 +90,7 @@ class Controller:
         return self._planned_for != [entry.record.id for entry in self._catalog.owing]
 
     def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
-        """The leads, and the followers that spoke until they were suspected, and had not been told to sleep."""
+        """The leads, and the followers that spoke until they were suspected without being told to sleep."""
         spoke_ms, lately_ms = self.statistics.spoke_ms, suspected_ms - 2 * self.round_ms
         return self.leads | (spoke_ms > np.maximum(lately_ms, 0)) & (
             self.reconciler.dismissed_ms < lately_ms - self.round_ms
@@ -172,7 +172,8 @@ class Controller:
                 loaded, {**(earlier.serves if earlier else {}), **serves}
             )
             self.editions = dict(list(self.editions.items())[-EDITIONS_KEPT:])
-        is_new = bool(self.edition) and (before is None or before.plan.checksum != self.edition.plan.checksum)  # type: ignore[union-attr]
+        edition = self.edition
+        is_new = edition is not None and (before is None or before.plan.checksum != edition.plan.checksum)
         if is_new or parents != self.reconciler.parent:
             with suppress(StoreError), self._store.transaction():  # they only spare a restart some work
                 self._store.put_state("query plan", self.log)
@@ -180,7 +181,7 @@ class Controller:
         return is_new
 
     def _can_spread(self, now_ms: int, end_ms: int, plan: Plan, is_collecting: bool) -> bool:
-        """Batches of two editions cannot be merged, so all nodes should change over between the same two rounds."""
+        """Batches of two editions cannot be merged, so all nodes should change over in the same round."""
         round_ms = min(self.round_ms, plan.round_ms)
         skips_a_round = now_ms - end_ms >= round_ms and self.round_ms <= 2 * round_ms
         return (

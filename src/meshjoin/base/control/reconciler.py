@@ -1,7 +1,7 @@
 """Brings the nodes to the plan: who is owed a parent, a band, or an order to wake or sleep.
 
-Orders are not acknowledged from end to end. One is taken to have arrived unless a link on its route is reported
-broken, or the node shows otherwise by what it does next.
+Orders are not acknowledged from end to end. One is taken to have arrived unless a link on its route is
+reported broken, or the node shows otherwise by what it does next.
 """
 
 from collections.abc import Mapping
@@ -25,7 +25,7 @@ class Reconciler:
     def __init__(
         self, deployment: Deployment, subscriptions: Subscriptions, parent: list[int] | None
     ) -> None:
-        """A base that has restarted cannot be sure of what it told whom, and so tells everyone its `parent` again."""
+        """A restarted base cannot be sure of what it told whom, so it tells everyone its `parent` again."""
         size = len(deployment.stations)
         self.parent = parent
         self.bands: Bands = [None] * size

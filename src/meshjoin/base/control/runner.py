@@ -27,7 +27,7 @@ class Runner(Protocol):
 
 
 class Delayed:
-    """Plans at once, but keeps the plan back for as long as its effort is allowed, which is longer than it takes."""
+    """Plans at once, but keeps the plan back for the time its effort is allowed, more than it takes."""
 
     def __init__(self, workload: Workload) -> None:
         self._workload = workload

@@ -1,4 +1,4 @@
-"""What the base has seen of each source lately. It steers the plan and feeds the status page, and proves nothing."""
+"""What the base has seen of each source lately. It feeds the planner and the status, and proves nothing."""
 
 from typing import NamedTuple
 

@@ -1,12 +1,12 @@
-"""All the evidence in one place: the ledger and the rounds, what is not yet saved of them, and what follows for a block.
+"""All the evidence in one place: the ledger and the rounds, and what follows from them for a block.
 
-Evidence is saved in the transaction that publishes the reports that rest on it. What is not saved when the base
-stops is only asked for again.
+Evidence is saved in the transaction that publishes the reports that rest on it. What is not saved when the
+base stops is only asked for again.
 """
 
 import json
 import zlib
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -99,11 +99,10 @@ class Dossier:
         return self._views[start_ms, end_ms, kinds]
 
     def merged(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
-        """A mask of the sources whose readings the mesh has merged with others', so that they cannot be left out again."""
+        """A mask of the sources that cannot be left out, as the mesh merged their readings with others'."""
         panes = self._panes(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms)
-        whole = (
-            pane for pane in panes if pane[:2] == (start_ms, end_ms)
-        )  # shorter ones keep each source apart
+        # Shorter panes keep each source apart.
+        whole = (pane for pane in panes if pane[:2] == (start_ms, end_ms))
         return self._mask(station for pane in whole for batch in pane.batches for station in batch.covered)
 
     def partials(
@@ -112,7 +111,8 @@ class Dossier:
         """What the mesh has worked out, and from the readings, the pairs that no batch has joined."""
         result, readings = join.block.result, self.view(key, start_ms, end_ms).readings
         folds = [term.fold for term in result.terms] if isinstance(result, Totals) else []
-        parts, is_left_over = [], ~np.isin(readings.station, list(excluded))
+        parts: list[Mapping[int, tuple[int, ...]]] = []
+        is_left_over = ~np.isin(readings.station, list(excluded))
         for pane in self._panes(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms):
             batch_of = np.full(self._size, -1)
             for number, batch in reversed(list(enumerate(pane.batches))):

@@ -1,4 +1,4 @@
-"""Takes the sources' facts and batches into the dossier: decodes them, and translates a plan's numbers to stations."""
+"""Takes facts and batches into the dossier: decodes them, and translates a plan's numbers to stations."""
 
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
@@ -21,7 +21,7 @@ from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
 STALE_FLASH_MS = 600_000
-"""A flash that has been put back is taken to be at least this old, so a shorter hole is only time spent down."""
+"""A flash that has been put back is taken to be at least this old, so a shorter hole is time spent down."""
 
 
 class Edition(NamedTuple):
@@ -48,7 +48,7 @@ class Intake:
         subscriptions: Subscriptions,
         was_away: Callable[[int, int, int], bool],
     ) -> None:
-        """`was_away` says whether a station was seen to fall silent at the start of a span, and stay so until its end."""
+        """`was_away` says whether a station was seen to be silent from the start of a span to its end."""
         self._deployment, self._dossier, self._subscriptions, self._was_away = (
             deployment,
             dossier,
@@ -56,13 +56,13 @@ class Intake:
             was_away,
         )
         self._shape = usual_shape(deployment.settings)
-        self._peaks: dict[
-            int, tuple[int, Readings]
-        ] = {}  # by station: its latest, and the end of their round
+        # By station: its latest, and the end of their round.
+        self._peaks: dict[int, tuple[int, Readings]] = {}
 
     def take_fact(self, station: int, fact: Logged | Bounded | Hole) -> Readings:
         """Returns the readings that it holds. Raises Malformed."""
-        start_ms, end_ms, dossier, readings = fact.start_ms, fact.end_ms, self._dossier, ()
+        start_ms, end_ms, dossier = fact.start_ms, fact.end_ms, self._dossier
+        readings: Readings = ()
         if isinstance(fact, Logged):
             readings = self._checked(
                 station, series.decode(fact.series, start_ms, end_ms, self._shape), start_ms, end_ms

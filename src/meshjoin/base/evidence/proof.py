@@ -1,8 +1,8 @@
 """Whether a block of a window is complete, and if not, whose readings it lacks.
 
-A pair of sources is *settled* if nothing that either may still be holding back could match anything that the other
-has, seen or unseen. A block is complete when all its pairs are. This rests on what has arrived, never on what was
-planned, so a plan cannot change an answer.
+A pair of sources is *settled* if nothing that either may still be holding back could match anything that the
+other has, seen or unseen. A block is complete when all its pairs are. This rests on what has arrived, never
+on what was planned, so a plan cannot change an answer.
 """
 
 from collections.abc import Iterable
@@ -43,8 +43,9 @@ class Gaps(NamedTuple):
 
 
 def find_gaps(join: Join, view: View, reluctance: np.ndarray) -> Gaps | None:
-    """When both of a pair hold readings back, word from one may settle it, and the pair waits on the one that has said
-    least or will have to be named anyway: there is no use in waking its partners. `reluctance` ranks them, by station."""
+    """When both of a pair hold readings back, word from one may settle it, and the pair waits on the one that
+    has said least or will have to be named anyway: there is no use in waking its partners. `reluctance` ranks
+    them, by station."""
     span, unseen, seen = view.span, view.unseen, view.seen
     if len(join.block.tables) == 1:
         stations = join.left[join.may_match(unseen, unseen, None, span)]

@@ -1,8 +1,8 @@
 """What the batches of each round vouch for.
 
 A batch speaks only for the blocks that its plan ran. For those, a covered source has nothing left to say: it
-failed its own predicate, or it met all its partners on the way, or its readings came with the batch. Batches are
-translated from their plan's numbers as they arrive, so nothing here depends on a plan.
+failed its own predicate, or it met all its partners on the way, or its readings came with the batch. Batches
+are translated from their plan's numbers as they arrive, so nothing here depends on a plan.
 """
 
 from bisect import bisect_right, insort
@@ -104,8 +104,8 @@ class Rounds:
 
 
 def counted(rounds: list[Round], key: BlockKey) -> list[Coverage]:
-    """Of the batches for one pane, those whose results count. Flags may be repeated freely. Of partial sums that
-    share a source, only the larger counts: one is nearly always a copy of part of the other."""
+    """Of the batches for one pane, those whose results count. Flags may be repeated freely. Of partial sums
+    that share a source, only the larger counts: one is nearly always a copy of part of the other."""
     chosen, taken = [], set()  # type: ignore[var-annotated]
     for batch in sorted(
         (b for round_ in rounds for b in round_.batches), key=lambda batch: -len(batch.covered)

@@ -1,9 +1,10 @@
 """Which band a source means when it keeps its readings to itself.
 
-Orders get lost and overtaken, so the base cannot be sure which of its bands a source holds. It keeps every one that
-the source might hold, and takes the source's silence for no more than their hull. A band is crossed off only after
-the source has confirmed a later one, as a node never goes back to an older order. A base that has restarted knows
-nothing of the bands of its earlier lives, and so begins with the band that holds everything.
+Orders get lost and overtaken, so the base cannot be sure which of its bands a source holds. It keeps every
+one that the source might hold, and takes the source's silence for no more than their hull. A band is crossed
+off only after the source has confirmed a later one, as a node never goes back to an older order. A base that
+has restarted knows nothing of the bands of its earlier lives, and so begins with the band that holds
+everything.
 """
 
 from dataclasses import dataclass

@@ -68,7 +68,7 @@ class View:
         vouched = np.array(
             [np.logical_or.reduce([nobody, *(v.sources for v in each)]) for *_, each in self._slices]
         )
-        throughout, in_part = vouched.all(axis=0), vouched.any(axis=0)
+        throughout, in_part = np.asarray(vouched.all(axis=0)), vouched.any(axis=0)
         throughout[[station for voucher in vouchers for station in voucher.bands]] = False
         self.unseen.lo[throughout], self.unseen.hi[throughout] = box.empty((1, 1))
         self.askable[throughout] = self.unheard[throughout] = False
@@ -107,7 +107,7 @@ def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Sp
 def _with_peaks(
     readings: Readings, peaks: Mapping[int, SourceReadings], start_ms: int, end_ms: int
 ) -> Readings:
-    """A peak is a real value at a made-up time, and only blocks that look at neither times nor counts are sent any."""
+    """A peak is a real value at a made-up time, sent only to blocks that look at neither times nor counts."""
     rows = [
         (station, ts, values[0])
         for station, kept in peaks.items()

@@ -1,8 +1,8 @@
 """How harsh the air is: how long a working link may stay silent, as measured.
 
-In calm air a neighbour is given up in little more than a second. If neighbours that were given up are heard again at
-once, links are failing in spells, and every node is told to be more patient. Nodes then report the spells that they
-sit out, and the word is withdrawn when those cease.
+In calm air a neighbour is given up in little more than a second. If neighbours that were given up are heard
+again at once, links are failing in spells, and every node is told to be more patient. Nodes then report the
+spells that they sit out, and the word is withdrawn when those cease.
 """
 
 from bisect import bisect_left
@@ -25,7 +25,7 @@ class Air:
         self._spells[station, min(bisect_left(SPELLS_MS, length_ms), len(SPELLS_MS) - 1)] = now_ms
 
     def is_news(self, now_ms: int) -> bool:
-        """Whether the mesh must be told: the air has worsened or calmed, or the last word is about to lapse."""
+        """Whether the mesh must be told: the air has worsened or calmed, or the last word will soon lapse."""
         if now_ms - self._told_ms >= HARSH_MS:
             self.harshness = 0
         measured = self._measured(now_ms)

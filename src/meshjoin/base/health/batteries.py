@@ -1,7 +1,7 @@
 """How much each node's radio has used, as far as the base can tell.
 
-The base keeps the accounts with the planner's cost model. Busy nodes report their fuel gauge now and then, which
-corrects the model where it matters. Start-up is left out of the rate, as it is spent only once.
+The base keeps the accounts with the planner's cost model. Busy nodes report their fuel gauge now and then,
+which corrects the model where it matters. Start-up is left out of the rate, as it is spent only once.
 """
 
 from typing import Any, NamedTuple

@@ -1,9 +1,10 @@
 """The failure detector: one state for each node, and one table that changes it.
 
-A neighbour that gives a node up makes it SUSPECT, and the base then routes round it. It is DOWN only once a probe,
-from another neighbour if there is one, has failed as well. A verdict lasts for one round, because a report may
-name only a source that was cut off in its own time. A node that should speak by itself, and has been silent for so
-long that it must have noticed, is GONE: it will announce its own return, so nothing more is spent on it.
+A neighbour that gives a node up makes it SUSPECT, and the base then routes round it. It is DOWN only once a
+probe, from another neighbour if there is one, has failed as well. A verdict lasts for one round, because a
+report may name only a source that was cut off in its own time. A node that should speak by itself, and has
+been silent for so long that it must have noticed, is GONE: it will announce its own return, so nothing more
+is spent on it.
 """
 
 from enum import IntEnum
@@ -73,7 +74,7 @@ class Detector:
             self.heard_ms[stations] = now_ms
 
     def was_away(self, station: int, start_ms: int, end_ms: int) -> bool:
-        """Whether it was seen to fall silent about when the span began, and was not heard again before it ended.
+        """Whether it was seen to fall silent about when the span began, and was not heard before it ended.
 
         A node that had gone on running, and has since lost that part of its log, would have been heard."""
         return any(

@@ -1,4 +1,4 @@
-"""Turns what the mesh reports into the detector's events, and the detector's states into who can be reached."""
+"""Turns the mesh's reports into the detector's events, and the detector's states into who can be reached."""
 
 from collections.abc import Collection
 from typing import NamedTuple
@@ -33,7 +33,7 @@ class Reach(NamedTuple):
 
 
 class Presence(NamedTuple):
-    """By station, for the status page. A verdict lapses with each round, and this does not flicker with it."""
+    """By station, for the status page. A verdict lapses with each round, and this does not flicker."""
 
     heard_ms: np.ndarray
     is_unreachable: np.ndarray  # it, or the way to it, has failed a probe since it was last heard
@@ -45,9 +45,8 @@ class Monitor:
         self.topology, self.detector = topology, Detector(stations, now_ms)
         self.air = Air(stations)
         self._counted_from_ms = now_ms
-        self._failures: dict[
-            tuple[int, int], tuple[int, int]
-        ] = {}  # by link: how many, and when the last was
+        # By link: how many, and when the last was.
+        self._failures: dict[tuple[int, int], tuple[int, int]] = {}
         self._version = 0
         self._reach: tuple[tuple, Reach] | None = None
 
@@ -59,7 +58,7 @@ class Monitor:
 
     @property
     def new_failures(self) -> int:
-        """The nodes that have failed since the round began or the latest roll call ended, and are still silent."""
+        """The nodes that failed since the round began or the latest roll call ended, and are still silent."""
         return int(
             ((self.detector.state != ALIVE) & (self.detector.suspected_ms > self._counted_from_ms)).sum()
         )
@@ -73,9 +72,9 @@ class Monitor:
                 and self.detector.state[other] != ALIVE
                 and other in stations
                 and other not in rebooted
+                and not self.air.harshness
             ):
-                if not self.air.harshness:
-                    self.topology.note_false_alarm(now_ms, one, other)
+                self.topology.note_false_alarm(now_ms, one, other)
         self.detector.apply(now_ms, stations, Event.HEARD)
 
     def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:

@@ -1,7 +1,8 @@
 """When the base floods the mesh, and for how long it then listens.
 
-A flood renews every node's gradient, has each check its parent and send its round another way if need be, and shows
-who is alive. It costs every node about as much as two rounds, so it is kept for a start of the base and wide damage.
+A flood renews every node's gradient, has each check its parent and send its round another way if need be, and
+shows who is alive. It costs every node about as much as two rounds, so it is kept for a start of the base and
+wide damage.
 """
 
 from meshjoin.net.ports import NEVER

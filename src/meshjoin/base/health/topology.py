@@ -1,4 +1,4 @@
-"""The radio graph as the base knows it: what the nodes' hellos say, less what has since been seen to be poorer."""
+"""The radio graph as the base knows it: what the hellos say, less what has since proved to be poorer."""
 
 from typing import Any
 
@@ -18,9 +18,8 @@ class Topology:
             for station, (node, surveyed, heard) in state or ()
         }
         self.is_saved = True
-        self._poorer: dict[
-            tuple[int, int], tuple[float, int]
-        ] = {}  # by link: its quality at most, and until when
+        # By link: its quality at most, and until when.
+        self._poorer: dict[tuple[int, int], tuple[float, int]] = {}
         self._surveyed: Mesh | None = None
         self._mesh: Mesh | None = None
 

@@ -1,7 +1,8 @@
 """Opens each window when it ends, proves what it can, publishes in order, and revises later.
 
-A window is published as soon as it is complete, or as soon as everything that it lacks has been found to be out of
-reach, and in any case by its deadline. If it is incomplete it stays open, and is revised when its sources come back.
+A window is published as soon as it is complete, or as soon as everything that it lacks has been found to be
+out of reach, and in any case by its deadline. If it is incomplete it stays open, and is revised when its
+sources come back.
 """
 
 from collections.abc import Iterable
@@ -31,7 +32,7 @@ REVISED_AT_ONCE = 400  # windows
 
 
 class Standing(NamedTuple):
-    """How the sources stand now, by station. It decides who is waited for and who is named, never what is true."""
+    """How each station stands now. It decides who is waited for and who is named, never what is true."""
 
     reachable: np.ndarray
     cut_off: np.ndarray  # found so in this round
@@ -82,7 +83,7 @@ class Windows:
         )
 
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
-        """Opens those that ended by `end_ms`, and gives those that have passed the horizon their last word."""
+        """Opens those that ended by `end_ms`, and gives those past the horizon their last word."""
         self._catalog.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
         for entry, windows in self._live.items():
@@ -117,7 +118,7 @@ class Windows:
         return needs
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
-        """Revises the incomplete windows that have got all they can for now. Returns what all of them still lack."""
+        """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
         for station in np.flatnonzero(self.dossier.changed_at > self._seen_version).tolist():
             self._unrevised |= self._waiting_for.get(station, {})
         for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
@@ -240,8 +241,9 @@ class Windows:
     def _whom_to_name(
         self, window: Window, wanted: np.ndarray, standing: Standing, is_last_word: bool
     ) -> list[np.ndarray]:
-        """One source of each unsettled pair, from the first of these masks that has one. Where the deadline leaves a
-        choice, it is the source that was in trouble, not the partner that there was then no time to ask."""
+        """One source of each unsettled pair, from the first of these masks that has one. Where the deadline
+        leaves a choice, it is the source that was in trouble, not the partner that there was then no time to
+        ask."""
         if window.latest:  # a revision names nobody new without proof
             before = np.isin([station.node for station in self._deployment.stations], window.latest.missing)
             return [wanted & (before | standing.cut_off), before, wanted & is_last_word]
