@@ -60,6 +60,12 @@ def test_a_few_more_bytes_travel_in_the_advertisements():
     assert air.said(m.Chunk, since_ms=since_ms) == []
 
 
+def test_an_addition_that_takes_several_frames_spreads_even_if_one_of_those_is_always_lost():
+    air = holding(PLAN)
+    air.lose = lambda sent: sent.frame.src == 1 and bool(getattr(sent.message, "tail", b""))
+    assert held_by_all(air.publish(PLAN + MORE).run_for(60_000)) == PLAN + MORE
+
+
 @pytest.mark.parametrize("fork", [OTHER, OTHER[:700], PLAN[:700], OTHER[:1] + PLAN[1:] + MORE, b"x"], ids=len)
 def test_a_plan_that_does_not_continue_the_one_before_replaces_it(fork):
     assert held_by_all(holding(PLAN).publish(fork).run_for(90_000)) == fork

@@ -14,6 +14,7 @@ from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import HARSH_MS, SPELLS_MS
 from meshjoin.net.transport import Transport
+from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Flood, Hello, Solicit, Survey, Version
 
 COUNT_LISTS = 4  # times that a node broadcasts its counts
@@ -105,7 +106,9 @@ class Discovery:
                 transport.broadcast(now_ms, Solicit())
         if self._tail_at_ms <= now_ms:
             if self._tail_copies < ENOUGH_COPIES:
-                transport.broadcast(now_ms, self.beacon(now_ms)._replace(tail=self._tail))
+                frames = transport.mention(now_ms, BROADCAST, self.beacon(now_ms)._replace(tail=self._tail))
+                if len(frames) > 1 and transport.node != BASE:  # whoever loses one must learn to fetch
+                    self.advertise(now_ms, 3 * TAIL_WAIT_TRIES)
             self._tail_copies += 2  # so that a node with few neighbours sends it twice
             is_done = self._tail_copies >= ENOUGH_COPIES
             self._tail_at_ms = NEVER if is_done else now_ms + 2 * TAIL_WAIT_TRIES * try_ms
