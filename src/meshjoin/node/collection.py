@@ -241,6 +241,8 @@ class Collection:
                 # The join's results have outgrown the pool, so the whole batch goes on.
                 self._batch, self._batch_bytes, other = Batch(batch.end_ms), 0, batch
         if other.covered:
+            # An acknowledged wave queues behind this, so the parent is still gathering when it comes.
+            self._is_in_doubt |= bool(batch and batch.end_ms == other.end_ms)
             self._send_up(now_ms, [self._pack(other, plan, None)], hops)
 
     def _close(self, now_ms: int) -> None:
