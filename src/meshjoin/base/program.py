@@ -56,6 +56,8 @@ WAVE_WAIT_SHARE = 0.6  # the same, while a child has yet to deliver its wave
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 LATE_SOURCES = 0.03  # of the mesh, that must still be lacking then
+LAST_CHANCE_MS, HEDGE_MS, MOST_HEDGED = 12_000, 2_400, 12
+"""So near a deadline, and with so few sources lacking, a request is repeated by another route unprompted."""
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
@@ -390,8 +392,10 @@ class Base:
 
     def _fetch(self, now_ms: int, needs: Needs) -> bool:
         """Returns whether anything is awaited from a node that can be reached."""
-        reach = self.monitor.reach
-        self._send(now_ms, orders_for(needs, reach, self.workload))
+        reach, deadline_ms = self.monitor.reach, self.windows.next_deadline_ms
+        is_last_chance = deadline_ms is not None and deadline_ms - now_ms < LAST_CHANCE_MS
+        is_hedged = is_last_chance and len(needs) <= MOST_HEDGED
+        self._send(now_ms, orders_for(needs, reach, self.workload), now_ms - HEDGE_MS if is_hedged else 0)
         return bool(reach.reachable[list(needs)].any())
 
     def _use_spare_time(self, now_ms: int) -> None:
@@ -466,8 +470,8 @@ class Base:
             for station, order in self.controller.reconciler.owed.items()
         )
 
-    def _send(self, now_ms: int, orders: dict[int, m.Order]) -> None:
-        controller, awaited = self.controller, self._downlink.awaited
+    def _send(self, now_ms: int, orders: dict[int, m.Order], unless_asked_ms: int = 0) -> None:
+        controller, awaited = self.controller, self._downlink.asked_since(unless_asked_ms)
         orders = controller.reconciler.added_to({s: order for s, order in orders.items() if s not in awaited})
         price = controller.plan.price if controller.plan else np.ones(len(self._due))
         plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0

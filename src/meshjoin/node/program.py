@@ -31,6 +31,7 @@ HEALTH_MS_PER_COST, HEALTH_AHEAD_MS = 200, 40_000
 BATTERY_NEWS_MJ = 0.8
 """A node reports its battery when its radio has used this much times the square of its cost. So the news is
 freshest near the base, where it is cheap, and where the first battery dies."""
+SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
 COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
 ANSWER_TRIES = 8  # before a roll call is answered: the first neighbour to pass it on is seldom the best
@@ -69,7 +70,7 @@ class Node:
         self._owes_hello = False
         self._alert, self._alert_ms, self._alert_copies = m.Alert(0), -PACKET_LIFE_MS, 0
         self._reserve_told_mj: float | None = None
-        self._etx_told = POOR_ETX
+        self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
         self._follow_plan(now_ms)
         self.wake_at_ms = now_ms
 
@@ -307,6 +308,9 @@ class Node:
 
     def _tell_of_spell(self, now_ms: int) -> None:
         spell, self._transport.longest_spell_ms = m.Spell(self._node, self._transport.longest_spell_ms), 0
+        if now_ms < self._spell_news_ms:
+            return
+        self._spell_news_ms = now_ms + SPELL_NEWS_MS
         if self._transport.harshness:
             self.collection.note(now_ms, [spell])
         else:  # the base may not know

@@ -67,6 +67,10 @@ class Downlink:
     def awaited(self) -> set[int]:
         return {station for flight in self._flights.values() for station in flight.routes}
 
+    def asked_since(self, since_ms: int) -> set[int]:
+        """Those of the awaited whose latest dispatch is no older than that."""
+        return {s for flight in self._flights.values() if flight.sent_ms >= since_ms for s in flight.routes}
+
     @property
     def _awaited_bytes(self) -> int:
         return sum(
@@ -76,7 +80,9 @@ class Downlink:
     def send(
         self, now_ms: int, orders: Mapping[int, Order], reach: Reach, price: np.ndarray, plan_check: int
     ) -> list[Outgoing]:
-        """As many of them as the window allows, in the order of a walk round the mesh. One for a node on the border is a probe."""
+        """As many of them as the window allows, in the order of a walk round the mesh.
+
+        One for a node that is not known to be reachable is a probe."""
         room_bytes = self._window_bytes - self._awaited_bytes
         if not orders or room_bytes < min(self._dispatch_bytes, self._window_bytes) / 2:
             return []
@@ -86,12 +92,12 @@ class Downlink:
         )
         for flight in self._flights.values():
             price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
-        shortest = reach.mesh.shortest
-        stations = sorted(orders, key=lambda station: (reach.border[station], route(shortest, station)[::-1]))
+        shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
+        stations = sorted(orders, key=lambda station: (in_doubt[station], route(shortest, station)[::-1]))
         size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
         while stations and room_bytes > 0:
-            group, group_bytes, is_probe = [], 0, bool(reach.border[stations[0]])
-            while stations and group_bytes < self._dispatch_bytes and reach.border[stations[0]] == is_probe:
+            group, group_bytes, is_probe = [], 0, bool(in_doubt[stations[0]])
+            while stations and group_bytes < self._dispatch_bytes and in_doubt[stations[0]] == is_probe:
                 group.append(stations.pop(0))
                 group_bytes += size_bytes[group[-1]]
             room_bytes -= group_bytes

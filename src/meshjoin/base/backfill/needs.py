@@ -8,6 +8,7 @@ import numpy as np
 from meshjoin.base.health.detector import ALIVE, Detector
 from meshjoin.base.health.monitor import Reach
 from meshjoin.node.program import HEALTH_MS
+from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
@@ -36,7 +37,7 @@ Needs = dict[int, Need]
 
 
 def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:
-    """A request for each source that can be reached or probed, and a probe for each node that stands in the way of another.
+    """A request for each source that can be reached or probed, and probes that open the way to the others.
 
     A source may answer "nothing that passes my own predicate" in place of its readings."""
     orders, hidden = {}, []
@@ -46,8 +47,15 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
             orders[station] = Order(request=Request(start_ms, end_ms, band))
         elif not reach.cut_off[station]:
             hidden.append(station)
-    in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
-    return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
+    return dict.fromkeys(_in_the_way(hidden, reach), Order(ping=True)) | orders
+
+
+def _in_the_way(hidden: list[int], reach: Reach) -> list[int]:
+    """The suspects on the border of their areas, and the farthest source of each area. If that one answers,
+    every suspect on its route is cleared in one round trip, where the border would advance by one hop."""
+    by_distance = sorted(hidden, key=lambda station: len(route(reach.mesh.shortest, station)))
+    farthest = {int(reach.area[station]): station for station in by_distance}
+    return [*np.flatnonzero(reach.border & np.isin(reach.area, list(farthest))).tolist(), *farthest.values()]
 
 
 class Rechecks:
