@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.needs import Need, Needs, Rechecks, orders_for
+from meshjoin.base.backfill.needs import Need, Needs, Rechecks, deep_probes, orders_for
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
@@ -395,7 +395,8 @@ class Base:
         reach, deadline_ms = self.monitor.reach, self.windows.next_deadline_ms
         is_last_chance = deadline_ms is not None and deadline_ms - now_ms < LAST_CHANCE_MS
         is_hedged = is_last_chance and len(needs) <= MOST_HEDGED
-        self._send(now_ms, orders_for(needs, reach, self.workload), now_ms - HEDGE_MS if is_hedged else 0)
+        orders = deep_probes(needs, reach) | orders_for(needs, reach, self.workload)
+        self._send(now_ms, orders, now_ms - HEDGE_MS if is_hedged else 0)
         return bool(reach.reachable[list(needs)].any())
 
     def _use_spare_time(self, now_ms: int) -> None:

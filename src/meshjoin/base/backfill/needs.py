@@ -47,15 +47,18 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
             orders[station] = Order(request=Request(start_ms, end_ms, band))
         elif not reach.cut_off[station]:
             hidden.append(station)
-    return dict.fromkeys(_in_the_way(hidden, reach), Order(ping=True)) | orders
+    in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
+    return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 
 
-def _in_the_way(hidden: list[int], reach: Reach) -> list[int]:
-    """The suspects on the border of their areas, and the farthest source of each area. If that one answers,
-    every suspect on its route is cleared in one round trip, where the border would advance by one hop."""
-    by_distance = sorted(hidden, key=lambda station: len(route(reach.mesh.shortest, station)))
-    farthest = {int(reach.area[station]): station for station in by_distance}
-    return [*np.flatnonzero(reach.border & np.isin(reach.area, list(farthest))).tolist(), *farthest.values()]
+def deep_probes(needs: Mapping[int, Need], reach: Reach) -> dict[int, Order]:
+    """For the farthest source of each area that lies behind suspects.
+
+    If it answers, every suspect on its route is cleared in one round trip, where probes of the border would
+    advance by one hop."""
+    hidden = [s for s in needs if not (reach.reachable[s] or reach.border[s] or reach.cut_off[s])]
+    hidden.sort(key=lambda station: (len(route(reach.mesh.shortest, station)), station))
+    return dict.fromkeys({reach.area[station]: station for station in hidden}.values(), Order(ping=True))
 
 
 class Rechecks:
