@@ -33,6 +33,7 @@ class Batteries:
         self._model_mj = np.array(saved[0])  # since the first plan
         self._warmup_mj = np.array(saved[1])  # the part of that which went on start-up
         self._unmodelled_mj = np.array(saved[2], float)  # what its gauge showed had gone besides, at start-up
+        self._gauged_mj = np.zeros(size)  # the part of `spent_mj` that its gauge has borne out in this life
 
     @property
     def state(self) -> list[list]:
@@ -52,9 +53,10 @@ class Batteries:
     def read_gauge(self, now_ms: int, station: int, level_mj: int) -> None:
         capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[station])
         radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)
-        if now_ms < self._since_ms or np.isnan(self._unmodelled_mj[station]):
+        if is_first := now_ms < self._since_ms or np.isnan(self._unmodelled_mj[station]):
             self._unmodelled_mj[station] = radio_mj - self._model_mj[station]
         self._model_mj[station] = radio_mj - self._unmodelled_mj[station]
+        self._gauged_mj[station] = 0 if is_first else self.spent_mj[station]
 
     def used_j(self, now_ms: int) -> np.ndarray:
         return (self._model_mj + np.nan_to_num(self._unmodelled_mj) + self._idle_mj(now_ms)) / 1000
@@ -63,8 +65,10 @@ class Batteries:
         return self.spent_mj / max(now_ms - self._since_ms, SHORTEST_SAMPLE_MS) * 1000
 
     def days_left(self, now_ms: int) -> np.ndarray:
-        """If the weather since start-up went on."""
-        return days_left(self._deployment, FORECAST_MARGIN * self.radio_mw(now_ms), self.used_j(now_ms))
+        """If the weather since start-up went on. What no gauge has borne out is counted with a margin."""
+        doubted = 1 - np.minimum(self._gauged_mj / np.maximum(self.spent_mj, 1e-9), 1)
+        radio_mw = self.radio_mw(now_ms) * (1 + (FORECAST_MARGIN - 1) * doubted)
+        return days_left(self._deployment, radio_mw, self.used_j(now_ms))
 
     def gauges(self, now_ms: int) -> Gauges:
         return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
