@@ -121,6 +121,8 @@ def watch(simulation: Simulation, settings: Settings) -> dict[Target, list[Momen
                     seen[Target.NEW_ORDER] += [Moment(at_ms, frame.dst), Moment(at_ms, frame.src)]
             case m.Chunk() if frame.src in fetchers:
                 seen[Target.DOWNLOAD] += [Moment(at_ms, frame.src), Moment(at_ms, fetchers[frame.src])]
+            case m.Beacon() if message.tail:  # a small change, which travels in the advertisement
+                seen[Target.DOWNLOAD].append(Moment(at_ms, frame.src))
             case m.Fetch():
                 fetchers[frame.dst] = frame.src
 
