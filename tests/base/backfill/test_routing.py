@@ -21,9 +21,16 @@ def test_they_spare_the_nodes_whose_energy_is_dear():
         assert routes_to(monitor().reach, [GAUGE], EVEN + 5 * np.isin(range(SIZE), dear))[GAUGE][:2] == cheap
 
 
-def test_a_suspect_may_end_a_route_but_relays_nothing():
-    routes = routes_to(monitor(suspect=[3, 4]).reach, [3, GAUGE], EVEN)
-    assert routes == {3: [2, 3]}, "it is probed from a neighbour other than the one that gave it up"
+def test_a_suspect_is_probed_from_a_neighbour_other_than_the_one_that_gave_it_up():
+    assert routes_to(monitor(suspect=[3]).reach, [3], EVEN) == {3: [2, 3]}
+
+
+def test_a_suspect_relays_only_where_there_is_no_other_way_and_a_node_that_is_down_never():
+    def through(**trouble):
+        dear = EVEN + 100 * (np.arange(SIZE) == 4)
+        return [hops[1] for hops in routes_to(monitor(**trouble).reach, [GAUGE], dear).values()]
+
+    assert through(suspect=[3]) == through(down=[3], suspect=[4]) == [4] and through(down=[3, 4]) == []
 
 
 def test_a_tree_names_nodes_by_id_and_gives_orders_only_to_targets():

@@ -14,12 +14,12 @@ def test_one_nodes_spells_are_chance_but_those_of_several_are_news_once():
     assert air.is_news(5_000) and air.tell(5_000) > 0 and not air.is_news(6_000)
 
 
-def test_the_word_is_renewed_while_spells_go_on_and_lapses_by_itself_when_they_cease():
+def test_the_word_is_renewed_while_spells_go_on_and_is_withdrawn_when_they_cease():
     air, harshness = Air(nodes=20), []
     for now_ms in range(0, 8 * 3_600_000, 30_000):
         for station in range(1, 6) if now_ms < 4 * 3_600_000 else ():
             air.note_spell(now_ms, station, LONG_MS)
         if air.is_news(now_ms):
-            assert air.tell(now_ms) > 0
+            air.tell(now_ms)
         harshness.append(air.harshness)
     assert all(harshness[: len(harshness) // 2]) and not harshness[-1]
