@@ -16,6 +16,7 @@ from meshjoin.query.logical import Block
 from meshjoin.wire.band import Band
 
 REMEMBERED_BLOCKS = 512
+REMEMBERED_SETS = 1_024  # of joins. After wide damage, nearly every source is lacking in a set of its own
 CURVE_BITS = 12
 
 
@@ -26,7 +27,7 @@ class Workload:
         self.join = lru_cache(REMEMBERED_BLOCKS)(self._join)
         self.profile = lru_cache(REMEMBERED_BLOCKS)(self._profile)
         self.pair_lengths_m = lru_cache(REMEMBERED_BLOCKS)(self._pair_lengths_m)
-        self.failing_bands = lru_cache(64)(self._failing_bands)
+        self.failing_bands = lru_cache(REMEMBERED_SETS)(self._failing_bands)
         self.bounds = lru_cache(2)(self._bounds)
 
     @cached_property
