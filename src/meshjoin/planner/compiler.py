@@ -34,12 +34,24 @@ def compile_plan(
     previous: bytes,
 ) -> Compiled:
     """If the log would outgrow the flash it is written afresh, and if need be with every reading sent."""
+    return _compile(workload, tuple(placed.items()), round_ms, peaks, previous)
+
+
+@lru_cache(maxsize=2)
+def _compile(
+    workload: Workload,
+    placed: tuple[tuple[BlockKey, Placement], ...],
+    round_ms: int,
+    peaks: tuple[Peak, ...],
+    previous: bytes,
+) -> Compiled:
+    """Remembered, because after most rounds nothing has changed."""
     room_bytes = plan_room_bytes(workload.deployment.settings.hardware.flash_bytes)
     for log, is_minimal in ((previous, False), (b"", False), (b"", True)):
         writer = _Writer(workload, log)
         serves = {
             key: writer.ship_tables(each.block) if is_minimal else (writer.fragment(each),)
-            for key, each in placed.items()
+            for key, each in placed
         }
         running = tuple(sorted({number for numbers in serves.values() for number in numbers}))
         writer.select(Selection(round_ms, running, () if is_minimal else peaks))

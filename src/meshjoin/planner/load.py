@@ -115,10 +115,7 @@ def _partners(
 ) -> tuple[list[int], np.ndarray]:
     size, now = len(is_active), Boxes(observed.values, observed.values)
     blocks = [each.block for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
-    activity = [
-        min(passes.mean() / max(side.mean(), 1e-9) for passes, side in zip(p.passes, p.members, strict=True))
-        for p in map(workload.profile, blocks)
-    ]
+    activity = [workload.profile(block).activity for block in blocks]
     paired, holding = np.zeros((size, size), bool), np.zeros(size, bool)
     for block, share in zip(blocks, activity, strict=True):
         join = workload.join(block)

@@ -11,6 +11,7 @@ be held nearly all the way to the base.
 
 import math
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -47,9 +48,15 @@ def pane_ms(query: Query) -> int:
 def place(
     workload: Workload, queries: Mapping[int, Query], strategy: Strategy, round_ms: int
 ) -> dict[BlockKey, Placement]:
-    blocks = {
-        (id_, at): (query, block) for id_, query in queries.items() for at, block in enumerate(query.blocks)
-    }
+    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms))
+
+
+@lru_cache(maxsize=2)
+def _place_all(
+    workload: Workload, queries: tuple[tuple[int, Query], ...], strategy: Strategy, round_ms: int
+) -> dict[BlockKey, Placement]:
+    """Remembered, because the planner runs after every round and the queries seldom change."""
+    blocks = {(id_, at): (query, block) for id_, query in queries for at, block in enumerate(query.blocks)}
     if strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY):
         is_unfiltered = strategy == Strategy.SHIP_ALL
         return {

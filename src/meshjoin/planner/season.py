@@ -6,6 +6,7 @@ the season described by the TYPICAL_ constants, and learns the truth within a fe
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -33,10 +34,16 @@ class Profile:
     sends: np.ndarray  # comes near enough to matching that no band can keep it quiet
     woken: tuple[np.ndarray, np.ndarray]  # on the left or the right, has a partner that is not calm
 
-    @property
+    @cached_property
     def members(self) -> tuple[np.ndarray, np.ndarray]:
         size = len(self.join.sources)
         return _mask(self.join.left, size), _mask(self.join.right, size)
+
+    @cached_property
+    def activity(self) -> float:
+        """The share of the time for which a source passes, on the side where that is rarer."""
+        sides = zip(self.passes, self.members, strict=True)
+        return min(passes.mean() / max(members.mean(), 1e-9) for passes, members in sides)
 
 
 class Season:
