@@ -74,8 +74,12 @@ class Mesh:
     def usable(self, most_etx: float) -> list[list[int]]:
         """By station: its neighbours over links that are no worse than this."""
         if most_etx not in self._usable:
-            spans = pairwise(self._row_starts.tolist())
-            self._usable[most_etx] = [self.dst[a:b][self.tries[a:b] <= most_etx].tolist() for a, b in spans]
+            kept = self.tries <= most_etx
+            starts, others = (
+                np.searchsorted(self.src[kept], np.arange(self.size + 1)),
+                self.dst[kept].tolist(),
+            )
+            self._usable[most_etx] = [others[first:last] for first, last in pairwise(starts.tolist())]
         return self._usable[most_etx]
 
     def link_index(self, src: int, dst: int) -> int | None:
@@ -117,8 +121,8 @@ def positions(deployment: Deployment) -> np.ndarray:
 def route(parent: np.ndarray | list[int], station: int) -> list[int]:
     """From `station` to the root of a tree, both included."""
     hops = [station]
-    while parent[hops[-1]] != NO_PARENT:
-        hops.append(int(parent[hops[-1]]))
+    while (station := int(parent[station])) != NO_PARENT:
+        hops.append(station)
     return hops
 
 

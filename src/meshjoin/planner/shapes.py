@@ -71,7 +71,7 @@ def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: 
             is_sound[hop] = True
         return is_sound[node]
 
-    for node in sorted(range(1, mesh.size), key=lambda node: len(route(best, node))):
+    for node in sorted(range(1, mesh.size), key=depths(np.array(best)).tolist().__getitem__):
         if best[node] == NO_PARENT or (node in shunned and parent[node] != NO_PARENT) or has_link(node):
             continue
         hops = route(best, node)
@@ -91,6 +91,8 @@ def shortened(
     parent = list(parent)
     for _ in range(MOST_SHORT_CUTS):
         depth = depths(np.array(parent))
+        if depth.max() <= deepest:
+            break
         is_served = (
             sums_to_root(np.array(parent), np.isin(np.arange(mesh.size), list(shunned)).astype(int)) == 0
         )

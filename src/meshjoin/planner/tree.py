@@ -191,6 +191,7 @@ class Tree:
         # Taking the subtree away changes its old route, up to wherever the new one joins that.
         removals: list[_Change] = []
         rises, heard_less = [0.0, 0.0], [0.0, self._hear[node]]
+        additions: dict[int, _Change] = {}  # the new routes run together, and so share most of their changes
         moves = []
         for other in others or self._mesh.usable(USABLE_ETX)[node]:
             if other == parent[node] or (other in self._shunned and not is_forced) or moved >> other & 1:
@@ -216,17 +217,17 @@ class Tree:
             changes = [self._priced(node, other, moved, self._held[node], moved_bits)]
             rise, heard_more = self._rise(node, changes[0][4] - self._send[node]), changes[0][5]
             for at in branch:
-                subtree, still_held = self._subtree[at] | moved, self._held[at] | self._held[node]
-                if awaiting & subtree:
-                    outside = ~subtree
-                    for source in (*held, *members(self._held[at] & awaiting)):
-                        if not partners[source] & outside:
-                            still_held ^= 1 << source
-                changes.append(
-                    change := self._priced(
+                if at not in additions:
+                    subtree, still_held = self._subtree[at] | moved, self._held[at] | self._held[node]
+                    if awaiting & subtree:
+                        outside = ~subtree
+                        for source in (*held, *members(self._held[at] & awaiting)):
+                            if not partners[source] & outside:
+                                still_held ^= 1 << source
+                    additions[at] = self._priced(
                         at, parent[at], subtree, still_held, self._base_bits[at] + moved_bits
                     )
-                )
+                changes.append(change := additions[at])
                 rise += self._rise(at, change[4] - self._send[at] + heard_more)
                 heard_more = change[5] - self._hear[at]
             rise += rises[level[meeting]] + self._rise(meeting, heard_more - heard_less[level[meeting]])
@@ -247,8 +248,12 @@ class Tree:
         self._children[new_parent].append(node)
         for change in changes:
             self._apply(change, self.parent[change[0]])
-        for above in (*route(self.parent, old_parent), *route(self.parent, new_parent)):
-            self._height[above] = max((self._height[child] + 1 for child in self._children[above]), default=0)
+        for above in (old_parent, new_parent):
+            while above != NO_PARENT:
+                height = max([self._height[child] + 1 for child in self._children[above]], default=0)
+                if height == self._height[above]:
+                    break
+                self._height[above], above = height, self.parent[above]
 
     def _apply(self, change: _Change, above: int) -> None:
         (
@@ -325,12 +330,13 @@ class Tree:
             np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj
         )
 
-    def _cost(self, node: int, energy_mj: float) -> float:
-        """Past the hottest node, the soft maximum grows in a straight line."""
-        if node == BASE:
-            return 0.0
-        heat = self._offset[node] + self._slope[node] * energy_mj
-        return energy_mj + self._worth_mj * (math.exp(heat) if heat < 0 else 1 + heat)
-
     def _rise(self, node: int, more_mj: float) -> float:
-        return self._cost(node, self.energy[node] + more_mj) - self._cost(node, self.energy[node])
+        """Past the hottest node, the soft maximum grows in a straight line."""
+        if node == BASE or not more_mj:
+            return 0.0
+        offset, slope, before_mj = self._offset[node], self._slope[node], self.energy[node]
+        after_mj = before_mj + more_mj
+        before, after = offset + slope * before_mj, offset + slope * after_mj
+        return (after_mj + self._worth_mj * (math.exp(after) if after < 0 else 1 + after)) - (
+            before_mj + self._worth_mj * (math.exp(before) if before < 0 else 1 + before)
+        )
