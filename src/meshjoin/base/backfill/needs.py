@@ -1,6 +1,7 @@
 """From what the windows lack to the orders that will fetch it, or show that it cannot be had."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +35,21 @@ class Need(NamedTuple):
 
 
 Needs = dict[int, Need]
+
+
+def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
+    """For each station, one need that covers all of its own."""
+    by_station: defaultdict[int, list[Need]] = defaultdict(list)
+    for station, need in each:
+        by_station[station].append(need)
+    needs = {}
+    for station, own in by_station.items():
+        if len(own) == 1:
+            needs[station] = own[0]
+        else:
+            starts_ms, ends_ms, joins = zip(*own, strict=True)
+            needs[station] = Need(min(starts_ms), max(ends_ms), frozenset().union(*set(joins)))
+    return needs
 
 
 def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:

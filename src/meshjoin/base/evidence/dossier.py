@@ -52,6 +52,7 @@ class Dossier:
         self._new_batches: list[Coverage] = []
         self.version = 0
         self.changed_at = np.zeros(self._size, int)  # by station: the version that last said anything of it
+        self._spans: dict[tuple[int, int], SpanView] = {}
         self._restore(floor_ms)
 
     def narrow(self, station: int, span: Span) -> None:
@@ -147,7 +148,7 @@ class Dossier:
             self._restore(floor_ms)
         self.ledger.forget_before(floor_ms)
         self._rounds.forget_before(floor_ms)
-        self._spans.clear()
+        self._spans = {span: view for span, view in self._spans.items() if span[0] >= floor_ms}
         self._views.clear()
 
     def _panes(self, key: BlockKey, rounds: list[Round], start_ms: int, end_ms: int) -> list[_Pane]:
@@ -180,7 +181,7 @@ class Dossier:
 
     def _restore(self, floor_ms: int) -> None:
         self.ledger, self._rounds = Ledger(self._deployment, floor_ms), Rounds(self._size)
-        self._spans: dict[tuple[int, int], SpanView] = {}
+        self._spans = {}
         self._views: dict[tuple, View] = {}
         chunks = [chunk.tolist() for chunk in self._store.readings_since(floor_ms, self._deployment.width)]
         for station, ts, *values in (row for chunk in (*chunks, self._new_readings) for row in chunk):

@@ -18,6 +18,8 @@ from meshjoin.query.boxes import Readings
 from meshjoin.wire.band import Band, everything, meet
 from meshjoin.wire.series import Reading
 
+REMEMBERED_CHANGES = 20_000
+
 
 class Span(NamedTuple):
     start_ms: int
@@ -34,7 +36,8 @@ class Ledger:
         self.anything = [everything(columns) for columns in self.columns]
         self.floor_ms = floor_ms
         self.version = 0
-        self.changed_at = np.zeros(len(self.columns), int)  # by station: the version that last changed it
+        self._changes = array("q")  # the station, start and end of each of the latest versions
+        self._ever_down: set[int] = set()
         self.last_reading_ms = [-1] * len(self.columns)  # by station: the newest that the base has seen
         self.exact_span_ms = [(0, 0)] * len(self.columns)  # by station: the latest span that lacks no reading
         self._width = deployment.width
@@ -46,7 +49,9 @@ class Ledger:
         if span.end_ms > self.floor_ms:
             span = span._replace(start_ms=max(span.start_ms, self.floor_ms))  # as no older reading is kept
             self._spans[station] = _overlay(self._spans[station], span)
-            self._touch(station)
+            self._touch(station, span.start_ms, span.end_ms)
+            if span.was_down:
+                self._ever_down.add(station)
 
     def add_readings(self, station: int, readings: Sequence[Reading]) -> list[tuple[int, ...]]:
         """Returns those that are new, as rows of station, time and `width` values."""
@@ -58,11 +63,24 @@ class Ledger:
                 self._values[station][at * width : at * width] = array("h", padded)
                 times.insert(at, ts)
                 rows.append((station, ts, *padded))
-        self._touch(station)
+        if rows:
+            self._touch(station, min(rows)[1], max(rows)[1] + 1)
         return rows
+
+    def changed_since(self, version: int, start_ms: int, end_ms: int) -> list[int]:
+        """The stations of which later versions say more in this span. All, if it is too long ago to tell."""
+        first = len(self._changes) - 3 * (self.version - version)
+        if first < 0:
+            return list(range(len(self.columns)))
+        if version == self.version:
+            return []
+        stations, starts_ms, ends_ms = np.array(self._changes[first:]).reshape(-1, 3).T
+        return sorted(set(stations[(starts_ms < end_ms) & (start_ms < ends_ms)].tolist()))
 
     def was_down(self, station: int, start_ms: int, end_ms: int) -> bool:
         """Whether it is known to have been down at some moment of the span."""
+        if station not in self._ever_down:
+            return False
         spans = self._spans[station]
         within = spans[
             bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_end_of) + 1
@@ -112,9 +130,11 @@ class Ledger:
             old = bisect_left(times, floor_ms)
             del times[:old], values[: old * self._width]
 
-    def _touch(self, station: int) -> None:
+    def _touch(self, station: int, start_ms: int, end_ms: int) -> None:
         self.version += 1
-        self.changed_at[station] = self.version
+        self._changes.extend((station, start_ms, end_ms))
+        if len(self._changes) > 2 * 3 * REMEMBERED_CHANGES:
+            del self._changes[: 3 * REMEMBERED_CHANGES]
 
 
 def _end_of(span: Span) -> int:

@@ -31,12 +31,12 @@ class SpanView:
         self._version = -1
         size = len(ledger.columns)
         self.unseen = box.empty((size, width))
-        self.askable, self.unheard, self.was_down = np.zeros((3, size), bool)
+        self.askable, self.unheard, self.was_down = (np.zeros(size, bool) for _ in range(3))
 
     def refresh(self) -> "SpanView":
         ledger = self.ledger
-        if self._version != ledger.version:
-            stale, self._version = np.flatnonzero(ledger.changed_at > self._version).tolist(), ledger.version
+        stale, self._version = ledger.changed_since(self._version, *self.span), ledger.version
+        if stale:
             _summarise(self, stale, [ledger.unseen(station, *self.span) for station in stale])
             self.was_down[stale] = [ledger.was_down(station, *self.span) for station in stale]
             self.readings = ledger.readings(*self.span)
@@ -75,6 +75,14 @@ class View:
         others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
         _summarise(self, others, [self.lacking(station) for station in others])
         self.either = box.hull(self.seen, self.unseen)
+        self._to_ask_for: dict[int, tuple[int, int] | None] = {}
+
+    def span_to_ask_for(self, station: int) -> tuple[int, int] | None:
+        """From the first to the last moment that is lacking and not lost."""
+        if station not in self._to_ask_for:
+            spans = [span for span in self.lacking(station) if not span.lost]
+            self._to_ask_for[station] = (spans[0].start_ms, spans[-1].end_ms) if spans else None
+        return self._to_ask_for[station]
 
     def lacking(self, station: int) -> list[Span]:
         """The parts of the span in which the source may have readings that matter and are not here."""
@@ -91,16 +99,16 @@ class View:
 
 
 def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Span]]) -> None:
-    bands, anything = [], view.ledger.anything
+    rows, anything = [], view.ledger.anything
     for station, spans in zip(stations, lacking, strict=True):
         unseen, askable, unheard = NOTHING, False, False
         for span in spans:
             unseen = band.hull(unseen, span.unseen)
             askable |= not span.lost
             unheard |= not span.lost and span.unseen is anything[station]
-        bands.append(unseen)
-        view.askable[station], view.unheard[station] = askable, unheard
+        rows.append((unseen, askable, unheard))
     if stations:
+        bands, view.askable[stations], view.unheard[stations] = zip(*rows, strict=True)
         view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
 
 

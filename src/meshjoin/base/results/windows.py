@@ -5,13 +5,13 @@ out of reach, and in any case by its deadline. If it is incomplete it stays open
 sources come back.
 """
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import Need, Needs
+from meshjoin.base.backfill.needs import Need, Needs, gathered
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
@@ -68,6 +68,7 @@ class Windows:
         }
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
+        self._lacking: tuple[list[Needs], Needs] = [], {}  # what each live window last lacked, and all of it
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
         self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
 
@@ -100,8 +101,7 @@ class Windows:
 
     def settle(self, now_ms: int, standing: Standing) -> Needs:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
-        needs: Needs = {}
-        ready = []
+        ready, waiting = [], []
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             is_in_turn = True
@@ -112,10 +112,12 @@ class Windows:
                 if is_in_turn:
                     ready.append(window)
                 else:
-                    _gather(needs, window.needs.items())
+                    waiting.append(window.needs)
         for window in self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing):
             self._live[window.entry].remove(window)
-        return needs
+        if waiting != self._lacking[0]:
+            self._lacking = waiting, gathered(chain.from_iterable(needs.items() for needs in waiting))
+        return self._lacking[1]
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
@@ -135,11 +137,11 @@ class Windows:
             if not (is_patient and any(standing.reachable[station] for station in window.needs)):
                 ready.append(window)
         self._publish(now_ms, ready, standing)
-        needs: Needs = {}
-        for station, windows in self._waiting_for.items():
-            newest = windows if standing.reachable[station] else list(windows)[-1:]
-            _gather(needs, ((station, window.needs[station]) for window in newest))
-        return needs
+        return gathered(
+            (station, window.needs[station])
+            for station, windows in self._waiting_for.items()
+            for window in (windows if standing.reachable[station] else [next(reversed(windows))])
+        )
 
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
         blocks, query_id = window.entry.query.blocks, window.entry.record.id
@@ -156,16 +158,15 @@ class Windows:
         ):
             return
         self._index(window, is_waiting=False)
-        window.gaps, window.needs, window.judged_at = [], {}, self.dossier.version
+        window.gaps, window.judged_at, needs = [], self.dossier.version, []
         joins = self._joins(window)
         for join, view in joins:
             window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
+            only = frozenset([join])
             for station in gaps.wanted.tolist() if gaps else ():
-                if spans := [span for span in view.lacking(station) if not span.lost]:
-                    _gather(
-                        window.needs,
-                        [(station, Need(spans[0].start_ms, spans[-1].end_ms, frozenset([join])))],
-                    )
+                if span := view.span_to_ask_for(station):
+                    needs.append((station, Need(*span, only)))
+        window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
         involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
         sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
@@ -257,8 +258,3 @@ class Windows:
     def _floor_ms(self, now_ms: int) -> int:
         owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
         return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS
-
-
-def _gather(needs: Needs, more: Iterable[tuple[int, Need]]) -> None:
-    for station, need in more:
-        needs[station] = need.along_with(needs.get(station))
