@@ -126,6 +126,9 @@ class Fragments:
                 Predicate(program).holds if is_predicate else Program(program).run, statics(columns)
             )
 
+        self._leading_tables = {
+            table for f in self.running.values() for side, table in enumerate(f.tables) if f.lead == side
+        }
         self._roles: list[list[Role]] = [[] for _ in shapes]
         self._pairs, self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}, {}
         for number, fragment in self.running.items():
@@ -199,6 +202,8 @@ class Fragments:
 
     def followers(self, source: int, values: Values) -> int:
         """The partners that must be awake while the source measures this."""
+        if self.table_of[source] not in self._leading_tables:
+            return 0
         needed = 0
         for role in self.passes(source, values):
             if role.fragment.lead == role.side:

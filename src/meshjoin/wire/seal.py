@@ -7,6 +7,8 @@ catches repeats. A receiver that has lost a window, to a reboot or a full table,
 epochs before that.
 """
 
+from functools import lru_cache
+
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
@@ -25,7 +27,7 @@ _COUNTS, _EPOCH_BITS = 1 << COUNT_BITS, 32 - COUNT_BITS
 class Seal:
     def __init__(self, node: int, key: bytes, first_count: int, senders: int, booted_ms: int = 0) -> None:
         self._node = node
-        self._cipher = AESCCM(key, TAG_BYTES)
+        self._cipher = _cipher(key)
         self._count = first_count % _COUNTS
         self._senders = senders
         # By sender, oldest first: latest count, counts seen, latest epoch, and first epoch accepted.
@@ -49,11 +51,7 @@ class Seal:
             or epoch < max(0, (now_ms - FRESH_MS) // EPOCH_MS)
         ):
             return None
-        nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
-        try:
-            return self._cipher.decrypt(nonce, frame.payload + frame.tag, None)
-        except InvalidTag:
-            return None
+        return _decrypt(self._cipher, epoch, frame)
 
     def is_new(self, now_ms: int, frame: Frame) -> bool:
         """Whether this genuine frame comes for the first time. Notes that it has come."""
@@ -72,6 +70,21 @@ class Seal:
             forgotten = windows.pop(next(iter(windows)))[2]
             self._forgotten_before = max(self._forgotten_before, min(forgotten + 1, now_ms // EPOCH_MS))
         return True
+
+
+@lru_cache(maxsize=4)
+def _cipher(key: bytes) -> AESCCM:
+    return AESCCM(key, TAG_BYTES)
+
+
+@lru_cache(maxsize=1)
+def _decrypt(cipher: AESCCM, epoch: int, frame: Frame) -> bytes | None:
+    """Remembered, because in a simulation all who hear a broadcast open it, one after another."""
+    nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
+    try:
+        return cipher.decrypt(nonce, frame.payload + frame.tag, None)
+    except InvalidTag:
+        return None
 
 
 def _epoch_of(now_ms: int, frame: Frame) -> int:
