@@ -3,6 +3,7 @@ import pytest
 from meshjoin.net.timing import usual_shape
 from meshjoin.wire import series
 from meshjoin.wire.band import everything
+from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Hole, Logged
 from meshjoin.wire.series import Shape
@@ -48,6 +49,15 @@ def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):
     base.logs[OTHER] = []
     assert base.take_batch(base.sources).blank == [OTHER]
     assert not base.dossier.ledger.unseen(OTHER, START_MS, END_MS)
+
+
+def test_a_batch_that_ends_off_its_plans_rounds_does_not_cut_a_window_in_two(tmp_path):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.intake.take_batch(base.now_ms, Batch(END_MS + 15_000), base.edition())
+    for node in base.sources:
+        base.take_log(node)
+    base.step()
+    assert [base.rows(report) for report in base.reports()] == [base.truth(base.reports()[0])] * 2
 
 
 def test_after_a_restart_silence_behind_a_band_says_nothing(tmp_path):

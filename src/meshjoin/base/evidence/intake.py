@@ -123,7 +123,10 @@ class Intake:
         coverage = Coverage(
             start_ms, end_ms, blocks, tuple(station_of.values()), tuple(unread), bands, peaks, results
         )
-        dossier.add_batch(coverage)
+        # A relay that has just changed plans may still close a round of the old one. That batch is empty,
+        # and to keep it would cut windows into panes where the mesh never did.
+        if end_ms % plan.round_ms == 0:
+            dossier.add_batch(coverage)
         return Taken(coverage, blank, readings, shipped_bits)
 
     def _decoded(
