@@ -128,7 +128,7 @@ class Downlink:
     def finished(self, now_ms: int, issued_ms: int) -> None:
         """The last reply to a dispatch has come. What it lacks may be on a detour, and gets a moment longer."""
         if flight := self._flights.get(issued_ms):
-            if flight.is_timed and not flight.routes:
+            if flight.is_timed and not flight.routes and issued_ms in self._recent:
                 self._time(now_ms, self._recent[issued_ms])
             flight.until_ms, flight.is_timed = (
                 min(flight.until_ms, now_ms + self._timing.give_up_ms(self.harshness)),
