@@ -13,6 +13,8 @@ from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.messages import Message
 from meshjoin.wire.seal import COUNT_BITS, Seal
 
+FRESH_TRIES = 240  # a slow radio's frames wait longer, and so must stay good for longer
+
 
 class Transport(Link):
     """One node's end of all its links, with what every layer above needs to know of the node."""
@@ -30,7 +32,14 @@ class Transport(Link):
         self.node, self.memory, self.random = node, memory, random
         self.timing, self.shape = Timing.of(settings), usual_shape(settings)
         self.neighbours = Neighbours(node, memory.neighbours)
-        seal = Seal(node, key, random.getrandbits(COUNT_BITS), memory.neighbours, booted_ms)
+        seal = Seal(
+            node,
+            key,
+            random.getrandbits(COUNT_BITS),
+            memory.neighbours,
+            booted_ms,
+            FRESH_TRIES * self.timing.try_ms,
+        )
         super().__init__(seal, mac, settings.radio.payload_bytes, memory, self.neighbours)
 
     def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:

@@ -30,7 +30,7 @@ from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed, unwrap
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.messages import Beacon, Chunk, Detour, Message, Packed, Upward, Wave
-from meshjoin.wire.seal import COUNT_BITS, Seal
+from meshjoin.wire.seal import COUNT_BITS, LONGEST_FRESH_MS, Seal
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
@@ -70,7 +70,7 @@ class _Line:
     """What one node has been saying to another."""
 
     def __init__(self, dst: int, key: bytes) -> None:
-        self.seal = Seal(BASE if dst == BROADCAST else dst, key, 0, senders=1)
+        self.seal = Seal(BASE if dst == BROADCAST else dst, key, 0, senders=1, fresh_ms=LONGEST_FRESH_MS)
         self.first_tries: dict[int, int] = {}  # places, by counter, oldest first
         self.parts: dict[int, dict[int, tuple[int, bytes]]] = {}  # by first count, then by number
         self.original = -1  # of the latest frame

@@ -16,16 +16,25 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import unwrap
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
 
-COUNT_BITS = 27
+COUNT_BITS = 26
 EPOCH_MS = 1_000
-FRESH_MS = 20_000  # longer than any frame is retried for
+FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, and be retried
 WINDOW_FRAMES = 64
 REBOOT_JUMP = 1 << 16  # a count this far from the sender's latest is from another of its lives
 _COUNTS, _EPOCH_BITS = 1 << COUNT_BITS, 32 - COUNT_BITS
 
 
 class Seal:
-    def __init__(self, node: int, key: bytes, first_count: int, senders: int, booted_ms: int = 0) -> None:
+    def __init__(
+        self,
+        node: int,
+        key: bytes,
+        first_count: int,
+        senders: int,
+        booted_ms: int = 0,
+        fresh_ms: int = FRESH_MS,
+    ) -> None:
+        self._fresh_ms = min(max(fresh_ms, FRESH_MS), LONGEST_FRESH_MS)
         self._node = node
         self._cipher = _cipher(key)
         self._count = first_count % _COUNTS
@@ -48,7 +57,7 @@ class Seal:
         if (
             frame.dst not in (self._node, BROADCAST)
             or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
-            or epoch < max(0, (now_ms - FRESH_MS) // EPOCH_MS)
+            or epoch < max(0, (now_ms - self._fresh_ms) // EPOCH_MS)
         ):
             return None
         return _decrypt(self._cipher, epoch, frame)
