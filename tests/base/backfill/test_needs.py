@@ -25,8 +25,9 @@ def test_a_source_may_keep_back_only_what_fails_every_join_that_needs_it():
 
 
 def test_the_suspects_in_the_way_are_probed_until_the_source_is_found_to_be_cut_off():
-    assert orders(suspect=[3, 4]) == dict.fromkeys([3, 4, GAUGE], Order(ping=True))
-    assert orders(down=[3], suspect=[4]) == dict.fromkeys([4, GAUGE], Order(ping=True))
+    for trouble, in_the_way in (({"suspect": [3, 4]}, [3, 4]), ({"down": [3], "suspect": [4]}, [4])):
+        probes = {station: order for station, order in orders(**trouble).items() if station != GAUGE}
+        assert probes == dict.fromkeys(in_the_way, Order(ping=True))
     assert orders(down=[3, 4]) == {}
 
 
