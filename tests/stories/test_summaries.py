@@ -86,3 +86,27 @@ def test_an_hourly_total_costs_one_small_message_for_each_pane(window, pane_s):
     assert not mesh.has_reached_base(3, 7_200, 10_800)
     mesh.keeps_every_promise()
     assert [report.status for report in mesh.reports(7_200)] == ["complete"]
+
+
+@pytest.mark.parametrize("is_late_starter", [False, True], ids=["long crash", "switched on late"])
+def test_a_base_that_restarts_remembers_that_it_saw_a_gauge_go_away(is_late_starter):
+    """So long a hole could be lost flash, were it not that nothing was heard of the gauge all that time."""
+    mesh = columns_of("base", "relay", "rain rain soil", seconds=1_800)
+    if is_late_starter:
+        mesh.switched_on_late(SECOND, at_s=1_100).running(ALL_RAIN)
+    else:
+        mesh.running(ALL_RAIN).run_to(300).fault("crash", SECOND, for_s=800)
+    mesh.run_to(700).fault("crash", 0, for_s=20)
+    mesh.keeps_every_promise()
+    assert mesh.answers(600)[-1] == mesh.answers(900)[-1] == ([(3, False)], ())
+
+
+@pytest.mark.parametrize("kind", ["rollback", "wipe"])
+def test_a_base_that_may_have_forgotten_hearing_a_gauge_takes_its_log_to_be_lost(kind):
+    """The store goes back to when the gauge was away. It has since run, saved readings and lost them."""
+    mesh = columns_of("base", "relay", "rain rain soil", seconds=2_100)
+    mesh.switched_on_late(SECOND, at_s=700).running(ALL_RAIN)
+    mesh.run_to(1_000).fault("wipe", SECOND, for_s=400)
+    mesh.run_to(1_050).fault(kind, 0, for_s=20)
+    mesh.keeps_every_promise()
+    assert mesh.answers(810 if kind == "rollback" else 1_230)[-1] == ([(3, True)], (SECOND,))

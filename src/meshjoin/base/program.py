@@ -91,17 +91,16 @@ class Base:
             workload, store, self.catalog, Strategy(strategy), runner, self._subscriptions
         )
         self.topology = Topology(deployment, store.state("hellos"))
-        self.monitor = Monitor(self.topology, size, now_ms)
+        self.monitor = Monitor(self.topology, size, now_ms, store.state("absences"))
+        self._absences = self.monitor.detector.absences
         self.batteries = Batteries(deployment, store.state("batteries"))
-        self._intake = Intake(
-            deployment, self.windows.dossier, self._subscriptions, self.monitor.detector.was_away
-        )
+        self._intake = Intake(deployment, self.windows.dossier, self._subscriptions, self._absences.was_away)
         self.past = Questions(
             store,
             self.catalog,
             self.topology,
             self.batteries,
-            lambda dossier: Intake(deployment, dossier, self._subscriptions, self.monitor.detector.was_away),
+            lambda dossier: Intake(deployment, dossier, self._subscriptions, self._absences.was_away),
             self.desk.enforces_season,
         )
         self.outbox = Outbox()
@@ -358,6 +357,7 @@ class Base:
                 self.topology.is_saved = True
 
     def _has_collected(self, now_ms: int) -> bool:
+            self.store.put_state("absences", self._absences.state(now_ms))
         """The children have delivered, and whoever else should have spoken has had time to come by a detour."""
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
         is_coming = self._radio.due_ms(self._end_ms) is not None

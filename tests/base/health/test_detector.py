@@ -36,12 +36,14 @@ def after(*events, started_ms=0):
 
 def test_a_node_was_away_only_if_it_fell_silent_as_the_span_began_and_stayed_so():
     detector = after((10, HEARD), (1_060, MISSED), (1_070, PROBE_FAILED), (1_120, NEW_ROUND), (2_000, HEARD))
-    assert detector.was_away(1, 1_000_000, 1_990_000)
-    assert not detector.was_away(1, 460_000, 1_990_000), "it ran for as long as a rollback takes away"
-    assert not detector.was_away(1, 1_000_000, 2_010_000)
+    assert detector.absences.was_away(1, 1_000_000, 1_990_000)
+    assert not detector.absences.was_away(1, 460_000, 1_990_000), (
+        "it ran for as long as a rollback takes away"
+    )
+    assert not detector.absences.was_away(1, 1_000_000, 2_010_000)
 
 
 def test_a_node_that_has_never_been_heard_was_away_from_the_start_unless_the_base_itself_has_restarted():
     events = (900, MISSED), (2_000, HEARD)
-    assert after(*events).was_away(1, 0, 1_990_000)
-    assert not after(*events, started_ms=800_000).was_away(1, 0, 1_990_000)
+    assert after(*events).absences.was_away(1, 0, 1_990_000)
+    assert not after(*events, started_ms=800_000).absences.was_away(1, 0, 1_990_000)

@@ -8,9 +8,11 @@ is spent on it.
 """
 
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 
+from meshjoin.base.health.absences import Absences
 from meshjoin.deployment import BASE
 
 
@@ -42,21 +44,18 @@ TRANSITIONS = {
 """Any other event leaves the state as it is."""
 
 _NEXT = np.array([[TRANSITIONS.get((state, event), state) for event in Event] for state in State], np.int8)
-ABSENCE_NOTICED_MS = 150_000
-REMEMBERED_ABSENCES = 4
 
 
 class Detector:
     """Arrays are by station."""
 
-    def __init__(self, stations: int, now_ms: int) -> None:
+    def __init__(self, stations: int, now_ms: int, saved_absences: dict[str, Any] | None = None) -> None:
         self.state = np.zeros(stations, np.int8)
         self.version = 0
         self.heard_ms = np.full(stations, -1)
         self.suspected_ms = np.full(stations, -1)  # when it last ceased to be ALIVE
         self.down_ms = np.full(stations, -1)  # when it was last found DOWN
-        self._started_ms = now_ms
-        self._absences: dict[int, list[tuple[int, int]]] = {}
+        self.absences = Absences(stations, now_ms, saved_absences)
 
     def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
         stations = np.asarray(stations, int)
@@ -66,26 +65,10 @@ class Detector:
         if (before != after).any():
             self.version += 1
             self.state[stations] = after
-            self.suspected_ms[stations[(before == ALIVE) & (after != ALIVE)]] = now_ms
+            missed = stations[(before == ALIVE) & (after != ALIVE)]
+            self.suspected_ms[missed] = now_ms
+            self.absences.note_missed(now_ms, missed)
             self.down_ms[stations[(before != DOWN) & (after == DOWN)]] = now_ms
-            for station in stations[(before != ALIVE) & (after == ALIVE)].tolist():
-                self._note_absence(now_ms, station)
         if event == Event.HEARD:
             self.heard_ms[stations] = now_ms
-
-    def was_away(self, station: int, start_ms: int, end_ms: int) -> bool:
-        """Whether it was seen to fall silent about when the span began, and was not heard before it ended.
-
-        A node that had gone on running, and has since lost that part of its log, would have been heard."""
-        return any(
-            since_ms <= start_ms + ABSENCE_NOTICED_MS and end_ms <= until_ms
-            for since_ms, until_ms in self._absences.get(station, ())
-        )
-
-    def _note_absence(self, now_ms: int, station: int) -> None:
-        has_never_run = self.heard_ms[station] < 0 and self._started_ms == 0
-        absences = self._absences.get(station, [])[1 - REMEMBERED_ABSENCES :]
-        self._absences[station] = [
-            *absences,
-            (0 if has_never_run else int(self.suspected_ms[station]), now_ms),
-        ]
+            self.absences.note_heard(now_ms, stations)

@@ -1,7 +1,7 @@
 """Turns the mesh's reports into the detector's events, and the detector's states into who can be reached."""
 
 from collections.abc import Collection
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_matrix
@@ -41,8 +41,10 @@ class Presence(NamedTuple):
 
 
 class Monitor:
-    def __init__(self, topology: Topology, stations: int, now_ms: int) -> None:
-        self.topology, self.detector = topology, Detector(stations, now_ms)
+    def __init__(
+        self, topology: Topology, stations: int, now_ms: int, saved_absences: dict[str, Any] | None = None
+    ) -> None:
+        self.topology, self.detector = topology, Detector(stations, now_ms, saved_absences)
         self.air = Air(stations)
         self._counted_from_ms = now_ms
         # By link: how many, and when the last was.
