@@ -32,6 +32,8 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [strict-sql.md](strict-sql.md), [query-evaluation.md](query-evaluation.md) | the SQL front end, and its three evaluators |
 | [pushdown.md](pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox.md](sandbox.md), [answers.md](answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
+| [beside-the-loop.md](beside-the-loop.md) | a slow query must stop neither the radio nor another query |
+| [absences.md](absences.md) | telling a long crash from lost flash, and where nobody can |
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |

@@ -31,6 +31,7 @@ from meshjoin.base.radio import Arrival, Radio
 from meshjoin.base.results.batches import JoinedBatch, pack_batches
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Standing, Windows
+from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.store import Store, StoreError
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import Outbox
@@ -75,7 +76,7 @@ class Base:
         seed: int,
         durable: bool = True,
     ) -> None:
-        """A base that is not `durable` runs in virtual time: it does not wait for its disk, or plan in another process."""
+        """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         settings, size = deployment.settings, len(deployment.stations)
         self._deployment, self._timing = deployment, Timing.of(settings)
         self.store = store = Store(store_path, durable, now_ms)
@@ -84,7 +85,9 @@ class Base:
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer)
         self._orders = Orders(self.desk)
-        self.windows = Windows(workload, store, self.catalog, Publisher(store, self.catalog), now_ms)
+        self._workers: Workers = OnThreads() if durable else AtOnce()
+        publisher = Publisher(store, self.catalog, self._workers)
+        self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
         self._subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(
@@ -102,6 +105,7 @@ class Base:
             self.batteries,
             lambda dossier: Intake(deployment, dossier, self._subscriptions, self._absences.was_away),
             self.desk.enforces_season,
+            self._workers,
         )
         self.outbox = Outbox()
         self._radio = Radio(settings, key, self.outbox, now_ms, seed, self._note_later_life)
@@ -131,6 +135,7 @@ class Base:
     def close(self) -> None:
         self.desk.close()
         self.controller.close()
+        self._workers.close()
         self.store.close()
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
@@ -291,6 +296,8 @@ class Base:
             controller.end_round(self._end_ms, self.monitor.detector.state == ALIVE)
             self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
         controller.reconciler.note_lost(self._downlink.expire(now_ms))
+        if self.windows.is_answering:
+            self.windows.publish_answered(now_ms, self._standing(now_ms))
         is_waiting = self.windows.next_deadline_ms is not None
         urgent = self.windows.settle(now_ms, self._standing(now_ms)) if is_waiting else {}
         if self._roll_call.called_ms is not None or len(self.topology.hellos) <= 1:
@@ -307,7 +314,7 @@ class Base:
             is_fetching and 3 * (now_ms - self._end_ms) < 2 * controller.round_ms
         ):
             self._use_spare_time(now_ms)
-        return self._is_collecting or bool(urgent or self._downlink.awaited)
+        return self._is_collecting or self.windows.is_answering or bool(urgent or self._downlink.awaited)
 
     @property
     def _time_left_ms(self) -> int:
@@ -350,6 +357,7 @@ class Base:
         joined, self._joined = self._joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
+            self.store.put_state("absences", self._absences.state(now_ms))
             if joined:
                 self.store.add_batches(min(joined).start_ms, self._end_ms, pack_batches(joined))
             if not self.topology.is_saved and not self._roll_call.is_pending:
@@ -357,7 +365,6 @@ class Base:
                 self.topology.is_saved = True
 
     def _has_collected(self, now_ms: int) -> bool:
-            self.store.put_state("absences", self._absences.state(now_ms))
         """The children have delivered, and whoever else should have spoken has had time to come by a detour."""
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
         is_coming = self._radio.due_ms(self._end_ms) is not None

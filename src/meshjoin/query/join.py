@@ -19,9 +19,11 @@ from meshjoin.query.logical import Block, Flags, Matches, Partials, Totals
 from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured
 from meshjoin.query.monotone import direction_of
 from meshjoin.query.pairs import static_pairs
+from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.statics import statics_of
 
 CHUNK_PAIRS = 32_768  # pairs of readings tested at once, which bounds the memory that non-matches take
+MOST_PAIRS = 150_000_000  # tested for one window's answer, which takes as long as admission allows
 
 _ALL = slice(None)
 _ANY_TIME = (0, TS_LIMIT_MS)
@@ -100,10 +102,19 @@ class Join:
         if isinstance(result, Matches):
             raise ValueError("a block that needs its matches has no partials")
         totals = Accumulator(len(self.sources), [term.fold for term in self._terms])
-        for i, j in self.match_chunks(readings, readings, _ALL if pairs is None else pairs):
+        for i, j in self.window_chunks(readings, _ALL if pairs is None else pairs):
             values = [np.broadcast_to(term(readings, i, readings, j), i.shape) for term in self._term_values]
             totals.add(readings.station[j if result.side else i], values)
         return dict.fromkeys(totals.partials(), (1,)) if isinstance(result, Flags) else totals.partials()
+
+    def window_chunks(
+        self, readings: Readings, pairs: Rows = _ALL
+    ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """The matches within one window. Raises QueryFailed if that is too much work."""
+        for chunks, chunk in enumerate(self.match_chunks(readings, readings, pairs)):
+            if chunks * CHUNK_PAIRS > MOST_PAIRS:
+                raise QueryFailed(f"it joins more than {MOST_PAIRS:,} pairs of readings in one window")
+            yield chunk
 
     def match_chunks(
         self, left: Readings, right: Readings, pairs: Rows = _ALL

@@ -10,7 +10,7 @@ WINDOW = START_MS, MIDDLE_MS
 
 def pairs(base, excluded=()):
     join = base.workload.join(base.catalog.owing[0].query.blocks[0])
-    return sum(row[0] for row in base.dossier.partials(KEY, join, *WINDOW, excluded).values())
+    return sum(row[0] for row in base.dossier.partials(KEY, join, *WINDOW, excluded)().values())
 
 
 @pytest.mark.parametrize(
@@ -45,7 +45,7 @@ def test_a_source_can_be_left_out_unless_it_is_inside_a_sum(tmp_path):
 def test_what_was_saved_survives_a_restart_and_the_rest_is_lacking_again(tmp_path):
     base = Offline(tmp_path, FIELD, TOTAL)
     base.take_batch([1, 3, 4])
-    Publisher(base.store, base.catalog).publish(base.now_ms, [], base.dossier.unsaved())
+    Publisher(base.store, base.catalog).submit(base.now_ms, [], base.dossier.unsaved())
     base.dossier.mark_saved()
     base.take_batch([2])
     base.restart()

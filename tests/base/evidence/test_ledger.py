@@ -28,7 +28,7 @@ spans = st.builds(lambda stretch, band: Span(*stretch, band), stretches, bands) 
 
 
 def save(dossier, store):
-    Publisher(store, Catalog(DEPLOYMENT, store)).publish(0, [], dossier.unsaved())
+    Publisher(store, Catalog(DEPLOYMENT, store)).submit(0, [], dossier.unsaved())
     dossier.mark_saved()
 
 

@@ -6,7 +6,7 @@ base stops is only asked for again.
 
 import json
 import zlib
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -26,6 +26,8 @@ from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Reading
 
 CACHED_VIEWS = 96
+
+_Unjoined = tuple[Readings, np.ndarray | None]  # and which of the block's pairs to join, if not all
 
 
 class _Pane(NamedTuple):
@@ -108,10 +110,11 @@ class Dossier:
 
     def partials(
         self, key: BlockKey, join: Join, start_ms: int, end_ms: int, excluded: Collection[int]
-    ) -> Partials:
-        """What the mesh has worked out, and from the readings, the pairs that no batch has joined."""
-        result, readings = join.block.result, self.view(key, start_ms, end_ms).readings
-        folds = [term.fold for term in result.terms] if isinstance(result, Totals) else []
+    ) -> Callable[[], Partials]:
+        """What the mesh has worked out, and from the readings, the pairs that no batch has joined.
+
+        The evidence is taken now. The joining is left to the function, which any thread may call."""
+        readings, unjoined = self.view(key, start_ms, end_ms).readings, list[_Unjoined]()
         parts: list[Mapping[int, tuple[int, ...]]] = []
         is_left_over = ~np.isin(readings.station, list(excluded))
         for pane in self._panes(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms):
@@ -123,13 +126,10 @@ class Dossier:
                 parts.append({s: row for s, row in found.items() if not (is_by_source and s in excluded)})
             inside = is_left_over & (pane.start_ms <= readings.ts) & (readings.ts < pane.end_ms)
             apart = np.flatnonzero((batch_of[join.left] != batch_of[join.right]) | (batch_of[join.left] < 0))
-            parts.append(join.partials(Readings(*(column[inside] for column in readings)), apart))
+            unjoined.append((Readings(*(column[inside] for column in readings)), apart))
             is_left_over &= ~inside
-        parts.append(join.partials(Readings(*(column[is_left_over] for column in readings))))
-        partials: dict[int, tuple[int, ...]] = {}
-        for station, row in (item for part in parts for item in part.items()):
-            add_row(partials, station, row, folds)
-        return dict.fromkeys(partials, (1,)) if isinstance(result, Flags) else partials
+        unjoined.append((Readings(*(column[is_left_over] for column in readings)), None))
+        return lambda: _folded(join, [*parts, *(join.partials(*each) for each in unjoined)])
 
     def unsaved(self) -> Evidence:
         """Once it has been committed, say so with `mark_saved`."""
@@ -197,3 +197,11 @@ class Dossier:
         for coverage in self._new_batches:
             self._rounds.add(coverage)
         self._touch(list(range(self._size)))
+
+
+def _folded(join: Join, parts: Sequence[Partials]) -> Partials:
+    result, partials = join.block.result, dict[int, tuple[int, ...]]()
+    folds = [term.fold for term in result.terms] if isinstance(result, Totals) else []
+    for station, row in (item for part in parts for item in part.items()):
+        add_row(partials, station, row, folds)
+    return dict.fromkeys(partials, (1,)) if isinstance(result, Flags) else partials

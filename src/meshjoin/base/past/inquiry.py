@@ -10,6 +10,7 @@ again.
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +35,7 @@ NO_BLOCK = (-1, 0)  # a key that no plan has, so that no batch vouches for anyth
 class Finding(NamedTuple):
     """As in a report on a window. Nodes are named by id."""
 
-    rows: pa.Table
+    rows: Callable[[], pa.Table]  # works them out, on any thread. Raises QueryFailed
     missing: dict[int, str]
     excluded: list[int]
     no_reading: list[int]
@@ -112,7 +113,7 @@ class Inquiry:
         return needs
 
     def finding(self, standing: Standing) -> Finding:
-        """From what is at hand, naming one source of each pair that is not settled. Raises QueryFailed."""
+        """From what is at hand, naming one source of each pair that is not settled."""
         view, joins = self._view(), self._entry.joins
         named, was_down = np.zeros((2, len(self._sources)), bool)
         for _, gaps in self._gaps(view, standing):
@@ -126,7 +127,7 @@ class Inquiry:
         excluded = named & self._entry.query.is_summary
         nodes = np.array([station.node for station in self._entry.deployment.stations])
         return Finding(
-            self._rows(view.readings, excluded, nodes[excluded].tolist()),
+            partial(self._rows, view.readings, excluded, nodes[excluded].tolist()),
             dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True)),
             nodes[excluded].tolist(),
             nodes[view.no_reading & self._sources & ~named].tolist(),

@@ -10,9 +10,12 @@ A question is on disk before it is confirmed, and so is its answer before it is 
 """
 
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any
+
+import pyarrow as pa
 
 from meshjoin.base.backfill.needs import Needs
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
@@ -21,9 +24,10 @@ from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.past.cost import Cost, energy_objections, estimate, size_objections
-from meshjoin.base.past.inquiry import Inquiry, unknown_ms
+from meshjoin.base.past.inquiry import Finding, Inquiry, unknown_ms
 from meshjoin.base.results.answers import packed
 from meshjoin.base.results.windows import Standing
+from meshjoin.base.results.workers import Workers
 from meshjoin.base.store import QueryRecord, Store, StoreError
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
@@ -73,6 +77,7 @@ class _Work:
     stepped_ms: int
     progress: object = None
     idle_ms: int = 0
+    answering: tuple[Finding, Future[pa.Table]] | None = None
 
 
 class Questions:
@@ -84,9 +89,10 @@ class Questions:
         batteries: Batteries,
         intake_for: Callable[[Dossier], Intake],
         enforces_season: bool,
+        workers: Workers,
     ) -> None:
         self._store, self._catalog, self._topology, self._batteries = store, catalog, topology, batteries
-        self._intake_for, self._enforces_season = intake_for, enforces_season
+        self._intake_for, self._enforces_season, self._workers = intake_for, enforces_season, workers
         self._unfinished = [_loaded(record) for record in store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
@@ -164,6 +170,8 @@ class Questions:
                 Inquiry(entry, self._store, asked.from_ms, asked.to_ms, self._intake_for), now_ms
             )
         work = self._work
+        if work.answering:
+            return self._conclude(now_ms, question, work)
         work.inquiry.save()
         needs, readings = work.inquiry.needs(standing), work.inquiry.readings_held
         self._unfinished[0] = question = replace(
@@ -175,7 +183,16 @@ class Questions:
         work.progress, work.stepped_ms = progress, now_ms
         if needs and work.idle_ms < asked.patience_ms:
             return needs
-        rows, missing, excluded, no_reading = work.inquiry.finding(standing)
+        finding = work.inquiry.finding(standing)
+        work.answering = finding, self._workers.start((NAME, question.id), finding.rows)
+        return self._conclude(now_ms, question, work)
+
+    def _conclude(self, now_ms: int, question: Question, work: _Work) -> Needs:
+        """Once the rows have been worked out. If they cannot be stored, the next step finds them anew."""
+        if not work.answering or not work.answering[1].done():
+            return {}
+        ((_, missing, excluded, no_reading), answer), work.answering = work.answering, None
+        rows = answer.result()
         answered = replace(
             question,
             state="incomplete" if missing else "complete",

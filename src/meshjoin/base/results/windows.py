@@ -2,9 +2,11 @@
 
 A window is published as soon as it is complete, or as soon as everything that it lacks has been found to be
 out of reach, and in any case by its deadline. If it is incomplete it stays open, and is revised when its
-sources come back.
+sources come back. While its answer is being worked out it is left alone: what is learnt meanwhile goes into
+the next revision.
 """
 
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
@@ -51,6 +53,7 @@ class Window:
     involved: np.ndarray | None = None  # the stations whose word could change its gaps
     judged_at: int = -1  # the dossier's version
     revised_ms: int = 0
+    is_answering: bool = False  # its statement is with the publisher
 
 
 class Windows:
@@ -69,12 +72,17 @@ class Windows:
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
         self._lacking: tuple[list[Needs], Needs] = [], {}  # what each live window last lacked, and all of it
+        self._answering: dict[Statement, Window] = {}
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
         self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
 
     @property
     def incomplete_windows(self) -> int:
         return len(self._open)
+
+    @property
+    def is_answering(self) -> bool:
+        return bool(self._answering)
 
     @property
     def next_deadline_ms(self) -> int | None:
@@ -105,7 +113,7 @@ class Windows:
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             is_in_turn = True
-            for window in windows:
+            for window in (window for window in windows if not window.is_answering):
                 self._judge(window, standing)
                 is_settled = all(standing.cut_off[station] for station in window.needs)
                 is_in_turn = is_in_turn and (is_settled or now_ms >= self._deadline_ms(window))
@@ -113,8 +121,7 @@ class Windows:
                     ready.append(window)
                 else:
                     waiting.append(window.needs)
-        for window in self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing):
-            self._live[window.entry].remove(window)
+        self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
         if waiting != self._lacking[0]:
             self._lacking = waiting, gathered(chain.from_iterable(needs.items() for needs in waiting))
         return self._lacking[1]
@@ -143,6 +150,25 @@ class Windows:
             for window in (windows if standing.reachable[station] else [next(reversed(windows))])
         )
 
+    def publish_answered(self, now_ms: int, standing: Standing) -> None:
+        """Publishes the reports whose answers are ready, if the store can be written."""
+        try:
+            reports = self._publisher.publish(now_ms)
+        except StoreError:
+            return
+        for statement, report in reports.items():
+            window = self._answering.pop(statement)
+            if window in self._live.get(window.entry, ()):
+                self._live[window.entry].remove(window)
+            window.latest, window.revised_ms, window.is_answering = report or window.latest, now_ms, False
+            is_open = bool(window.latest) and not statement.final
+            self._open.update({window: None}) if is_open else self._open.pop(window, None)
+            self._index(window, is_waiting=is_open)
+            if is_open and self._has_news(window, list(window.needs)):
+                self._unrevised[window] = None
+            elif not is_open or not any(standing.reachable[station] for station in window.needs):
+                self._unrevised.pop(window, None)
+
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
         blocks, query_id = window.entry.query.blocks, window.entry.record.id
         return [
@@ -152,10 +178,7 @@ class Windows:
 
     def _judge(self, window: Window, standing: Standing) -> None:
         """Finds the window's gaps, unless nothing has been heard from any source in them."""
-        if (
-            window.involved is not None
-            and not (self.dossier.changed_at[window.involved] > window.judged_at).any()
-        ):
+        if window.is_answering or not self._has_news(window, window.involved):
             return
         self._index(window, is_waiting=False)
         window.gaps, window.judged_at, needs = [], self.dossier.version, []
@@ -174,6 +197,9 @@ class Windows:
         window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
         self._index(window, is_waiting=window in self._open)
 
+    def _has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
+        return stations is None or bool((self.dossier.changed_at[stations] > window.judged_at).any())
+
     def _index(self, window: Window, is_waiting: bool) -> None:
         for station in window.needs:
             windows = self._waiting_for.setdefault(station, {})
@@ -183,24 +209,17 @@ class Windows:
 
     def _publish(
         self, now_ms: int, windows: list[Window], standing: Standing, is_last_word: bool = False
-    ) -> list[Window]:
-        """Returns those that it has dealt with: none if the store cannot be written."""
-        statements = {w: each for w in windows if (each := self._statement(w, standing, is_last_word))}
-        if not statements:
-            return []
-        try:
-            reports = self._publisher.publish(now_ms, list(statements.values()), self.dossier.unsaved())
-        except StoreError:
-            return []
-        self.dossier.mark_saved()
-        for (window, statement), report in zip(statements.items(), reports, strict=True):
-            window.latest, window.revised_ms = report or window.latest, now_ms
-            is_open = bool(window.latest) and not statement.final
-            self._open.update({window: None}) if is_open else self._open.pop(window, None)
-            self._index(window, is_waiting=is_open)
-            if not is_open or not any(standing.reachable[station] for station in window.needs):
-                self._unrevised.pop(window, None)
-        return list(statements)
+    ) -> None:
+        """Does nothing if the store cannot be written."""
+        idle = (window for window in windows if not window.is_answering)
+        if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
+            with suppress(StoreError):
+                self._publisher.submit(now_ms, list(statements), self.dossier.unsaved())
+                self.dossier.mark_saved()
+                self._answering |= statements
+                for window in statements.values():
+                    window.is_answering = True
+                self.publish_answered(now_ms, standing)
 
     def _statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""
@@ -253,7 +272,9 @@ class Windows:
         return [wanted & standing.cut_off, has_failed, wanted & standing.is_due, wanted]
 
     def _deadline_ms(self, window: Window) -> int:
-        return max(window.end_ms, self.back_ms) + self._deployment.settings.deadline_ms - DEADLINE_MARGIN_MS
+        allowed_ms = self._deployment.settings.deadline_ms
+        margin_ms = DEADLINE_MARGIN_MS + min(self._publisher.lead_ms(window.entry), allowed_ms // 6)
+        return max(window.end_ms, self.back_ms) + allowed_ms - margin_ms
 
     def _floor_ms(self, now_ms: int) -> int:
         owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
