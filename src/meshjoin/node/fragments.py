@@ -15,8 +15,9 @@ from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
 from meshjoin.wire.series import Shape
+from meshjoin.wire.sets import members
 
-REMEMBERED = 50_000
+REMEMBERED = 20_000
 REMEMBERED_OPERANDS = 4_096
 LONGEST_ROUND_MS = 86_400_000
 FOLDS = 3
@@ -96,8 +97,10 @@ class Fragments:
             self._load(plan, shapes)
         except (ValueError, IndexError, ZeroDivisionError) as error:
             raise Malformed("the plan does not hold together") from error
-        self._passes: dict[tuple[int, Values], tuple[Role, ...]] = {}
         self._periods: dict[int, set[int]] = {}
+        self._own_passed = lru_cache(maxsize=REMEMBERED)(self._try_own)
+        self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
+        self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.operand = lru_cache(maxsize=REMEMBERED_OPERANDS)(self._operand)
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
@@ -145,6 +148,11 @@ class Fragments:
                 is_grouped = fragment.mode == Mode.TOTALS
                 groups = {s: firsts.setdefault(keys[s], s) if is_grouped else s for s in sides[fragment.side]}
                 self.groups[number], self._among[number] = groups, sum(1 << g for g in set(groups.values()))
+        alike: dict[tuple, int] = {}
+        self._alike = [  # for each source, the first that has the same static values in its own predicates
+            alike.setdefault((table, *(self._own[r[:2]].statics[s] for r in self._roles[table])), s)
+            for s, table in enumerate(self.table_of)
+        ]
 
     def shape_of(self, source: int) -> Shape:
         return self._shapes[self.table_of[source]]
@@ -161,7 +169,7 @@ class Fragments:
         size_ms = fragment.window_ms
         return range((end_ms - self.round_ms) // size_ms * size_ms, end_ms - size_ms + 1, size_ms)
 
-    def outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
+    def _outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
         return [
             (
                 (number, start_ms),
@@ -189,26 +197,32 @@ class Fragments:
 
     def passes(self, source: int, values: Values) -> tuple[Role, ...]:
         """The roles in which the source has partners, and this reading passes its own predicate."""
-        if (found := self._passes.get((source, values))) is None:
-            if len(self._passes) > REMEMBERED:
-                self._passes.clear()
-            self._passes[source, values] = found = tuple(
-                role
-                for role in self.roles(source)
-                if (own := self._own[role[:2]]).run(row := own.statics[source] + values, row)
-                and self.partners(role, source)
-            )
-        return found
+        passed = self._own_passed(self._alike[source], values)
+        return self._taking_part(source, passed)[0] if passed else ()
 
     def followers(self, source: int, values: Values) -> int:
         """The partners that must be awake while the source measures this."""
         if self.table_of[source] not in self._leading_tables:
             return 0
-        needed = 0
-        for role in self.passes(source, values):
-            if role.fragment.lead == role.side:
-                needed |= self.partners(role, source)
-        return needed
+        passed = self._own_passed(self._alike[source], values)
+        return self._taking_part(source, passed)[1] if passed else 0
+
+    def _try_own(self, source: int, values: Values) -> int:
+        """A bit for each of its roles in which this reading passes its own predicate."""
+        return sum(
+            1 << at
+            for at, role in enumerate(self.roles(source))
+            if (own := self._own[role[:2]]).run(row := own.statics[source] + values, row)
+        )
+
+    def _take_part(self, source: int, passed: int) -> tuple[tuple[Role, ...], int]:
+        """Those of these roles in which it has partners, and the partners of the ones that it leads."""
+        roles, followers = [], 0
+        for role in map(self.roles(source).__getitem__, members(passed)):
+            if partners := self.partners(role, source):
+                roles.append(role)
+                followers |= partners if role.fragment.lead == role.side else 0
+        return tuple(roles), followers
 
     def thinned(self, source: int, readings: Readings) -> Readings:
         """All that the plan needs of them. A peak stands at the start of its window."""

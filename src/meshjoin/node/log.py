@@ -52,18 +52,20 @@ class _Ring:
         self._flash.write(self._start + position * self._size, body + zlib.crc32(body).to_bytes(_CHECK_BYTES))
         self._flash.sync()
 
-    def read(self, position: int, count: int) -> list[_Record | None]:
-        """None stands for a record that is erased, torn or corrupt."""
-        data, size = self._flash.read(self._start + position * self._size, count * self._size), self._size
-        if data.count(0) == len(data):
-            return [None] * count
-        return [self._parse(data[offset : offset + size]) for offset in range(0, count * size, size)]
+    def read_back(self, first: int, stop: int) -> Iterator[tuple[_Record | None, int]]:
+        """Records and their positions, last first. None stands for some that are erased, torn or corrupt."""
+        size = self._size
+        data = self._flash.read(self._start + first * size, (stop - first) * size)
+        if data == bytes(len(data)):
+            yield None, first
+            return
+        for at in reversed(range(stop - first)):
+            yield self._parse(data[at * size : (at + 1) * size]), first + at
 
     def intact(self) -> Iterator[tuple[_Record, int]]:
         for first in range(0, self.capacity, 1_024):
-            page = self.read(first, min(1_024, self.capacity - first))
-            if any(page):
-                yield from ((record, first + offset) for offset, record in enumerate(page) if record)
+            page = self.read_back(first, min(first + 1_024, self.capacity))
+            yield from ((record, position) for record, position in page if record)
 
     def _parse(self, data: bytes) -> _Record | None:
         body = data[:-_CHECK_BYTES]
@@ -131,8 +133,8 @@ class Log:
         for stop, floor in ((self._head, 0), (self._ring.capacity, self._head)):
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
-                page = self._ring.read(first, stop - first)
-                yield from reversed(page) if any(page) else (None,)
+                for record, _ in self._ring.read_back(first, stop):
+                    yield record
                 stop = first
 
 

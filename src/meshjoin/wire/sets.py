@@ -10,9 +10,9 @@ from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 def members(sources: int) -> list[int]:
     found = []
     while sources:
-        lowest = sources & -sources
-        found.append(lowest.bit_length() - 1)
-        sources ^= lowest
+        found.append(highest := sources.bit_length() - 1)
+        sources ^= 1 << highest
+    found.reverse()
     return found
 
 
