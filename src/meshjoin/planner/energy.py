@@ -4,6 +4,8 @@ A node that speaks at all sends one frame, and pays for its overhead, its repeat
 cost grows with the bits, and past the first frame with the overhead of further ones.
 """
 
+from collections.abc import Callable
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -37,6 +39,12 @@ def link_cost(radio: Radio, forward: float, back: float) -> LinkCost:
         frame_s * radio.rx_mw + reply_s * radio.tx_mw,
         tries * radio.rx_mw / radio.bitrate,
     )
+
+
+@lru_cache(maxsize=2)
+def link_costs(radio: Radio) -> Callable[[float, float], LinkCost]:
+    """`link_cost` for one radio, remembered: the same links are priced in every round."""
+    return lru_cache(maxsize=1 << 15)(partial(link_cost, radio))
 
 
 def frame_bits(radio: Radio) -> int:

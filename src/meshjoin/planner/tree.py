@@ -16,7 +16,7 @@ from random import Random
 import numpy as np
 
 from meshjoin.deployment import BASE
-from meshjoin.planner.energy import HOTTEST_WORTH, WAVE_BITS, LinkCost, frame_bits, link_cost
+from meshjoin.planner.energy import HOTTEST_WORTH, WAVE_BITS, LinkCost, frame_bits, link_costs
 from meshjoin.planner.load import IDLE_WEIGHT, Load
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 from meshjoin.wire.sets import members
@@ -54,6 +54,7 @@ class Tree:
         self._sure, self._maybe = (
             sum(1 << n for n in np.flatnonzero(s).tolist()) for s in (load.speaks == 1, load.speaks > 0)
         )
+        self._link_cost = link_costs(deployment.settings.radio)
         self._links: dict[tuple[int, int], LinkCost] = {}
         self._children: list[list[int]] = [[] for _ in range(size)]
         self._subtree, self._held = [1 << node for node in range(size)], [1 << node for node in range(size)]
@@ -298,7 +299,7 @@ class Tree:
 
     def _link(self, node: int, above: int) -> LinkCost:
         forward, back = float(self._mesh.quality[node, above]), float(self._mesh.quality[above, node])
-        self._links[node, above] = cost = link_cost(self._mesh.deployment.settings.radio, forward, back)
+        self._links[node, above] = cost = self._link_cost(forward, back)
         return cost
 
     def _rescale(self, softness: float = SOFTNESS) -> None:
@@ -309,8 +310,9 @@ class Tree:
         is_working = energy_mj > 1e-6
         is_working[list(self._shunned)] = False
         level = np.logaddexp.reduce(strain[is_working]) if is_working.any() else strain.max()
-        self._worth_mj, self._slope = HOTTEST_WORTH * scale_mj, (self._weakness / scale_mj).tolist()
-        self._offset = (self._burden_mj * self._weakness / scale_mj - level).tolist()
+        self._heat = self._burden_mj * self._weakness / scale_mj - level, self._weakness / scale_mj
+        self._offset, self._slope = (each.tolist() for each in self._heat)
+        self._worth_mj = float(HOTTEST_WORTH * scale_mj)
 
     def _upheaval(self, node: int) -> float:
         """A move costs its order, and for a round the tuples that move have nothing to be coded against."""
@@ -321,8 +323,10 @@ class Tree:
         )
 
     def _prices(self, step_mj: float) -> np.ndarray:
+        offset, slope = self._heat
+
         def cost(energy_mj: np.ndarray) -> np.ndarray:
-            heat = np.array(self._offset) + np.array(self._slope) * energy_mj
+            heat = offset + slope * energy_mj
             return energy_mj + self._worth_mj * np.where(heat < 0, np.exp(np.minimum(heat, 0)), 1 + heat)
 
         energy_mj = np.array(self.energy)
