@@ -1,5 +1,6 @@
 """The ledger, saved and restored, against a model that keeps one entry for every millisecond."""
 
+from functools import reduce
 from pathlib import Path
 
 from hypothesis import given
@@ -10,7 +11,8 @@ from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.store import Store
-from meshjoin.wire.band import NOTHING, everything, meet
+from meshjoin.planner.boxes import band_of
+from meshjoin.wire.band import NOTHING, everything, hull, meet
 from tests.stories.mesh import deployment_of
 
 DEPLOYMENT = deployment_of("base", "rain")
@@ -87,6 +89,22 @@ def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and
     save(dossier, store)
     stored = [ts for chunk in store.readings_since(0, 1) for ts in chunk[:, 1].tolist()]
     assert len(stored) == len(set(stored))
+
+
+@given(st.lists(spans | stretches | times, max_size=12), stretches)
+def test_a_view_that_is_kept_up_to_date_shows_what_the_ledger_holds(story, asked):
+    dossier = Dossier(DEPLOYMENT, new_store(), 0)
+    for step in story:
+        if isinstance(step, Span):
+            dossier.narrow(GAUGE, step)
+        elif isinstance(step, list):
+            dossier.add_readings(GAUGE, *step, truth(*step))
+        else:
+            dossier.forget_before(step)
+        view, lacking = dossier.view((1, 0), *asked), dossier.ledger.unseen(GAUGE, *asked)
+        assert view.readings.ts.tolist() == [ts for ts, _ in dossier.ledger.readings_of(GAUGE, *asked)]
+        assert band_of(view.unseen, GAUGE, 1) == reduce(hull, (span.unseen for span in lacking), NOTHING)
+        assert view.askable[GAUGE] == any(not span.lost for span in lacking)
 
 
 def test_a_floor_that_moves_back_lets_older_answers_in():

@@ -67,6 +67,10 @@ class Ledger:
             self._touch(station, min(rows)[1], max(rows)[1] + 1)
         return rows
 
+    def heard_after(self, time_ms: int) -> list[int]:
+        """The stations that have any word for a later moment."""
+        return [station for station, spans in enumerate(self._spans) if spans and spans[-1].end_ms > time_ms]
+
     def changed_since(self, version: int, start_ms: int, end_ms: int) -> list[int]:
         """The stations of which later versions say more in this span. All, if it is too long ago to tell."""
         first = len(self._changes) - 3 * (self.version - version)
@@ -113,6 +117,9 @@ class Ledger:
     def readings(self, start_ms: int, end_ms: int) -> Readings:
         times, values, counts, width = array("q"), array("h"), [], self._width
         for own_times, own_values in zip(self._times, self._values, strict=True):
+            if not own_times:
+                counts.append(0)
+                continue
             first, last = bisect_left(own_times, start_ms), bisect_left(own_times, end_ms)
             counts.append(last - first)
             if last > first:

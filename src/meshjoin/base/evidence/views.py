@@ -28,19 +28,24 @@ class SpanView:
 
     def __init__(self, ledger: Ledger, start_ms: int, end_ms: int, width: int) -> None:
         self.ledger, self.span = ledger, (start_ms, end_ms)
-        self._version = -1
-        size = len(ledger.columns)
-        self.unseen = box.empty((size, width))
-        self.askable, self.unheard, self.was_down = (np.zeros(size, bool) for _ in range(3))
+        self._version = ledger.version
+        shape, has_sensor = (len(ledger.columns), width), np.array(ledger.columns) > 0
+        self.unseen = box.pick(has_sensor, box.unbounded(shape), box.empty(shape))
+        self.askable, self.unheard, self.was_down = (np.full(shape[0], each) for each in (True, True, False))
+        self._read(ledger.heard_after(start_ms))
 
     def refresh(self) -> "SpanView":
         ledger = self.ledger
         stale, self._version = ledger.changed_since(self._version, *self.span), ledger.version
         if stale:
-            _summarise(self, stale, [ledger.unseen(station, *self.span) for station in stale])
-            self.was_down[stale] = [ledger.was_down(station, *self.span) for station in stale]
-            self.readings = ledger.readings(*self.span)
+            self._read(stale)
         return self
+
+    def _read(self, stations: list[int]) -> None:
+        ledger = self.ledger
+        _summarise(self, stations, [ledger.unseen(station, *self.span) for station in stations])
+        self.was_down[stations] = [ledger.was_down(station, *self.span) for station in stations]
+        self.readings = ledger.readings(*self.span)
 
 
 class View:

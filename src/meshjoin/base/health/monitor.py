@@ -50,6 +50,7 @@ class Monitor:
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
         self._version = 0
+        self._counted: tuple[tuple, int] = (), 0
         self._reach: tuple[tuple, Reach] | None = None
 
     def presence(self) -> Presence:
@@ -61,9 +62,11 @@ class Monitor:
     @property
     def new_failures(self) -> int:
         """The nodes that failed since the round began or the latest roll call ended, and are still silent."""
-        return int(
-            ((self.detector.state != ALIVE) & (self.detector.suspected_ms > self._counted_from_ms)).sum()
-        )
+        detector = self.detector
+        if self._counted[0] != (version := (detector.version, self._counted_from_ms)):
+            is_new = (detector.state != ALIVE) & (detector.suspected_ms > self._counted_from_ms)
+            self._counted = version, int(is_new.sum())
+        return self._counted[1]
 
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
         suspected_ms = self.detector.suspected_ms
