@@ -81,3 +81,13 @@ def test_a_pair_may_fall_silent_once_it_can_add_no_distinct_row(run, items, may_
     for frame in run.frames:
         frame.start_us -= 15_000_000
     assert run.holds() if may_fall_silent else run.breaks(Promise.OVER_THE_AIR, "lacks rows if")
+
+
+def test_a_match_with_one_partner_does_not_excuse_silence_about_another(run):
+    """The far probe would match at 98, which no extreme reading shows."""
+    select = "SELECT DISTINCT r.node, s.node FROM rain r JOIN soil s ON s.saturation = 95 + s.x / 200"
+    run.asking(select, [(GAUGE, PROBE)])
+    assert run.holds()
+    for frame in run.frames:
+        frame.start_us -= 15_000_000
+    assert run.breaks(Promise.OVER_THE_AIR, "no word from either node")

@@ -59,9 +59,8 @@ def check_listing_word(
             silent = (word[report.reported_at] < report.window_end) & ~np.isin(truth.ids, report.missing)
             if not (blind := silent[one] & silent[other]).any():
                 continue
-            if meaning.distinct:  # a node whose row is already known may have nothing more to say
-                matched = _matched(truth, report.window_start)
-                blind &= ~matched[one] & ~matched[other]
+            if meaning.distinct:  # a pair whose row is already known may have nothing more to say
+                blind &= ~_matched(truth, report.window_start, truth.ids[one], truth.ids[other])
             if blind.any():
                 example = f"{truth.ids[one[blind][0]]} and {truth.ids[other[blind][0]]}"
                 detail = f"vouches for {blind.sum()} pairs with no word from either node, such as {example}"
@@ -94,7 +93,9 @@ def another_world(
     return World(f"the sources that had not been heard from went on to measure {values}", rows)
 
 
-def _matched(truth: Truth, start_ms: int) -> Mask:
+def _matched(truth: Truth, start_ms: int, one: Integers, other: Integers) -> Mask:
+    """Which of these pairs of nodes have a row in the window."""
     with truth.db.cursor() as cursor:
-        sql = f"SELECT DISTINCT unnest([node0, node1]) FROM truth WHERE window_start = {start_ms}"
-        return np.isin(truth.ids, [node for (node,) in cursor.execute(sql).fetchall()])
+        sql = f"SELECT DISTINCT node0, node1 FROM truth WHERE window_start = {start_ms}"
+        matched = set(cursor.execute(sql).fetchall())
+    return np.array([pair in matched for pair in zip(one.tolist(), other.tolist(), strict=True)], dtype=bool)
