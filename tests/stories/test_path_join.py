@@ -98,10 +98,11 @@ def crash_as_it_holds(mesh, victim, waves):
     )
 
 
+@pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 @pytest.mark.parametrize("hops_from_base", [1, 2])
 @pytest.mark.parametrize("strategy", STRATEGIES)
-def test_a_match_survives_the_crash_of_the_relay_that_holds_its_tuple(strategy, hops_from_base):
-    mesh = cluster(strategy).run_to(539)
+def test_a_match_survives_the_crash_of_the_relay_that_holds_its_tuple(strategy, hops_from_base, ram_bytes):
+    mesh = cluster(strategy, ram_bytes=ram_bytes).run_to(539)
     victim = way_up(mesh, WET_PROBE)[-hops_from_base]
     assert victim in mesh.nodes_of("relay")
     crash_as_it_holds(mesh, victim, waves=1)
@@ -109,11 +110,14 @@ def test_a_match_survives_the_crash_of_the_relay_that_holds_its_tuple(strategy, 
     assert mesh.story_of(480) == mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
 
 
+@pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("is_last", [False, True])
-def test_a_sensor_that_crashes_as_it_joins_loses_no_row_and_is_named_only_for_its_own_hole(strategy, is_last):
+def test_a_sensor_that_crashes_as_it_joins_loses_no_row_and_is_named_only_for_its_own_hole(
+    strategy, is_last, ram_bytes
+):
     """Its log cannot vouch for the time since its last sample, which was before 540 s."""
-    mesh, rows = cluster(strategy).run_to(539), 9 * len(GAUGES)
+    mesh, rows = cluster(strategy, ram_bytes=ram_bytes).run_to(539), 9 * len(GAUGES)
     parents = [mesh.parent_of(node) for node in (*GAUGES, WET_PROBE, DRY_PROBE)]
     victim = max((*GAUGES, WET_PROBE), key=parents.count)
     crash_as_it_holds(mesh, victim, waves=parents.count(victim) if is_last else 1)
@@ -122,8 +126,9 @@ def test_a_sensor_that_crashes_as_it_joins_loses_no_row_and_is_named_only_for_it
     assert mesh.story_of(510) in ([complete(rows)], [(rows, {victim: "hole"})])
 
 
-def test_readings_that_the_base_cannot_decode_settle_nothing(monkeypatch):
-    mesh, decode, spoilt = cluster("path").run_to(359), series.decode, []
+@pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
+def test_readings_that_the_base_cannot_decode_settle_nothing(monkeypatch, ram_bytes):
+    mesh, decode, spoilt = cluster("path", ram_bytes=ram_bytes).run_to(359), series.decode, []
 
     def spoil_the_first(*arguments):
         if not spoilt:
