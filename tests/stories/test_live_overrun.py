@@ -2,6 +2,7 @@
 
 import time
 
+from meshjoin.base.catalog.queries import INSTALL_MS
 from tests.serve.meshes import eventually, live_mesh
 
 ENDLESS = """CREATE QUERY endless AS
@@ -9,7 +10,7 @@ SELECT sum(hash(i + first)) FROM (SELECT min(ts) AS first FROM rain HAVING count
     LATERAL (SELECT unnest(range(first - first + 100000)) AS i), range(100000000)
 WINDOW TUMBLING (SIZE 30 SECONDS)"""
 MEDIAN = "CREATE QUERY middle AS SELECT median(mm) FROM rain WINDOW TUMBLING (SIZE 30 SECONDS)"
-DEADLINE_MS = 60_000
+WINDOW_MS, DEADLINE_MS = 30_000, 60_000
 
 
 def test_a_query_that_overruns_is_suspended_and_the_others_are_on_time_meanwhile(tmp_path):
@@ -20,7 +21,11 @@ def test_a_query_that_overruns_is_suspended_and_the_others_are_on_time_meanwhile
         submitted = client.latest()[-1].report
         assert "processor time" in eventually(lambda: client.query("endless").suspended)
         time.sleep(2)  # for any report that was held up
+        endless = client.query("endless")
+        # The emulator's clock waits for a base that is busy, so being on time does not show that it was not.
+        stuck_from_ms = endless.submitted_ms + INSTALL_MS + 2 * WINDOW_MS + DEADLINE_MS
         for name in ("flood", "middle"):
             reports = [report for report in client.reports(name, submitted) if report.revision == 0]
             assert len(reports) >= 10
+            assert sum(stuck_from_ms < r.reported_at_ms < endless.dropped_ms for r in reports) >= 3
             assert max(r.reported_at_ms - r.window_end_ms for r in reports) <= DEADLINE_MS
