@@ -229,7 +229,9 @@ class Base:
         )
         # Until these readings are here, those that continue them cannot be read either.
         self._unread |= dict.fromkeys(coverage.unread, Need(coverage.start_ms, coverage.end_ms, frozenset()))
-        return coverage.covered
+        # A batch shows that its sources were alive when its round ended, which may be old news.
+        suspected_ms, called_ms = self.monitor.detector.suspected_ms, self._roll_call.called_ms or 0
+        return tuple(s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms))
 
     def _on_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
         index_of, controller = self._deployment.index_of, self.controller
@@ -253,7 +255,7 @@ class Base:
             case m.Alive():
                 controller.statistics.note_calm(now_ms, station)
             case m.Spell(length_ms=length_ms):
-                self.monitor.air.note_spell(now_ms, station, length_ms)
+                self.monitor.spell(now_ms, station, length_ms)
             case m.Hello():
                 self.topology.add_hello(station, fact)
             case m.Unplaced():

@@ -32,6 +32,7 @@ class Discovery:
         self._transport, self._neighbours, self._version = transport, transport.neighbours, version
         timing = transport.timing
         self._surveyed = now_ms < timing.survey_ms // QUALITY_STEPS
+        self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
         self._surveys = 0
         self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
         self._solicits_left, self._solicit_at_ms = 0, NEVER
@@ -46,6 +47,7 @@ class Discovery:
         return self._solicit_at_ms != NEVER
 
     def hello(self) -> Hello:
+        self._is_introduced = True
         return Hello(self._transport.node, self._surveyed, self._neighbours.heard(MOST_LISTED))
 
     def on_acknowledged(self, node: int) -> bool:
@@ -53,8 +55,8 @@ class Discovery:
         known = self._neighbours.entry(node)
         if 4 * known.heard > QUALITY_STEPS or self.is_soliciting:
             return False
-        before, known.heard = self.hello(), QUALITY_STEPS // 2
-        return self.hello() != before
+        before, known.heard = self._neighbours.heard(MOST_LISTED), QUALITY_STEPS // 2
+        return self._is_introduced and self._neighbours.heard(MOST_LISTED) != before
 
     def beacon(self, now_ms: int) -> Beacon:
         return Beacon(self._neighbours.best(now_ms)[0], self.flood, self._version())

@@ -23,6 +23,7 @@ from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import (
     DUE_STEP_MS,
+    Broken,
     Enrol,
     Fact,
     Hole,
@@ -105,7 +106,10 @@ class Collection:
 
     def note(self, now_ms: int, facts: list[Fact], hops: int = 0) -> None:
         """They ride in the next wave, if there is one soon, or else with this node's news of its health."""
-        if self._batch is None and min(self._next_end_ms(now_ms), self.health_at_ms) > now_ms + NOTES_WAIT_MS:
+        if self._batch is None and (
+            any(isinstance(fact, Logged | Hole | Broken) for fact in facts)  # these would be stale by then
+            or min(self._next_end_ms(now_ms), self.health_at_ms) > now_ms + NOTES_WAIT_MS
+        ):
             self._send_up(now_ms, facts, hops)
             return
         self._notes += [fact for fact in facts if self._memory.queue.take(held_bytes(fact))]
@@ -157,9 +161,7 @@ class Collection:
                 )
             else:
                 self._send_up(now_ms, [packed], upward.hops + 1)
-        if any(isinstance(fact, Logged | Hole) for fact in notes) and not self._batch:
-            self._send_up(now_ms, notes, upward.hops + 1)
-        elif notes:
+        if notes:
             self.note(now_ms, notes, upward.hops + 1)
 
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
@@ -181,7 +183,8 @@ class Collection:
 
     def on_idle(self, now_ms: int, dst: int) -> None:
         if dst == self.parent and self._handed_ms != NEVER:
-            took_ms, self._handed_ms = now_ms - self._handed_ms, NEVER
+            longest_ms = LARGEST_BATCH_FRAMES * self._transport.timing.try_ms  # more, and it was paused
+            took_ms, self._handed_ms = min(now_ms - self._handed_ms, longest_ms), NEVER
             self._sending_ms = (
                 (took_ms + self._sending_ms) // 2
                 if took_ms > self._sending_ms

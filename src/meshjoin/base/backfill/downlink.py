@@ -26,6 +26,7 @@ DISPATCH_FRAMES = 14  # of orders and their replies together
 ORDER_BYTES = 4
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
+FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
 DEAREST = 12.0  # price, so that no route goes very far round
 
@@ -61,7 +62,7 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
-        self._issued_ms = 0
+        self._issued_ms = self._answered_ms = 0
 
     @property
     def awaited(self) -> set[int]:
@@ -119,6 +120,7 @@ class Downlink:
     def answered(self, now_ms: int, station: int) -> None:
         for flight in self._flights.values():
             if station in flight.routes and flight.orders[station].wants_reply:
+                self._answered_ms = now_ms
                 del flight.routes[station]
                 self._window_bytes = min(
                     self._window_bytes + flight.size_bytes[station] / 2,
@@ -154,8 +156,10 @@ class Downlink:
     def expire(self, now_ms: int) -> dict[int, Order]:
         """Returns the orders whose replies have not come in time, by station."""
         unanswered = {}
+        # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
+        is_flowing = now_ms - self._answered_ms < FLOWING_TRIES * self._try_ms
         for issued_ms, flight in list(self._flights.items()):
-            if flight.until_ms <= now_ms:
+            if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
                 del self._flights[issued_ms]
                 if issued_ms in self._recent:
                     self._recent[issued_ms].is_timed = flight.is_timed
