@@ -56,7 +56,8 @@ class Discovery:
         if 4 * known.heard > QUALITY_STEPS or self.is_soliciting:
             return False
         before, known.heard = self._neighbours.heard(MOST_LISTED), QUALITY_STEPS // 2
-        return self._is_introduced and self._neighbours.heard(MOST_LISTED) != before
+        is_churn = self._neighbours.is_full and len(before) >= ENOUGH_COPIES  # of a table that is too small
+        return self._is_introduced and not is_churn and self._neighbours.heard(MOST_LISTED) != before
 
     def beacon(self, now_ms: int) -> Beacon:
         return Beacon(self._neighbours.best(now_ms)[0], self.flood, self._version())

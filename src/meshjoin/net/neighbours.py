@@ -38,10 +38,14 @@ class Neighbours:
         self._is_base = node == BASE
         self._capacity = capacity
 
+    @property
+    def is_full(self) -> bool:
+        return len(self.table) >= self._capacity
+
     def entry(self, node: int) -> Neighbour:
         """In a full table, the newcomer takes the place of the worst link."""
         if node not in self.table:
-            if len(self.table) >= self._capacity:
+            if self.is_full:
                 del self.table[max(self.table, key=lambda n: (self.table[n].etx, -self.table[n].heard))]
             self.table[node] = Neighbour()
         return self.table[node]

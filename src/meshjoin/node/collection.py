@@ -294,7 +294,8 @@ class Collection:
         transport, data = self._transport, codec.encode(sent.wave, now_ms)
         notes_bytes = sum(map(held_bytes, sent.wave.notes))
         sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + notes_bytes
-        if self._memory.queue.take(sent.size_bytes):
+        queue = self._memory.queue
+        if 2 * (queue.used_bytes + sent.size_bytes) <= queue.capacity_bytes and queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2
         if (

@@ -55,10 +55,10 @@ class Downlink:
         self._timing, self.harshness = Timing.of(settings), 0
         self._frame_bytes = settings.radio.payload_bytes
         self._node_of = [station.node for station in deployment.stations]
-        self._dispatch_bytes = min(
-            DISPATCH_FRAMES * self._frame_bytes, Budget.of(settings.hardware.ram_bytes).queue_bytes // 3
-        )
-        self._window_bytes = float(FIRST_WINDOW_FRAMES * self._frame_bytes)
+        queue_bytes = Budget.of(settings.hardware.ram_bytes).queue_bytes
+        self._dispatch_bytes = min(DISPATCH_FRAMES * self._frame_bytes, queue_bytes // 3)
+        self._least_window_bytes = min(LEAST_WINDOW_FRAMES * self._frame_bytes, queue_bytes // 8)
+        self._window_bytes = float(min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
@@ -85,7 +85,8 @@ class Downlink:
 
         One for a node that is not known to be reachable is a probe."""
         room_bytes = self._window_bytes - self._awaited_bytes
-        if not orders or room_bytes < min(self._dispatch_bytes, self._window_bytes) / 2:
+        dispatch_bytes = min(self._dispatch_bytes, self._window_bytes)
+        if not orders or room_bytes < dispatch_bytes / 2:
             return []
         price, outgoing = (
             1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),
@@ -98,7 +99,7 @@ class Downlink:
         size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
         while stations and room_bytes > 0:
             group, group_bytes, is_probe = [], 0, bool(in_doubt[stations[0]])
-            while stations and group_bytes < self._dispatch_bytes and in_doubt[stations[0]] == is_probe:
+            while stations and group_bytes < dispatch_bytes and in_doubt[stations[0]] == is_probe:
                 group.append(stations.pop(0))
                 group_bytes += size_bytes[group[-1]]
             room_bytes -= group_bytes
@@ -164,9 +165,7 @@ class Downlink:
                 if issued_ms in self._recent:
                     self._recent[issued_ms].is_timed = flight.is_timed
                 if lacking := {s: flight.orders[s] for s in flight.routes if flight.orders[s].wants_reply}:
-                    self._window_bytes = max(
-                        0.75 * self._window_bytes, LEAST_WINDOW_FRAMES * self._frame_bytes
-                    )
+                    self._window_bytes = max(0.75 * self._window_bytes, self._least_window_bytes)
                     unanswered |= lacking
         self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
         return unanswered
