@@ -20,6 +20,7 @@ REGISTER_BYTES = 320
 NEIGHBOUR_BYTES = 40
 MOST_NEIGHBOURS = 64
 SMALLEST_RAM_BYTES = 2_048
+POOL_PERCENTS = (25, 40, 20, 15)  # of the rest: reassembly, queue, tuples and contexts
 
 
 class Budget(NamedTuple):
@@ -35,7 +36,7 @@ class Budget(NamedTuple):
     def of(cls, ram_bytes: int) -> "Budget":
         neighbours = min(MOST_NEIGHBOURS, ram_bytes // 5 // NEIGHBOUR_BYTES)
         rest = ram_bytes - REGISTER_BYTES - neighbours * NEIGHBOUR_BYTES
-        return cls(neighbours, *(rest * percent // 100 for percent in (15, 40, 20, 25)))
+        return cls(neighbours, *(rest * percent // 100 for percent in POOL_PERCENTS))
 
 
 class Pool:

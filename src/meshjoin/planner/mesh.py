@@ -15,6 +15,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.discovery import MOST_LISTED
+from meshjoin.net.pools import Budget
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
@@ -65,8 +66,10 @@ class Mesh:
         quality = np.where(
             (heard > 0) & (heard.T > 0) & counted & counted[:, None], heard, np.maximum(answered, answered.T)
         )
-        unknown = ~counted | ((heard > 0).sum(axis=0) >= MOST_LISTED)
-        on_map = (length_m <= deployment.settings.radio.range_m) & (unknown | unknown[:, None])
+        in_range = length_m <= deployment.settings.radio.range_m
+        is_crowded = in_range.sum(axis=0) > Budget.of(deployment.settings.hardware.ram_bytes).neighbours
+        unknown = ~counted | is_crowded | ((heard > 0).sum(axis=0) >= MOST_LISTED)
+        on_map = in_range & (unknown | unknown[:, None])
         linked = (heard > 0) | (heard.T > 0) | on_map
         np.fill_diagonal(linked, False)
         return cls(deployment, np.where(linked, np.maximum(quality, WEAK), 0).astype(np.float32))
