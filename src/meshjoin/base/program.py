@@ -302,7 +302,11 @@ class Base:
             self.windows.publish_answered(now_ms, self._standing(now_ms))
         is_waiting = self.windows.next_deadline_ms is not None
         urgent = self.windows.settle(now_ms, self._standing(now_ms)) if is_waiting else {}
-        if self._roll_call.called_ms is not None or len(self.topology.hellos) <= 1:
+        if len(self.topology.hellos) <= 1:
+            return True
+        if self._roll_call.called_ms is not None:  # its answers need the air, unless little else is lacking
+            if 0 < len(urgent) <= MOST_HEDGED:
+                self._fetch(now_ms, urgent)
             return True
         is_fetching = bool(urgent) and self._fetch(now_ms, urgent)
         if (

@@ -16,6 +16,7 @@ UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this n
 WORST_ETX = 24.0
 ETX_MEMORY = 12  # frames
 SHUNNED_MS = 50_000
+SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
 STALE_ETX = 3.0  # added for a neighbour that took no part in the latest flood
 
 
@@ -92,11 +93,25 @@ class Neighbours:
         least, best = (0, None) if self._is_base else (NO_ROUTE, None)
         for node, known in self.table.items():
             if known.cost < least and (even_if_failed or now_ms >= known.failed_until_ms):
-                etx = known.etx + known.failures + (STALE_ETX if known.flood_s < self.flood_s else 0)
-                cost = self.cost_of(now_ms, node) + round(COST_STEPS * etx)
-                if cost < least:
+                if (cost := self._cost_by(now_ms, node)) < least:
                     least, best = cost, node
         return least, best
+
+    def nearly_best(self, now_ms: int) -> list[int]:
+        """The neighbours that are nearer the base, by a way that costs at most one transmission more."""
+        least = self.best(now_ms)[0]
+        return [
+            node
+            for node, known in self.table.items()
+            if now_ms >= known.failed_until_ms
+            and self.cost_of(now_ms, node) + COST_STEPS // 2 < least
+            and self._cost_by(now_ms, node) <= least + int(SPARE_ETX * COST_STEPS) < NO_ROUTE
+        ]
+
+    def _cost_by(self, now_ms: int, node: int) -> int:
+        known = self.table[node]
+        etx = known.etx + known.failures + (STALE_ETX if known.flood_s < self.flood_s else 0)
+        return self.cost_of(now_ms, node) + round(COST_STEPS * etx)
 
     def heard(self, most: int) -> tuple[tuple[int, int], ...]:
         """The neighbours that come in best, and how well."""

@@ -13,7 +13,7 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Detour, Fact
+from meshjoin.wire.messages import Alive, Battery, Detour, Fact, Hello, Status
 
 MOST_CLIMBS = 8
 PACKET_FRAMES = 6
@@ -32,14 +32,16 @@ class Detours:
         self._packet_bytes = min(
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
         )
-        self._waiting: deque[_Waiting] = deque()
+        self._evidence: deque[_Waiting] = deque()
+        self._news: deque[_Waiting] = deque()  # of the nodes' health, which gives way to evidence
         self._next_hop: int | None = None
 
     def post(self, now_ms: int, facts: list[Fact], climbs: int = 0) -> None:
         """They wait a moment for company."""
         for fact in facts if climbs <= MOST_CLIMBS else ():
             if self._pool.take(held_bytes(fact)):
-                self._waiting.append(_Waiting(fact, climbs, now_ms + PACKET_LIFE_MS))
+                queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
+                queue.append(_Waiting(fact, climbs, now_ms + PACKET_LIFE_MS))
                 self.wake_at_ms = min(self.wake_at_ms, now_ms + self._transport.timing.try_ms)
 
     def on_detour(self, now_ms: int, src: int, detour: Detour) -> None:
@@ -48,32 +50,44 @@ class Detours:
         self.post(now_ms, detour.facts, detour.climbs + (neighbours.best(now_ms)[0] >= detour.cost))
 
     def on_idle(self, now_ms: int, dst: int) -> None:
-        if self._waiting and dst == self._next_hop:
+        if self._is_waiting and dst == self._next_hop:
             self.wake_at_ms = now_ms
 
     def on_timer(self, now_ms: int) -> None:
-        transport, waiting, self.wake_at_ms = self._transport, self._waiting, NEVER
-        while waiting and waiting[0].expires_ms <= now_ms:
-            self._pool.give_back(held_bytes(waiting.popleft().fact))
-        if not waiting or (self._next_hop is not None and transport.is_busy(self._next_hop)):
+        transport, neighbours, self.wake_at_ms = self._transport, self._transport.neighbours, NEVER
+        for queue in (self._evidence, self._news):
+            while queue and queue[0].expires_ms <= now_ms:
+                self._pool.give_back(held_bytes(queue.popleft().fact))
+        if not self._is_waiting or (self._next_hop is not None and transport.is_busy(self._next_hop)):
             return
-        cost, self._next_hop = transport.neighbours.best(now_ms)
+        cost, self._next_hop = neighbours.best(now_ms)
         if self._next_hop is None:
-            cost, self._next_hop = transport.neighbours.best(now_ms, even_if_failed=True)
+            cost, self._next_hop = neighbours.best(now_ms, even_if_failed=True)
         if self._next_hop is None:
             self._discovery.solicit(now_ms)
             self.wake_at_ms = now_ms + PACKET_LIFE_MS // 3
             return
-        packet: list[_Waiting] = []
-        packet_bytes = 0
-        while waiting and (not packet or packet_bytes + size_bytes(waiting[0].fact) <= self._packet_bytes):
-            packet.append(waiting.popleft())
-            packet_bytes += size_bytes(packet[-1].fact)
-        self._pool.give_back(sum(held_bytes(each.fact) for each in packet))
+        packet, packet_bytes = self._next_packet()
+        if 2 * packet_bytes > self._packet_bytes:  # it gains little from company, so the load is spread
+            self._next_hop = transport.random.choice(neighbours.nearly_best(now_ms) or [self._next_hop])
         detour = Detour(cost, max(each.climbs for each in packet), [each.fact for each in packet])
-        if not transport.deliver(now_ms, self._next_hop, detour) and waiting:
+        if not transport.deliver(now_ms, self._next_hop, detour) and self._is_waiting:
             self.wake_at_ms = now_ms
 
     def on_route(self, now_ms: int) -> None:
-        if self._waiting:
+        if self._is_waiting:
             self.wake_at_ms = min(self.wake_at_ms, now_ms + self._transport.timing.exchange_ms)
+
+    @property
+    def _is_waiting(self) -> bool:
+        return bool(self._evidence or self._news)
+
+    def _next_packet(self) -> tuple[list[_Waiting], int]:
+        packet: list[_Waiting] = []
+        packet_bytes = 0
+        for queue in (self._evidence, self._news):
+            while queue and (not packet or packet_bytes + size_bytes(queue[0].fact) <= self._packet_bytes):
+                packet.append(queue.popleft())
+                packet_bytes += size_bytes(packet[-1].fact)
+                self._pool.give_back(held_bytes(packet[-1].fact))
+        return packet, packet_bytes
