@@ -29,6 +29,7 @@ class Neighbour:
     raised_cost: int = 0  # that it has shown since, and until when that is believed
     raised_until_ms: int = 0
     failed_until_ms: int = 0
+    alerted_until_ms: int = 0  # an alert about it has been passed on
     failures: int = 0  # since it last acknowledged anything
 
 

@@ -7,7 +7,7 @@ a parent, answering a roll call, passing on an alert, and news of its health.
 from random import Random
 
 from meshjoin.deployment import Settings, Station, Values
-from meshjoin.net.discovery import ENOUGH_COPIES, Discovery
+from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import NO_PLAN, Dissemination
 from meshjoin.net.link import PROBE_TRIES
 from meshjoin.net.pools import Memory
@@ -15,6 +15,7 @@ from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.timing import PACKET_LIFE_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
+from meshjoin.node.alerts import Alerts
 from meshjoin.node.collection import NOTES_WAIT_MS, POOR_ETX, Collection
 from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
@@ -66,9 +67,9 @@ class Node:
         self._plead_at_ms = now_ms + 20 * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
-        self._answer_at_ms = self._alert_at_ms = NEVER
+        self._answer_at_ms = NEVER
         self._owes_hello = False
-        self._alert, self._alert_ms, self._alert_copies = m.Alert(0), -PACKET_LIFE_MS, 0
+        self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
         self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
         self._follow_plan(now_ms)
@@ -125,10 +126,8 @@ class Node:
         if self._answer_at_ms <= now_ms:
             self._answer_at_ms, wants_hello, self._owes_hello = NEVER, self._owes_hello, False
             self._detours.post(now_ms, [self._discovery.hello() if wants_hello else self._health(now_ms)])
-        if self._alert_at_ms <= now_ms:
-            self._alert_at_ms = NEVER
-            if self._alert_copies < ENOUGH_COPIES:
-                self._transport.broadcast(now_ms, self._alert)
+        if self._alerts.wake_at_ms <= now_ms:
+            self._alerts.on_timer(now_ms)
         if self.collection.health_at_ms <= now_ms:
             self._tell_health(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
@@ -144,7 +143,7 @@ class Node:
         self.wake_at_ms = min(
             self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms,
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
-            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms, self._alert_at_ms,
+            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms, self._alerts.wake_at_ms,
             self.collection.health_at_ms,
         )  # fmt: skip
 
@@ -210,16 +209,8 @@ class Node:
         self.collection.on_timer(now_ms)
 
     def _on_alert(self, now_ms: int, alert: m.Alert) -> None:
-        """The failed node's neighbours pass it on, so it reaches its children and goes no further."""
-        transport = self._transport
-        if alert == self._alert and now_ms - self._alert_ms < PACKET_LIFE_MS:
-            self._alert_copies += 1
-            return
-        if alert.node == self.collection.parent:
+        if self._alerts.on_alert(now_ms, alert.node) and alert.node == self.collection.parent:
             self.collection.check_parent(now_ms)
-        if alert.node in transport.neighbours.table:
-            self._alert, self._alert_ms, self._alert_copies = alert, now_ms, 0
-            self._alert_at_ms = now_ms + transport.random.randrange(transport.timing.exchange_ms)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
         transport, is_answer = self._transport, frame.dst != BROADCAST
