@@ -94,7 +94,8 @@ class Neighbours:
         least, best = (0, None) if self._is_base else (NO_ROUTE, None)
         for node, known in self.table.items():
             if known.cost < least and (even_if_failed or now_ms >= known.failed_until_ms):
-                if (cost := self._cost_by(now_ms, node)) < least:
+                cost = self._cost_by(now_ms, node)
+                if cost < least:
                     least, best = cost, node
         return least, best
 

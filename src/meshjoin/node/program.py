@@ -143,8 +143,8 @@ class Node:
         self.wake_at_ms = min(
             self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms,
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
-            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms, self._alerts.wake_at_ms,
-            self.collection.health_at_ms,
+            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
+            self._alerts.wake_at_ms, self.collection.health_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
