@@ -18,7 +18,6 @@ from meshjoin.wire.series import Shape
 from meshjoin.wire.sets import members
 
 REMEMBERED = 20_000
-REMEMBERED_OPERANDS = 4_096
 LONGEST_ROUND_MS = 86_400_000
 FOLDS = 3
 
@@ -101,7 +100,7 @@ class Fragments:
         self._own_passed = lru_cache(maxsize=REMEMBERED)(self._try_own)
         self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
         self.outputs = lru_cache(maxsize=2)(self._outputs)
-        self.operand = lru_cache(maxsize=REMEMBERED_OPERANDS)(self._operand)
+        self._operands: dict[int, tuple[Readings, Operand]] = {}  # by source: the latest
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         self.checksum, self.round_ms = plan.checksum, plan.selection.round_ms
@@ -233,6 +232,13 @@ class Fragments:
             start_ms = ts - ts % peak.window_ms
             best[start_ms] = (max if peak.sign > 0 else min)(values, best.get(start_ms, values))
         return tuple(best.items())
+
+    def operand(self, source: int, readings: Readings) -> Operand:
+        latest = self._operands.get(source)
+        if latest is None or latest[0] is not readings:
+            operand = latest[1] if latest and latest[0] == readings else self._operand(source, readings)
+            self._operands[source] = latest = readings, operand
+        return latest[1]
 
     def _operand(self, source: int, readings: Readings) -> Operand:
         awaits, passing = 0, {}  # type: ignore[var-annotated]
