@@ -83,8 +83,9 @@ def load_of(
         join, profile = workload.join(block), workload.profile(block)
         sources |= join.sources
         if mode <= Mode.MATCHES:
-            sent = np.logical_or(*profile.passes) if mode == Mode.FILTER else profile.sends
-            expected = np.maximum(expected, sent.mean(axis=0))
+            expected = np.maximum(
+                expected, profile.passing_share if mode == Mode.FILTER else profile.sending_share
+            )
             continue
         side = block.result.side  # type: ignore[union-attr]
         members, windows = np.unique((join.left, join.right)[side]), round_ms / window_ms

@@ -32,7 +32,7 @@ class Mesh:
         self.deployment = deployment
         self.size = len(quality)
         self.quality = quality
-        self.src, self.dst = np.nonzero(quality)
+        self.src, self.dst = np.divmod(np.flatnonzero(quality != 0), self.size)
         self.tries = 1 / (quality[self.src, self.dst] * quality[self.dst, self.src]).astype(float)
         self._row_starts = np.searchsorted(self.src, np.arange(self.size + 1))
         self._usable: dict[float, list[list[int]]] = {}

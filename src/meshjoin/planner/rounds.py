@@ -50,6 +50,7 @@ def _windows(queries: Sequence[Query]) -> tuple[tuple[int, int], ...]:
     return tuple((query.size_ms, query.advance_ms) for query in queries)
 
 
+@lru_cache(maxsize=64)
 def _longest_wait_ms(windows: tuple[tuple[int, int], ...], round_ms: int) -> int:
     steps = ((size_ms, math.gcd(round_ms, advance_ms)) for size_ms, advance_ms in set(windows))
     return max((round_ms - (size_ms % step_ms or step_ms) for size_ms, step_ms in steps), default=0)

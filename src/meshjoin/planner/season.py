@@ -40,6 +40,15 @@ class Profile:
         return _mask(self.join.left, size), _mask(self.join.right, size)
 
     @cached_property
+    def passing_share(self) -> np.ndarray:
+        """Of the time, by station."""
+        return np.logical_or(*self.passes).mean(axis=0)
+
+    @cached_property
+    def sending_share(self) -> np.ndarray:
+        return self.sends.mean(axis=0)
+
+    @cached_property
     def activity(self) -> float:
         """The share of the time for which a source passes, on the side where that is rarer."""
         sides = zip(self.passes, self.members, strict=True)
