@@ -16,7 +16,9 @@ a time, and what it learns meanwhile goes into its next revision. A crash in bet
 the store. A query's first reports form one lane and its revisions another, so a backlog cannot make a live window late.
 
 **Deadlines.** A live base makes its last statement earlier, by 1 s and twice what the query's latest answer took, but by
-no more than a sixth of the deadline. It times that by its own clock, so it holds at any `--speed`.
+no more than a sixth of the deadline. After an outage it takes the whole sixth, since all the backlog falls due at once and no
+sandbox has started. In those last seconds the loop also waits for the answers, a step at a time, which slows a fast emulator to
+real time. Without these two, [an independent check](../docs/checks.md) at `--speed 10` saw 56 reports come late after a crash of the base.
 
 In virtual time the same code runs with answers that are ready at once, so a seed still gives one run.
 

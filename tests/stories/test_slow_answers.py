@@ -1,11 +1,13 @@
 """Answers take time, as on a live base, and the mesh goes on meanwhile."""
 
+import time
 from concurrent.futures import Future
 
 import pytest
 
 from meshjoin.base import program
 from meshjoin.base.past.questions import Asked
+from meshjoin.base.results.workers import OnThreads
 from tests.stories.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete
 
 PROBE, OTHER_PROBE = 3, 4
@@ -99,3 +101,20 @@ def test_a_question_about_the_past_is_answered_beside_the_loop_too(workers):
     assert (mesh.base.past.get(asked.id).state, len(workers.queued) >= 1) == ("fetching", True)
     work_to_the_end(mesh, workers)
     assert list(mesh.archive.answer_to(asked.id).to_pylist()[0].values()) == [20, False]
+
+
+def test_a_backlog_after_an_outage_is_on_time_however_fast_the_clock_runs(monkeypatch):
+    """A probe that never answers keeps the windows back until their deadline. Each answer then takes real time."""
+
+    class Slow(OnThreads):
+        def start(self, lane, work):
+            return super().start(lane, lambda: time.sleep(0.5) or work())
+
+    mesh = storm(FLASH_FLOOD).run_to(290)
+    mesh.fault("crash", 0, for_s=150)
+    monkeypatch.setattr(program, "AtOnce", Slow)
+    monkeypatch.setattr(mesh.node(PROBE)._source, "answer", lambda *_: [])
+    mesh.run_to(500)
+    firsts = [report for report in mesh.reports() if report.revision == 0]
+    assert [report.window_end // 1000 for report in firsts][:6] == [*range(270, 421, 30)]
+    assert firsts[-1].reported_at > 480_000

@@ -299,6 +299,7 @@ class Base:
             self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
         controller.reconciler.note_lost(self._downlink.expire(now_ms))
         if self.windows.is_answering:
+            self.windows.wait_for_due_answers(now_ms, BUSY_STEP_MS)
             self.windows.publish_answered(now_ms, self._standing(now_ms))
         is_waiting = self.windows.next_deadline_ms is not None
         urgent = self.windows.settle(now_ms, self._standing(now_ms)) if is_waiting else {}

@@ -11,7 +11,7 @@ A query that cannot be answered is suspended, and the others are published as if
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import dataclass
 
 import numpy as np
@@ -115,6 +115,10 @@ class Publisher:
                 entry.next_start_ms = statement.start_ms + entry.query.advance_ms
                 self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
+
+    def wait_for(self, statements: Sequence[Statement], at_most_ms: int) -> None:
+        """Until these have their answers. The limit is in real time."""
+        wait([self._jobs[statement].answer for statement in statements], at_most_ms / 1000)
 
     def _answered(self) -> dict[Statement, Answer | None]:
         """Those that wait for no earlier statement of their lane."""

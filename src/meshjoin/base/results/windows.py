@@ -169,6 +169,18 @@ class Windows:
             elif not is_open or not any(standing.reachable[station] for station in window.needs):
                 self._unrevised.pop(window, None)
 
+    def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
+        """Answers take real time, and the emulator's clock waits only for a busy loop. So in the last seconds
+        before a deadline the loop waits for them, and a fast clock cannot make a report late."""
+        allowed_ms = self._deployment.settings.deadline_ms
+        due = [
+            statement
+            for statement, window in self._answering.items()
+            if not window.latest
+            and self._deadline_ms(window) <= now_ms < max(window.end_ms, self.back_ms) + allowed_ms
+        ]
+        self._publisher.wait_for(due, at_most_ms)
+
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
         blocks, query_id = window.entry.query.blocks, window.entry.record.id
         return [
@@ -273,8 +285,10 @@ class Windows:
         return [wanted & standing.cut_off, has_failed & is_due, has_failed, wanted & is_due, wanted]
 
     def _deadline_ms(self, window: Window) -> int:
-        allowed_ms = self._deployment.settings.deadline_ms
-        margin_ms = DEADLINE_MARGIN_MS + min(self._publisher.lead_ms(window.entry), allowed_ms // 6)
+        allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
+        if lead_ms and window.end_ms <= self.back_ms:  # a whole backlog falls due at once, on cold sandboxes
+            lead_ms = allowed_ms
+        margin_ms = DEADLINE_MARGIN_MS + min(lead_ms, allowed_ms // 6)
         return max(window.end_ms, self.back_ms) + allowed_ms - margin_ms
 
     def _floor_ms(self, now_ms: int) -> int:
