@@ -94,6 +94,23 @@ def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_
     assert base.rows(first) == base.truth(first, without=excluded)
 
 
+def test_a_source_that_has_lost_part_of_a_window_is_not_asked_for_the_rest_for_ever(tmp_path):
+    """It answers with a band wherever it is allowed to, and no band can settle the part that is lost."""
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.logs[OTHER] = [(ts, (100,)) for ts, _ in base.logs[OTHER] if ts >= 250_000]
+    for node in (GAUGE, PROBE):
+        base.take_log(node)
+    base.intake.take_fact(OTHER, Hole(OTHER, 0, 250_000, True))
+    for _ in range(3):
+        if (need := base.step().get(OTHER)) and need.joins:
+            failing = base.workload.failing_bands(need.joins)[OTHER]
+            base.intake.take_fact(OTHER, Bounded(OTHER, *need[:2], failing))
+        elif need:
+            base.take_log(OTHER, *need[:2])
+    assert not base.step()
+    assert [(report.missing, report.final) for report in base.reports()] == [([OTHER], True), ([], True)]
+
+
 def test_a_sum_that_was_proved_is_judged_again_when_a_larger_copy_takes_the_place_of_its_batch(tmp_path):
     """The copy shares a source with the batch, so only one can count, and the first gauge is left out."""
     base = Offline(tmp_path, ("rain " * 5,), READINGS)

@@ -31,7 +31,8 @@ class SpanView:
         self._version = ledger.version
         shape, has_sensor = (len(ledger.columns), width), np.array(ledger.columns) > 0
         self.unseen = box.pick(has_sensor, box.unbounded(shape), box.empty(shape))
-        self.askable, self.unheard, self.was_down = (np.full(shape[0], each) for each in (True, True, False))
+        self.askable, self.unheard = np.ones(shape[0], bool), np.ones(shape[0], bool)
+        self.has_lost, self.was_down = np.zeros(shape[0], bool), np.zeros(shape[0], bool)
         self._read(ledger.heard_after(start_ms))
 
     def refresh(self) -> "SpanView":
@@ -58,6 +59,7 @@ class View:
         self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
         self.askable = of.askable.copy()  # the source could still narrow `unseen`
         self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all
+        self.has_lost = of.has_lost.copy()  # part of `unseen` can never be narrowed
         self.readings = readings = _with_peaks(of.readings, peaks, *of.span)
         self.seen = box.empty(self.unseen.lo.shape)
         np.minimum.at(self.seen.lo, readings.station, readings.values)
@@ -76,7 +78,7 @@ class View:
         throughout, in_part = np.asarray(vouched.all(axis=0)), vouched.any(axis=0)
         throughout[[station for voucher in vouchers for station in voucher.bands]] = False
         self.unseen.lo[throughout], self.unseen.hi[throughout] = box.empty((1, 1))
-        self.askable[throughout] = self.unheard[throughout] = False
+        self.askable[throughout] = self.unheard[throughout] = self.has_lost[throughout] = False
         others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
         _summarise(self, others, [self.lacking(station) for station in others])
         self.either = box.hull(self.seen, self.unseen)
@@ -106,14 +108,15 @@ class View:
 def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Span]]) -> None:
     rows, anything = [], view.ledger.anything
     for station, spans in zip(stations, lacking, strict=True):
-        unseen, askable, unheard = NOTHING, False, False
+        unseen, askable, unheard, has_lost = NOTHING, False, False, False
         for span in spans:
             unseen = band.hull(unseen, span.unseen)
             askable |= not span.lost
             unheard |= not span.lost and span.unseen is anything[station]
-        rows.append((unseen, askable, unheard))
+            has_lost |= span.lost
+        rows.append((unseen, askable, unheard, has_lost))
     if stations:
-        bands, view.askable[stations], view.unheard[stations] = zip(*rows, strict=True)
+        bands, view.askable[stations], view.unheard[stations], view.has_lost[stations] = zip(*rows, strict=True)
         view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
 
 

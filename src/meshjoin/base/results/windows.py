@@ -200,7 +200,8 @@ class Windows:
             only = frozenset([join])
             for station in gaps.wanted.tolist() if gaps else ():
                 if span := view.span_to_ask_for(station):
-                    needs.append((station, Need(*span, only)))
+                    # No band settles a source that has lost part of the window, so it must send its readings.
+                    needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
         window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
         involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
@@ -245,7 +246,7 @@ class Windows:
             no_reading |= view.no_reading & join.sources
             if gaps:
                 wanted = np.isin(np.arange(len(stations)), gaps.wanted)
-                is_lost |= wanted & ~view.askable
+                is_lost |= wanted & view.has_lost
                 choices = [named, is_lost, *self._whom_to_name(window, wanted, standing, is_last_word)]
                 if (chosen := gaps.name(choice & may_name for choice in choices)) is None:
                     return None
