@@ -1,8 +1,11 @@
 """What the base concludes from failures and from roll calls."""
 
 import numpy as np
+import pytest
 
 from meshjoin.base.health.detector import ALIVE, GONE, SUSPECT
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.topology import Topology
 from meshjoin.wire.messages import Hello
 from tests.base.health.road import DEPLOYMENT, GAUGE, PROBE, SIZE, hello_of, members, monitor
 
@@ -59,6 +62,14 @@ def test_a_failure_on_a_link_that_may_work_one_way_only_tells_against_the_link()
         watching.broken(now_ms, 1, 3, probed=False)
     reach = watching.reach
     assert reach.reachable.all() and reach.link_etx[reach.mesh.link_index(1, 3)] == np.inf
+
+
+@pytest.mark.parametrize(("was_heard", "state"), [(True, ALIVE), (False, SUSPECT)])
+def test_a_link_from_the_map_alone_tells_only_against_a_node_that_was_never_heard(was_heard, state):
+    watching = Monitor(Topology(DEPLOYMENT), SIZE, 0)
+    watching.heard(60_000, [3] * was_heard)
+    watching.broken(61_000, 1, 3, probed=False)
+    assert watching.detector.state[3] == state
 
 
 def test_a_link_that_failed_although_its_far_end_is_alive_is_thought_less_of():

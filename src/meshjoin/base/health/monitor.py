@@ -89,10 +89,8 @@ class Monitor:
         self._failures[station, neighbour] = count + 1, now_ms
         self._version += 1
         quality = self.topology.mesh.quality
-        if (
-            quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
-            or neighbour not in self.topology.hellos
-        ):
+        is_trusted = quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
+        if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
 
     def spell(self, now_ms: int, station: int, length_ms: int) -> None:
