@@ -116,7 +116,9 @@ def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Sp
             has_lost |= span.lost
         rows.append((unseen, askable, unheard, has_lost))
     if stations:
-        bands, view.askable[stations], view.unheard[stations], view.has_lost[stations] = zip(*rows, strict=True)
+        bands, view.askable[stations], view.unheard[stations], view.has_lost[stations] = zip(
+            *rows, strict=True
+        )
         view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
 
 
