@@ -36,6 +36,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [absences.md](absences.md) | telling a long crash from lost flash, and where nobody can |
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
+| [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
 | [import.md](import.md) | field data that does not fit a node |
