@@ -104,7 +104,7 @@ def test_a_question_about_the_past_is_answered_beside_the_loop_too(workers):
 
 
 def test_a_backlog_after_an_outage_is_on_time_however_fast_the_clock_runs(monkeypatch):
-    """A probe that never answers keeps the windows back until their deadline. Each answer then takes real time."""
+    """A probe that never answers keeps the windows back until their deadline. Answers take real time."""
 
     class Slow(OnThreads):
         def start(self, lane, work):
