@@ -336,7 +336,7 @@ class Base:
         self._downlink.harshness, deadline_ms = monitor.air.harshness, self.windows.next_deadline_ms
         has_time = deadline_ms is None or deadline_ms - now_ms > self._deployment.settings.deadline_ms // 4
         if roll_call.is_due(now_ms, monitor.new_failures) and has_time and not self._radio.is_soliciting:
-            wants_hellos = 2 * len(topology.hellos) < len(self._deployment.stations)
+            wants_hellos = not topology.is_mostly_known
             if BASE not in topology.hellos:
                 topology.add_hello(BASE, self._radio.hello())
             hops = (Mesh.mapped(self._deployment) if wants_hellos else topology.mesh).deepest
@@ -350,6 +350,8 @@ class Base:
             ) == len(self._due)
             if (called_ms := roll_call.end(now_ms, self._radio.last_frame_ms, have_all_answered)) is not None:
                 monitor.end_roll_call(now_ms, called_ms)
+                if not topology.is_mostly_known:
+                    roll_call.repeat(now_ms)
 
     def _begin_round(self, now_ms: int) -> None:
         controller, round_ms = self.controller, self.controller.round_ms

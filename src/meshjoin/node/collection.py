@@ -42,6 +42,8 @@ NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
+OVERTAKE = 99
+PART = 3
 _SENT_BYTES = 12  # kept with a wave: its promise and its first counter
 
 
@@ -211,7 +213,8 @@ class Collection:
     def _largest_bytes(self) -> int:
         """Of a batch on the air."""
         return min(
-            LARGEST_BATCH_FRAMES * self._transport.payload_bytes, self._memory.reassembly.capacity_bytes // 3
+            LARGEST_BATCH_FRAMES * self._transport.payload_bytes,
+            self._memory.reassembly.capacity_bytes // PART,
         )
 
     def _next_end_ms(self, now_ms: int) -> int:
@@ -245,7 +248,7 @@ class Collection:
                 self._batch, self._batch_bytes, other = Batch(batch.end_ms), 0, batch
         if other.covered:
             # An acknowledged wave queues behind this, so the parent is still gathering when it comes.
-            self._is_in_doubt |= bool(batch and batch.end_ms == other.end_ms)
+            self._is_in_doubt |= bool(batch and batch.end_ms == other.end_ms) and hops < OVERTAKE
             self._send_up(now_ms, [self._pack(other, plan, None)], hops)
 
     def _close(self, now_ms: int) -> None:

@@ -70,7 +70,9 @@ class Mesh:
         is_crowded = in_range.sum(axis=0) > Budget.of(deployment.settings.hardware.ram_bytes).neighbours
         unknown = ~counted | is_crowded | ((heard > 0).sum(axis=0) >= MOST_LISTED)
         on_map = in_range & (unknown | unknown[:, None])
-        linked = (heard > 0) | (heard.T > 0) | on_map
+        is_unheard = (heard == 0) & ~unknown  # as a mast is, by those that only hear it
+        is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
+        linked = ((heard > 0) | (heard.T > 0)) & ~is_one_way | on_map
         np.fill_diagonal(linked, False)
         return cls(deployment, np.where(linked, np.maximum(quality, WEAK), 0).astype(np.float32))
 

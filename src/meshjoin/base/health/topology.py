@@ -6,6 +6,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
+MOSTLY = 0.7
 DOUBTED_MS = 1_800_000
 FALSE_ALARM_SHARE = 0.8  # of its quality, that a link keeps when it fails although its far end is alive
 
@@ -26,6 +27,10 @@ class Topology:
     @property
     def state(self) -> list[tuple[int, Hello]]:
         return list(self.hellos.items())
+
+    @property
+    def is_mostly_known(self) -> bool:
+        return len(self.hellos) >= MOSTLY * len(self._deployment.stations)
 
     @property
     def mesh(self) -> Mesh:
