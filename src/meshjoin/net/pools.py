@@ -20,7 +20,7 @@ REGISTER_BYTES = 320
 NEIGHBOUR_BYTES = 40
 MOST_NEIGHBOURS = 64
 SMALLEST_RAM_BYTES = 2_048
-POOL_PERCENTS = (25, 40, 20, 15)  # of the rest: reassembly, queue, tuples and contexts
+POOL_PERCENTS = (15, 40, 20, 25)  # of the rest: reassembly, queue, tuples and contexts
 
 
 class Budget(NamedTuple):

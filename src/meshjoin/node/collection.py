@@ -42,8 +42,8 @@ NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
-OVERTAKE = 99
-PART = 3
+OVERTAKE = 1
+_SPARE_BYTES = 500  # of the queue, that a kept wave must leave for requests and their replies
 _SENT_BYTES = 12  # kept with a wave: its promise and its first counter
 
 
@@ -214,7 +214,7 @@ class Collection:
         """Of a batch on the air."""
         return min(
             LARGEST_BATCH_FRAMES * self._transport.payload_bytes,
-            self._memory.reassembly.capacity_bytes // PART,
+            self._memory.reassembly.capacity_bytes // 3,
         )
 
     def _next_end_ms(self, now_ms: int) -> int:
@@ -298,7 +298,8 @@ class Collection:
         notes_bytes = sum(map(held_bytes, sent.wave.notes))
         sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + notes_bytes
         queue = self._memory.queue
-        if 2 * (queue.used_bytes + sent.size_bytes) <= queue.capacity_bytes and queue.take(sent.size_bytes):
+        leaves_room = queue.used_bytes + sent.size_bytes <= queue.capacity_bytes - _SPARE_BYTES
+        if leaves_room and queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2
         if (

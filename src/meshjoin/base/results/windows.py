@@ -282,8 +282,8 @@ class Windows:
             return [wanted & (before | standing.cut_off), before, wanted & is_last_word]
         is_long = window.end_ms - window.start_ms > self._deployment.settings.deadline_ms
         has_failed = standing.failed_ms >= (window.start_ms if is_long else window.end_ms)
-        is_due = standing.is_due
-        return [wanted & standing.cut_off, has_failed & is_due, has_failed, wanted & is_due, wanted]
+        is_silent, is_due = has_failed & ~standing.reachable, standing.is_due
+        return [wanted & standing.cut_off, is_silent & is_due, is_silent, has_failed, wanted & is_due, wanted]
 
     def _deadline_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
