@@ -1,8 +1,8 @@
 """The base station: events in, frames out, like a node, but with mains power and a disk.
 
-It owns the parts, and passes values between them. Every round has the same steps: collect what the mesh sends unasked,
-publish what that proves, request whatever the live windows still lack, and with the air that is left catch up on
-older windows and bring the mesh to its plan.
+It owns the parts, and passes values between them. Every round has the same steps: collect what the mesh sends
+unasked, publish what that proves, request whatever the live windows still lack, and with the air that is left
+catch up on older windows and bring the mesh to its plan.
 """
 
 import zlib
@@ -12,12 +12,13 @@ from pathlib import Path
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.needs import Need, Needs, Rechecks, deep_probes, orders_for
+from meshjoin.base.backfill.needs import Needs, Rechecks
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.desk import Desk
-from meshjoin.base.evidence.intake import Edition, Intake
+from meshjoin.base.dispatcher import FEW_SOURCES, Dispatcher
+from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
@@ -25,10 +26,11 @@ from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import QUIET_TRIES, RollCall
 from meshjoin.base.health.topology import Topology
+from meshjoin.base.inbox import Inbox
 from meshjoin.base.overview import Overview
 from meshjoin.base.past.questions import Questions
-from meshjoin.base.radio import Arrival, Radio
-from meshjoin.base.results.batches import JoinedBatch, pack_batches
+from meshjoin.base.radio import Radio
+from meshjoin.base.results.batches import pack_batches
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Standing, Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
@@ -41,28 +43,19 @@ from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
-from meshjoin.wire import messages as m
-from meshjoin.wire.batch import Batch, read_batch
-from meshjoin.wire.bits import BitReader, Malformed
-from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.frame import Frame
-from meshjoin.wire.plan import Mode
 
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
-COLLECTING_SHARE = (
-    0.5  # of the time to the deadline, after which requests go out whatever is still on its way
-)
+COLLECTING_SHARE = 0.5  # of the time to the deadline: then requests go out, whatever is still on its way
 WAVE_WAIT_SHARE = 0.6  # the same, while a child has yet to deliver its wave
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 LATE_SOURCES = 0.03  # of the mesh, that must still be lacking then
-LAST_CHANCE_MS, HEDGE_MS, MOST_HEDGED = 12_000, 2_400, 12
-"""So near a deadline, and with so few sources lacking, a request is repeated by another route unprompted."""
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
-FAILURE_MJ = 5.0  # that it takes to give a neighbour up
+REPLAN_AHEAD_MS = 45_000  # of a round, that must be left for a change of the queries to be planned at once
 
 
 class Base:
@@ -88,43 +81,49 @@ class Base:
         self._workers: Workers = OnThreads() if durable else AtOnce()
         publisher = Publisher(store, self.catalog, self._workers)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
-        self._subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
+        subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
-        self.controller = Controller(
-            workload, store, self.catalog, Strategy(strategy), runner, self._subscriptions
-        )
+        self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
         self.topology = Topology(deployment, store.state("hellos"))
         self.monitor = Monitor(self.topology, size, now_ms, store.state("absences"))
         self._absences = self.monitor.detector.absences
         self.batteries = Batteries(deployment, store.state("batteries"))
-        self._intake = Intake(deployment, self.windows.dossier, self._subscriptions, self._absences.was_away)
+        intake = Intake(deployment, self.windows.dossier, subscriptions, self._absences.was_away)
         self.past = Questions(
             store,
             self.catalog,
             self.topology,
             self.batteries,
-            lambda dossier: Intake(deployment, dossier, self._subscriptions, self._absences.was_away),
+            lambda dossier: Intake(deployment, dossier, subscriptions, self._absences.was_away),
             self.desk.enforces_season,
             self._workers,
         )
         self.outbox = Outbox()
         self._radio = Radio(settings, key, self.outbox, now_ms, seed, self._note_later_life)
         self._radio.known_checksums.add(zlib.crc32(self.controller.log))
-        self._downlink, self._rechecks = Downlink(deployment), Rechecks(size, now_ms)
+        self._downlink = downlink = Downlink(deployment)
         self._roll_call = RollCall(self._timing, size, max(now_ms, self._timing.surveyed_ms))
-        self._started_ms = self._listening_ms = self._step_at_ms = self._catch_up_at_ms = self.wake_at_ms = (
-            now_ms
+        self._inbox = Inbox(
+            deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
+            self.batteries, downlink,
+        )  # fmt: skip
+        self._dispatcher = Dispatcher(
+            workload,
+            self.controller,
+            self.monitor,
+            self.batteries,
+            downlink,
+            Rechecks(size, now_ms),
+            self._radio,
         )
+        self._started_ms = self._listening_ms = now_ms
+        self._step_at_ms = self._catch_up_at_ms = self.wake_at_ms = now_ms
         self._end_ms, self._is_collecting, self._is_replan_due = -1, False, False
         self._due, self._failed_ms = np.zeros(size, bool), np.full(size, -1)
-        self._backlog: Needs = {}
-        self._unread: Needs = {}
-        self._uninvited: set[int] = set()
-        self._joined: list[JoinedBatch] = []  # since the round began
 
     @property
     def rejected_frames(self) -> int:
-        return self._radio.rejected_frames
+        return self._radio.rejected_frames + self._inbox.malformed
 
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self._orders.submit(now_ms, sql, submitted_ms)
@@ -149,12 +148,12 @@ class Base:
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
         if (arrival := self._radio.on_frame(now_ms, frame)) and frame.src in self._deployment.index_of:
-            self._on_arrival(now_ms, self._deployment.index_of[frame.src], arrival)
+            self._inbox.take(now_ms, self._end_ms, self._deployment.index_of[frame.src], arrival)
         self._rearm()
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for broken in self._radio.on_sent(now_ms, dst, acked):
-            self._on_fact(now_ms, BASE, broken)
+            self._inbox.take_fact(now_ms, self._end_ms, BASE, broken)
         self._rearm()
 
     def _rearm(self) -> None:
@@ -179,103 +178,7 @@ class Base:
         known = self.monitor.presence(), controller.statistics.activity(), self.batteries.gauges(now_ms)
         return Overview(now_ms, controller.strategy.value, controller.round_ms, controller.parent, *known)
 
-    # What arrives
-
-    def _on_arrival(self, now_ms: int, sender: int, arrival: Arrival) -> None:
-        index_of, heard = self._deployment.index_of, {sender}
-        facts = [fact for fact in arrival.facts if fact.node in index_of]
-        for fact in sorted(facts, key=lambda fact: not isinstance(fact, m.Confirm)):
-            if isinstance(fact, m.Confirm):
-                self._subscriptions.confirm(index_of[fact.node], fact.issued_ms, fact.end_ms)
-        batches = [(arrival.batch, self.controller.edition)] if arrival.batch else []
-        for packed in (fact for fact in facts if isinstance(fact, m.Packed)):
-            if edition := self.controller.editions.get(packed.checksum):
-                try:
-                    batches.append(
-                        (read_batch(BitReader.of(packed.data), packed.end_ms, edition.plan, None), edition)
-                    )
-                except Malformed:
-                    self._radio.note_rejected()
-        for batch, edition in batches:
-            heard.update(self._on_batch(now_ms, batch, edition))
-        heard.update(index_of[fact.node] for fact in facts)
-        if arrival.reply:
-            heard |= self._downlink.hops_of(
-                arrival.reply.issued_ms, (index_of[f.node] for f in facts if not isinstance(f, m.Broken))
-            )
-        self.monitor.heard(
-            now_ms, sorted(heard), {index_of[f.node] for f in facts if isinstance(f, m.Unplaced)}
-        )
-        for fact in facts:
-            try:
-                self._on_fact(now_ms, index_of[fact.node], fact)
-            except Malformed:  # the other facts are other nodes' words
-                self._radio.note_rejected()
-        if arrival.reply and arrival.reply.last:
-            self._downlink.finished(now_ms, arrival.reply.issued_ms)
-
-    def _on_batch(self, now_ms: int, batch: Batch, edition: Edition) -> tuple[int, ...]:
-        try:
-            taken = self._intake.take_batch(now_ms, batch, edition)
-        except Malformed:
-            self._radio.note_rejected()
-            return ()
-        coverage = taken.coverage
-        joined = tuple(key for key, (mode, _) in coverage.blocks.items() if mode >= Mode.MATCHES)
-        if joined and len(coverage.covered) > 1:
-            self._joined.append(JoinedBatch(coverage.start_ms, coverage.end_ms, joined, coverage.covered))
-        self.controller.statistics.note_batch(
-            taken, is_banded=any(mode == Mode.BAND for mode, _ in coverage.blocks.values())
-        )
-        # Until these readings are here, those that continue them cannot be read either.
-        self._unread |= dict.fromkeys(coverage.unread, Need(coverage.start_ms, coverage.end_ms, frozenset()))
-        # A batch shows that its sources were alive when its round ended, which may be old news.
-        suspected_ms, called_ms = self.monitor.detector.suspected_ms, self._roll_call.called_ms or 0
-        return tuple(s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms))
-
-    def _on_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
-        index_of, controller = self._deployment.index_of, self.controller
-        match fact:
-            case m.Logged() | m.Bounded() | m.Hole():
-                readings = self._intake.take_fact(station, fact)
-                if self.past.take(station, fact):
-                    readings = ()  # they say nothing of the weather now
-                is_round = fact.end_ms == self._end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
-                controller.statistics.note_readings(
-                    station,
-                    fact.start_ms,
-                    fact.end_ms,
-                    readings,
-                    is_round and bool(controller.plan and controller.plan.bands),
-                )
-            case m.Status(values=values):
-                controller.statistics.note_status(
-                    now_ms, station, values if values and len(values) <= self._deployment.width else None
-                )
-            case m.Alive():
-                controller.statistics.note_calm(now_ms, station)
-            case m.Spell(length_ms=length_ms):
-                self.monitor.spell(now_ms, station, length_ms)
-            case m.Hello():
-                self.topology.add_hello(station, fact)
-            case m.Unplaced():
-                controller.reconciler.on_unplaced(now_ms, station)
-                self._uninvited.discard(station)
-            case m.Battery(level_mj=level_mj):
-                self.batteries.read_gauge(now_ms, station, level_mj)
-            case m.Degraded(neighbour=node, quality=quality) if node in index_of:
-                self.topology.degrade(now_ms, station, index_of[node], quality)
-            case m.Broken(neighbour=node, probed=probed) if node in index_of:
-                self.monitor.broken(now_ms, station, index_of[node], probed)
-                controller.reconciler.note_lost(self._downlink.broken(station, index_of[node]))
-                self.batteries.charge(
-                    now_ms, (np.arange(len(self._due)) == station) * FAILURE_MJ * (1 + probed)
-                )
-                controller.reconciler.note_broken(station, index_of[node])
-        if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
-            self._downlink.answered(now_ms, station)
-
-    # What is done about it
+    # The round
 
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
@@ -306,10 +209,10 @@ class Base:
         if len(self.topology.hellos) <= 1:
             return True
         if self._roll_call.called_ms is not None:  # its answers need the air, unless little else is lacking
-            if 0 < len(urgent) <= MOST_HEDGED:
-                self._fetch(now_ms, urgent)
+            if 0 < len(urgent) <= FEW_SOURCES:
+                self._dispatcher.fetch(now_ms, urgent, self.windows.next_deadline_ms)
             return True
-        is_fetching = bool(urgent) and self._fetch(now_ms, urgent)
+        is_fetching = bool(urgent) and self._dispatcher.fetch(now_ms, urgent, self.windows.next_deadline_ms)
         if (
             is_fetching
             and self.monitor.reach.reachable[list(urgent)].sum() > LATE_SOURCES * len(self._due)
@@ -345,10 +248,11 @@ class Base:
                 now_ms, roll_call.begin(now_ms, hops * (1 + harshness), wants_hellos), harshness
             )
         elif roll_call.called_ms is not None:
-            have_all_answered = (monitor.detector.heard_ms[1:] >= roll_call.called_ms).all() and len(
-                topology.hellos
-            ) == len(self._due)
-            if (called_ms := roll_call.end(now_ms, self._radio.last_frame_ms, have_all_answered)) is not None:
+            are_all_known = len(topology.hellos) == len(self._due)
+            have_all_answered = are_all_known and (monitor.detector.heard_ms[1:] >= roll_call.called_ms).all()
+            if (
+                called_ms := roll_call.end(now_ms, self._radio.last_frame_ms, bool(have_all_answered))
+            ) is not None:
                 monitor.end_roll_call(now_ms, called_ms)
                 if not topology.is_mostly_known:
                     roll_call.repeat(now_ms)
@@ -360,10 +264,9 @@ class Base:
         self._due = controller.statistics.spoke_ms >= max(self._end_ms, 0)
         self._end_ms, self._is_collecting = now_ms // round_ms * round_ms, True
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
-        self._uninvited.clear()
         if controller.plan:
             self.batteries.charge(now_ms, controller.plan.energy_mj)
-        joined, self._joined = self._joined, []
+        joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
             self.store.put_state("absences", self._absences.state(now_ms))
@@ -374,7 +277,7 @@ class Base:
                 self.topology.is_saved = True
 
     def _has_collected(self, now_ms: int) -> bool:
-        """The children have delivered, and whoever else should have spoken has had time to come by a detour."""
+        """The children have delivered, and whoever else should have spoken has had time for a detour."""
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
         is_coming = self._radio.due_ms(self._end_ms) is not None
         if elapsed_ms >= (WAVE_WAIT_SHARE if is_coming else COLLECTING_SHARE) * min(
@@ -406,97 +309,32 @@ class Base:
         self._failed_ms[~reach.reachable] = now_ms
         return Standing(reach.reachable, reach.cut_off, self._failed_ms, self._due | self.controller.leads)
 
-    def _fetch(self, now_ms: int, needs: Needs) -> bool:
-        """Returns whether anything is awaited from a node that can be reached."""
-        reach, deadline_ms = self.monitor.reach, self.windows.next_deadline_ms
-        is_last_chance = deadline_ms is not None and deadline_ms - now_ms < LAST_CHANCE_MS
-        is_hedged = is_last_chance and len(needs) <= MOST_HEDGED
-        orders = deep_probes(needs, reach) | orders_for(needs, reach, self.workload)
-        self._send(now_ms, orders, now_ms - HEDGE_MS if is_hedged else 0)
-        return bool(reach.reachable[list(needs)].any())
-
     def _use_spare_time(self, now_ms: int) -> None:
         controller, until_end_ms = self.controller, next_multiple(now_ms, self.controller.round_ms) - now_ms
-        is_pressing = controller.reconciler.parent is None or (
-            controller.is_out_of_date and until_end_ms > 45_000
+        is_pressing = controller.parent is None or (
+            controller.is_out_of_date and until_end_ms > REPLAN_AHEAD_MS
         )
-        if self._is_replan_due or is_pressing or self._is_sending_to_a_suspect():
-            controller.replan(
-                now_ms,
-                self._end_ms,
-                self._mesh_state(),
-                Effort.ADJUST if self._is_replan_due else Effort.KEEP,
-            )
+        if self._is_replan_due or is_pressing or self._dispatcher.would_send_to_a_suspect:
+            effort = Effort.ADJUST if self._is_replan_due else Effort.KEEP
+            controller.replan(now_ms, self._end_ms, self._mesh_state(), effort)
             self._is_replan_due = False
-        if now_ms < self._catch_up_at_ms or until_end_ms < HUSH_MS:
-            return
-        self._catch_up_at_ms, reach = now_ms + CATCH_UP_MS, self.monitor.reach
-        backlog = (
-            self.windows.catch_up(now_ms, self._standing(now_ms)) if self.windows.incomplete_windows else {}
-        )
-        if self.windows.next_deadline_ms is None and until_end_ms > min(
-            PAST_HUSH_MS, controller.round_ms // 3
-        ):
-            past = self.past.step(now_ms, self._standing(now_ms))
-            backlog = {s: need for s, need in past.items() if s not in self._unread} | backlog
-        ledger = self.windows.dossier.ledger
-        self._unread = {
-            station: need
-            for station, need in self._unread.items()
-            if ledger.unseen(station, *need[:2]) and need.end_ms >= self._end_ms
-        }
-        is_owing = np.isin(np.arange(len(self._due)), list(backlog))
-        is_due = self._rechecks.due(now_ms, self.monitor.detector, is_owing) & ~reach.cut_off
-        is_due[BASE] = False
-        needs = {
-            station: need
-            for station, need in (self._unread | backlog).items()
-            if reach.reachable[station] or is_due[station]
-        }
-        pings = dict.fromkeys(
-            np.flatnonzero(is_due & (reach.reachable | reach.border)).tolist(), m.Order(ping=True)
-        )
-        strangers = [
-            s
-            for s in range(1, len(is_due))
-            if s not in self.topology.hellos
-            and s not in self._uninvited
-            and self.monitor.detector.state[s] == ALIVE
-            and reach.reachable[s]
-        ]
-        owed = {
-            s: order
-            for s, order in controller.reconciler.owed.items()
-            if reach.reachable[s] and not controller.is_planning
-        }
-        self._send(
-            now_ms,
-            owed
-            | pings
-            | dict.fromkeys(strangers, m.Order(introduce=True))
-            | orders_for(needs, reach, self.workload),
-        )
+        if now_ms >= self._catch_up_at_ms and until_end_ms >= HUSH_MS:
+            self._catch_up_at_ms = now_ms + CATCH_UP_MS
+            self._dispatcher.use_spare_air(now_ms, self._backlog(now_ms, until_end_ms))
 
-    def _is_sending_to_a_suspect(self) -> bool:
-        """Holding back only such orders could close a loop, so the tree is mended first."""
-        state, index_of = self.monitor.detector.state, self._deployment.index_of
-        return any(
-            order.parent is not None
-            and state[index_of[order.parent]] != ALIVE
-            and self.monitor.reach.reachable[station]
-            for station, order in self.controller.reconciler.owed.items()
-        )
-
-    def _send(self, now_ms: int, orders: dict[int, m.Order], unless_asked_ms: int = 0) -> None:
-        controller, awaited = self.controller, self._downlink.asked_since(unless_asked_ms)
-        orders = controller.reconciler.added_to({s: order for s, order in orders.items() if s not in awaited})
-        price = controller.plan.price if controller.plan else np.ones(len(self._due))
-        plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0
-        for outgoing in self._downlink.send(now_ms, orders, self.monitor.reach, price, plan_check):
-            controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
-            self._rechecks.note_try(now_ms, list(outgoing.orders))
-            self.batteries.charge(now_ms, outgoing.spent_mj)
-            self._radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
+    def _backlog(self, now_ms: int, until_end_ms: int) -> Needs:
+        """What incomplete windows, unread batches and questions about the past lack."""
+        windows, inbox, ledger = self.windows, self._inbox, self.windows.dossier.ledger
+        backlog = windows.catch_up(now_ms, self._standing(now_ms)) if windows.incomplete_windows else {}
+        has_time = until_end_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
+        is_free = windows.next_deadline_ms is None and has_time
+        past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}
+        inbox.unread = {
+            station: need
+            for station, need in inbox.unread.items()
+            if need.end_ms >= self._end_ms and ledger.unseen(station, need.start_ms, need.end_ms)
+        }
+        return past | inbox.unread | backlog
 
     def _mesh_state(self) -> MeshState:
         is_surveyed = len(self.topology.hellos) > 1 and self._roll_call.called_ms is None

@@ -27,7 +27,6 @@ DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long bef
 BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 
-BANDED_FLAGS = False
 BlockKey = tuple[int, int]
 """A query's id, and the place of one of its blocks."""
 
@@ -119,9 +118,7 @@ def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, r
         return _place_summary(workload, query, block, mode, round_ms)
     bands_pay = mode == Mode.MATCHES and _bands_keep_much_at_home(workload, block)
     if strategy == Strategy.AT_BASE:
-        return Placement(
-            block, Mode.BAND if mode == Mode.MATCHES or (BANDED_FLAGS and mode == Mode.FLAGS) else Mode.FILTER
-        )
+        return Placement(block, Mode.BAND if mode == Mode.MATCHES else Mode.FILTER)
     lengths_m = workload.pair_lengths_m(block)
     is_distant = (
         len(lengths_m) and np.median(lengths_m) > DISTANT_RANGES * workload.deployment.settings.radio.range_m

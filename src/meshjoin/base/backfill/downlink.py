@@ -1,8 +1,8 @@
-"""The downlink scheduler: sends requests, probes and orders down source routes, no faster than the air delivers.
+"""Sends requests, probes and orders down source routes, no faster than the air delivers.
 
-As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and shrinks
-when a dispatch times out. The timeout follows the measured round trip for each hop. A report of a broken link frees
-at once whatever was routed over it.
+As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
+shrinks when a dispatch times out. The timeout follows the measured round trip for each hop. A report of a
+broken link frees at once whatever was routed over it.
 """
 
 from collections.abc import Iterable, Mapping
@@ -129,7 +129,7 @@ class Downlink:
                 )
 
     def finished(self, now_ms: int, issued_ms: int) -> None:
-        """The last reply to a dispatch has come. What it lacks may be on a detour, and gets a moment longer."""
+        """A dispatch's last reply has come. What it lacks may be on a detour, and gets a moment longer."""
         if flight := self._flights.get(issued_ms):
             if flight.is_timed and not flight.routes and issued_ms in self._recent:
                 self._time(now_ms, self._recent[issued_ms])
@@ -156,7 +156,7 @@ class Downlink:
 
     def expire(self, now_ms: int) -> dict[int, Order]:
         """Returns the orders whose replies have not come in time, by station."""
-        unanswered = {}
+        unanswered: dict[int, Order] = {}
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
         is_flowing = now_ms - self._answered_ms < FLOWING_TRIES * self._try_ms
         for issued_ms, flight in list(self._flights.items()):

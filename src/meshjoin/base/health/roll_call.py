@@ -43,7 +43,7 @@ class RollCall:
         return spread_s
 
     def repeat(self, now_ms: int) -> None:
-        """Much of the mesh has never been heard, so the flood may have died on its way. Each wait is longer."""
+        """Much of the mesh has never been heard, so the flood may have died. Each wait is longer."""
         if self._repeats < MOST_REPEATS:
             self._again_at_ms = now_ms + (REPEAT_MS << self._repeats)
             self._repeats += 1
