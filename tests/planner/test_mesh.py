@@ -17,7 +17,7 @@ def surveyed(heard, solicited=()):
 def test_a_link_is_believed_only_if_both_its_ends_have_counted_it():
     quality = surveyed({0: {1: 16}, 1: {0: 16, 2: 16}, 2: {0: 16, 1: 16}, 3: {}}).quality
     assert min(quality[0, 1], quality[1, 2]) > 0.9
-    assert quality[0, 2] == quality[2, 0] == np.float32(WEAK), "it may work one way only"
+    assert quality[0, 2] == quality[2, 0] == np.float32(WEAK / 2), "out of range, it may work one way only"
     assert not quality[3].any(), "it is only on the map"
 
 

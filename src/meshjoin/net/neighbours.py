@@ -30,6 +30,7 @@ class Neighbour:
     raised_until_ms: int = 0
     failed_until_ms: int = 0
     alerted_until_ms: int = 0  # an alert about it has been passed on
+    alerts_wanted: int = 0  # copies of that alert yet to be heard, for this node to keep quiet
     failures: int = 0  # since it last acknowledged anything
 
 

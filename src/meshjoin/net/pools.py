@@ -40,16 +40,17 @@ class Budget(NamedTuple):
 
 
 class Pool:
-    def __init__(self, memory: "Memory", capacity_bytes: int) -> None:
-        self._memory = memory
+    def __init__(self, memory: "Memory", capacity_bytes: int, most_bytes: int | None = None) -> None:
+        """It may grow to `most_bytes`, as far as the other pools leave room."""
+        self._memory, self._most_bytes = memory, most_bytes or capacity_bytes
         self.capacity_bytes = capacity_bytes
         self.used_bytes = 0
 
     def take(self, size_bytes: int) -> bool:
-        if self.used_bytes + size_bytes > self.capacity_bytes:
+        memory = self._memory
+        if size_bytes > min(self._most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):
             return False
         self.used_bytes += size_bytes
-        memory = self._memory
         memory.used_bytes += size_bytes
         if memory.used_bytes > memory.peak_bytes:
             memory.peak_bytes = memory.used_bytes
@@ -63,7 +64,9 @@ class Pool:
 class Memory:
     def __init__(self, ram_bytes: int) -> None:
         budget = Budget.of(ram_bytes)
-        self.neighbours = budget.neighbours
+        self.ram_bytes, self.neighbours = ram_bytes, budget.neighbours
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
         self.used_bytes = self.peak_bytes = REGISTER_BYTES + budget.neighbours * NEIGHBOUR_BYTES
-        self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])
+        # The radio has already acknowledged a partial packet, so nobody would send it again if it were lost.
+        self.reassembly = Pool(self, budget.reassembly_bytes, max(budget.reassembly_bytes, budget.queue_bytes))
+        self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[2:])

@@ -10,14 +10,11 @@ from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.messages import Alert
 
-MOST_WAITING = 8
-
 
 class Alerts:
     def __init__(self, transport: Transport) -> None:
         self.wake_at_ms = NEVER
         self._transport = transport
-        self._copies: dict[int, int] = {}  # heard, of each alert that waits to be passed on
 
     def on_alert(self, now_ms: int, failed: int) -> bool:
         """Returns whether it may be news."""
@@ -26,18 +23,16 @@ class Alerts:
         if known is None:
             return True
         if now_ms < known.alerted_until_ms:
-            if failed in self._copies:
-                self._copies[failed] += 1
+            known.alerts_wanted = max(known.alerts_wanted - 1, 0)
             return False
-        known.alerted_until_ms = now_ms + PACKET_LIFE_MS // 2
-        if len(self._copies) < MOST_WAITING:
-            self._copies[failed] = 0
-            wait_ms = transport.random.randrange(transport.timing.exchange_ms)
-            self.wake_at_ms = min(self.wake_at_ms, now_ms + wait_ms)
+        known.alerted_until_ms, known.alerts_wanted = now_ms + PACKET_LIFE_MS // 2, ENOUGH_COPIES
+        wait_ms = transport.random.randrange(transport.timing.exchange_ms)
+        self.wake_at_ms = min(self.wake_at_ms, now_ms + wait_ms)
         return True
 
     def on_timer(self, now_ms: int) -> None:
-        waiting, self._copies, self.wake_at_ms = self._copies, {}, NEVER
-        for failed, copies in waiting.items():
-            if copies < ENOUGH_COPIES:
+        self.wake_at_ms = NEVER
+        for failed, known in self._transport.neighbours.table.items():
+            if known.alerts_wanted:
+                known.alerts_wanted = 0
                 self._transport.broadcast(now_ms, Alert(failed))

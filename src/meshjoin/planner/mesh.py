@@ -72,9 +72,9 @@ class Mesh:
         on_map = in_range & (unknown | unknown[:, None])
         is_unheard = (heard == 0) & ~unknown  # as a mast is, by those that only hear it
         is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
-        linked = ((heard > 0) | (heard.T > 0)) & ~is_one_way | on_map
+        linked = (heard > 0) | (heard.T > 0) | on_map
         np.fill_diagonal(linked, False)
-        return cls(deployment, np.where(linked, np.maximum(quality, WEAK), 0).astype(np.float32))
+        return cls(deployment, (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32))
 
     def usable(self, most_etx: float) -> list[list[int]]:
         """By station: its neighbours over links that are no worse than this."""

@@ -20,7 +20,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
-HURRY_MS = 600_000
+HURRY_MS = 1_200_000
 LATE_ROUNDS_APART = 2
 SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node
 OBSERVED_ROUNDS = 2  # in which nearly every lead has spoken, before the paths are laid for what they showed
@@ -99,8 +99,12 @@ class Controller:
     def note_late(self, now_ms: int, end_ms: int) -> None:
         """This round has come near its deadline. If that keeps happening, the next ones are to be shorter."""
         if 0 < end_ms - self._late_end_ms <= LATE_ROUNDS_APART * self.round_ms:
-            self._hurried_until_ms = now_ms + HURRY_MS
+            self.hurry(now_ms)
         self._late_end_ms = end_ms
+
+    def hurry(self, now_ms: int) -> None:
+        """Rounds are to be short for a while, which leaves more of the deadline for repair."""
+        self._hurried_until_ms = now_ms + HURRY_MS
 
     def end_round(self, end_ms: int, is_alive: np.ndarray) -> None:
         """Decides who should be awake, from what the leads have lately measured."""

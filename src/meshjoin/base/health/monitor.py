@@ -19,7 +19,7 @@ TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the 
 FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS = 100_000
-WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that must be away for their return to be taken for a spell
+WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
 
@@ -93,11 +93,16 @@ class Monitor:
         if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
 
+    def is_widely_damaged(self, now_ms: int) -> bool:
+        """Whether many nodes have lately fallen silent, for longer than the air could explain."""
+        away_ms = now_ms - self.detector.suspected_ms
+        is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
+        away = int((is_lately & (self.detector.state != ALIVE)).sum())
+        return away >= max(WIDE_SHARE * len(away_ms), WIDE_NODES)
+
     def spell(self, now_ms: int, station: int, length_ms: int) -> None:
         """Nodes that return together from wide damage look like links that come out of a spell."""
-        away_ms = now_ms - self.detector.suspected_ms
-        is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS)
-        if (is_lately & (self.detector.state != ALIVE)).sum() < max(WIDE_SHARE * len(away_ms), WIDE_NODES):
+        if not self.is_widely_damaged(now_ms):
             self.air.note_spell(now_ms, station, length_ms)
 
     def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
