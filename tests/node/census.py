@@ -36,7 +36,8 @@ CHARGED_TO = {
     "Transport._flows": "neighbours",
     "Collection._notes": "queue",
     "Collection._sent": "queue",
-    "Detours._waiting": "queue",
+    "Detours._evidence": "queue",
+    "Detours._news": "queue",
     "Replies._echoes": "queue",
 }
 SAME_BYTES = {"_Packet.about", "_Flow.unacknowledged"}

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware, History, Table
+from meshjoin.net.pools import SMALLEST_RAM_BYTES
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query
 
 ROAD = ("base", *["relay"] * 6)
@@ -116,8 +117,23 @@ def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_by
         assert node == 1 and needed > available and fitting < crowd == 10
 
 
-def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_time():
-    mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=60, hardware=Hardware(ram_bytes=1_280))
+def test_relays_with_less_than_the_smallest_memory_are_refused_any_query():
+    mesh = mesh_with([(9, 97)], CROWD, must_last=False, hardware=Hardware(ram_bytes=SMALLEST_RAM_BYTES - 1))
+    assert "2,048 bytes of RAM" in submit(mesh.running(until_s=1), FLASH_FLOOD).reason
+
+
+@pytest.mark.parametrize(("ram_bytes", "least_burst"), [(SMALLEST_RAM_BYTES, 30), (3_072, 60)])
+def test_the_largest_burst_that_small_relays_are_admitted_for_is_reported_on_time(ram_bytes, least_burst):
+    def mesh_for(burst):
+        return mesh_with(
+            [(9, 97)], CROWD, must_last=False, burst=burst, hardware=Hardware(ram_bytes=ram_bytes)
+        )
+
+    def is_admitted(burst):
+        return submit(mesh_for(burst).running(until_s=1), FLASH_FLOOD).admitted
+
+    mesh = mesh_for(burst := next(filter(is_admitted, range(90, 0, -10))))
+    assert burst >= least_burst
     mesh.bursting(300, 420).noisy(30).running(FLASH_FLOOD).measure(**STORM)
     mesh.keeps_every_promise()
     assert mesh.reports(330) and not any(report.missing for report in mesh.reports())

@@ -6,7 +6,7 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     pool         holds                                               when it is full
     registers    timers, the parent, the band, the log's head        (its size is fixed)
     neighbours   link estimates, replay windows, expected children   the worst or oldest is forgotten
-    reassembly   packets that are partly received                    the oldest is given up
+    reassembly   packets that are partly received                    it borrows; then the oldest goes
     queue        packets, facts and replies on their way             the newcomer is dropped
     tuples       the batch that is being joined                      it goes on, to be held further along
     contexts     the previous batch on each link                     batches are sent in full
@@ -40,15 +40,16 @@ class Budget(NamedTuple):
 
 
 class Pool:
-    def __init__(self, memory: "Memory", capacity_bytes: int, most_bytes: int | None = None) -> None:
-        """It may grow to `most_bytes`, as far as the other pools leave room."""
-        self._memory, self._most_bytes = memory, most_bytes or capacity_bytes
+    def __init__(self, memory: "Memory", capacity_bytes: int) -> None:
+        self._memory = memory
         self.capacity_bytes = capacity_bytes
         self.used_bytes = 0
 
-    def take(self, size_bytes: int) -> bool:
+    def take(self, size_bytes: int, may_borrow: bool = False) -> bool:
+        """It can borrow only what the other pools are not using, and no more than the queue could hold."""
         memory = self._memory
-        if size_bytes > min(self._most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):
+        most_bytes = memory.queue.capacity_bytes if may_borrow else self.capacity_bytes
+        if size_bytes > min(most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):
             return False
         self.used_bytes += size_bytes
         memory.used_bytes += size_bytes
@@ -67,6 +68,4 @@ class Memory:
         self.ram_bytes, self.neighbours = ram_bytes, budget.neighbours
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
         self.used_bytes = self.peak_bytes = REGISTER_BYTES + budget.neighbours * NEIGHBOUR_BYTES
-        # The radio has already acknowledged a partial packet, so nobody would send it again if it were lost.
-        self.reassembly = Pool(self, budget.reassembly_bytes, max(budget.reassembly_bytes, budget.queue_bytes))
-        self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[2:])
+        self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])

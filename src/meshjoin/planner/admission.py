@@ -14,7 +14,7 @@ import numpy as np
 
 from meshjoin.deployment import Table
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
-from meshjoin.net.pools import Budget
+from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget
 from meshjoin.node.log import horizon_ms, record_bytes
 from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner import rounds
@@ -30,7 +30,9 @@ from meshjoin.query.logical import Query
 ENERGY_MARGIN = 2.5  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
 AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 BURST_CROSSINGS = 2  # a burst upsets the round's timing, and much of it is asked for and sent again
-QUEUE_REFILLS = 11  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
+QUEUE_REFILLS = (
+    8.5  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
+)
 
 
 class Objection(NamedTuple):
@@ -131,6 +133,12 @@ def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster], round_ms: int) 
                 f"{len(members) * available_bytes // needed_bytes} of those sources would fit: narrow the "
                 "query by a column of nodes.csv",
             )
+    if ram_bytes < SMALLEST_RAM_BYTES:
+        return Objection(
+            "memory",
+            f"memory: node {stations[1].node}, like every other, would need {SMALLEST_RAM_BYTES:,} bytes of "
+            f"RAM to relay for others, and has {ram_bytes:,}. No query would fit",
+        )
     return None
 
 

@@ -74,7 +74,10 @@ class Mesh:
         is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
         linked = (heard > 0) | (heard.T > 0) | on_map
         np.fill_diagonal(linked, False)
-        return cls(deployment, (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32))
+        return cls(
+            deployment,
+            (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32),
+        )
 
     def usable(self, most_etx: float) -> list[list[int]]:
         """By station: its neighbours over links that are no worse than this."""
