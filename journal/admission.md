@@ -42,8 +42,10 @@ a 60-second round, and had 30 s to get home. In 30-second rounds they are on tim
 short where a source could take over 128 readings in one, and a burst's bits count twice against the air.
 
 **Memory.** No node can pass its RAM: pools refuse, and the logs keep what they turn away. Too little shows as lateness.
-The rule is that a cluster's burst, times its hops, may be 11 queuefuls. That marks the end of what was tried more
-than a cliff. Of 26 cases two were late, at 6 and 9 queuefuls, and both had under 2.8 KB of RAM, while one at 17 with
-3.6 KB was on time. Twenty sources in one place are late on 2 KB with no burst at all. Admission does not foresee that.
+The rule is that a cluster's burst, times its hops, may be 8.5 queuefuls. That marks the end of what was tried more than
+a cliff. Under 2 KB every query is refused. The first engine carried a burst of 60 on 1,280 bytes, and this one does not:
+six divisions of memory and sizes of the base's window were all late there, because a queue of a few hundred bytes cannot
+hold the replies of ten sources. The test now takes the largest burst that is admitted on 2 KB and on 3 KB, and demands
+that it be on time.
 
 Flash is exact: one window in the log at the burst rate, and the query plan as the compiler would write it.

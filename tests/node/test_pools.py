@@ -122,3 +122,12 @@ def test_with_every_pool_full_a_node_is_still_within_its_ram(ram_bytes):
     for pool in (getattr(memory, name) for name in POOLS):
         assert pool.take(pool.capacity_bytes) and not pool.take(1)
     assert ram_bytes - len(POOLS) < memory.peak_bytes <= ram_bytes
+
+
+def test_a_pool_borrows_only_what_the_others_leave_free():
+    memory = Memory(SMALLEST_RAM_BYTES)
+    assert memory.reassembly.take(2 * memory.reassembly.capacity_bytes, may_borrow=True)
+    for pool in (memory.queue, memory.tuples, memory.contexts):
+        while pool.take(1):
+            pass
+    assert not memory.reassembly.take(1, may_borrow=True) and memory.peak_bytes == SMALLEST_RAM_BYTES

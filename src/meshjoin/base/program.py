@@ -52,7 +52,6 @@ WAVE_WAIT_SHARE = 0.6  # the same, while a child has yet to deliver its wave
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 LATE_SOURCES = 0.03  # of the mesh, that must still be lacking then
-HURRIES = True
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
@@ -320,7 +319,7 @@ class Base:
             controller.replan(now_ms, self._end_ms, self._mesh_state(), effort)
             self._is_replan_due = False
         if now_ms >= self._catch_up_at_ms and until_end_ms >= HUSH_MS:
-            if HURRIES and self.monitor.is_widely_damaged(now_ms):  # more may follow
+            if self.monitor.is_damage_scattered(now_ms):  # more may follow
                 controller.hurry(now_ms)
             self._catch_up_at_ms = now_ms + CATCH_UP_MS
             self._dispatcher.use_spare_air(now_ms, self._backlog(now_ms, until_end_ms))

@@ -93,16 +93,23 @@ class Monitor:
         if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
 
-    def is_widely_damaged(self, now_ms: int) -> bool:
-        """Whether many nodes have lately fallen silent, for longer than the air could explain."""
+    def wide_damage(self, now_ms: int) -> np.ndarray:
+        """If there are many: the nodes that have lately fallen silent, for longer than the air could explain."""
         away_ms = now_ms - self.detector.suspected_ms
         is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
-        away = int((is_lately & (self.detector.state != ALIVE)).sum())
-        return away >= max(WIDE_SHARE * len(away_ms), WIDE_NODES)
+        away = np.flatnonzero(is_lately & (self.detector.state != ALIVE))
+        return away if len(away) >= max(WIDE_SHARE * len(away_ms), WIDE_NODES) else away[:0]
+
+    def is_damage_scattered(self, now_ms: int) -> bool:
+        """Wide damage that lies among working nodes cuts the tree in many places, and a lost district in few."""
+        if not len(away := self.wide_damage(now_ms)):
+            return False
+        mesh, reachable = self.reach.mesh, self.reach.reachable
+        return bool(np.isin(away, mesh.dst[reachable[mesh.src]]).mean() > 0.5)
 
     def spell(self, now_ms: int, station: int, length_ms: int) -> None:
         """Nodes that return together from wide damage look like links that come out of a spell."""
-        if not self.is_widely_damaged(now_ms):
+        if not len(self.wide_damage(now_ms)):
             self.air.note_spell(now_ms, station, length_ms)
 
     def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
