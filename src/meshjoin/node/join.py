@@ -8,6 +8,7 @@ Batches that share a source are never merged, and so nothing can count twice.
 
 from collections.abc import Callable, Iterable
 from operator import add
+from typing import cast
 
 from meshjoin.deployment import Values
 from meshjoin.node.fragments import Fragments
@@ -56,7 +57,7 @@ def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
         for group, row in groups.items():
             add_row(batch.totals.setdefault(output, {}), group, row, folds)
     for source in members(fewer):
-        _join(plan, batch, source, batch.tuples[source], more)  # type: ignore[arg-type]
+        _join(plan, batch, source, _held(batch, source), more)
     _release(plan, batch)
 
 
@@ -77,6 +78,11 @@ def _must_ship(plan: Fragments, source: int, readings: list[Values], held_band: 
     return Mode.FILTER in modes or not band.contains(held_band, band.around(readings))
 
 
+def _held(batch: Batch, source: int) -> Readings:
+    """A held tuple is always decoded. Only those that are just passing through stay as a `Series`."""
+    return cast(Readings, batch.tuples[source])
+
+
 def _join(
     plan: Fragments, batch: Batch, source: int, readings: Readings, among: int, only_side: int | None = None
 ) -> None:
@@ -92,7 +98,7 @@ def _join(
             pair = 1 << source | 1 << partner
             if only_marks and batch.wanted & pair == pair:
                 continue
-            theirs = plan.operand(partner, batch.tuples[partner]).passing.get((number, 1 - side), {})
+            theirs = plan.operand(partner, _held(batch, partner)).passing.get((number, 1 - side), {})
             for window_ms in windows.keys() & theirs.keys():
                 if side:
                     _join_window(
@@ -147,7 +153,7 @@ def _join_window(
 
 def _release(plan: Fragments, batch: Batch) -> None:
     for source in members(batch.held):
-        if not plan.operand(source, batch.tuples[source]).awaits & ~batch.covered:
+        if not plan.operand(source, _held(batch, source)).awaits & ~batch.covered:
             batch.held ^= 1 << source
             if not batch.wanted >> source & 1:
                 del batch.tuples[source]
