@@ -30,6 +30,11 @@ so no cache can go stale. A client could once count on numbers with no gaps. Eac
 since the store's last report or change of query. That costs a notice after every plain crash. A threshold would have
 hidden the restore of a recent backup.
 
+**The emulator repeats all that was confirmed.** It once repeated only submissions and drops, and an independent check saw a window that had
+counted 0 come back as `complete` with 3, by the backup's lookup table. Copying the lost rows into the store would have been shorter, but would
+skip admission, and is nothing that an operator does. So tables, pauses and overrides became orders too. Orders are counted, not kept as a set: a
+text and its replacement can end at the same moment, and merging those two drops had brought a dropped query back.
+
 **How it is tested.** `tests/base/test_sequences.py` draws 20 sequences of up to 25 steps (submit, replace, pause, resume, drop,
 kill, back up, restore, fill the disk) against the real base, in about 30 s. The disk is really full: the kernel refuses SQLite's
 writes, through the limit on a file's size. `max_page_count` would let through every commit that needs no new page.

@@ -189,10 +189,19 @@ class Archive:
         dropped_ms = {entry[2]: entry[3] for entry in entries if entry[0] == "drop"}
         return [
             SimpleNamespace(
-                name=sql.lower(), sql=sql, submitted_ms=ms, dropped_ms=dropped_ms.get(sql.lower())
+                name=sql.lower(),
+                sql=sql,
+                submitted_ms=ms,
+                dropped_ms=dropped_ms.get(sql.lower()),
+                admitted=True,
+                paused=False,
+                overridden=None,
             )
             for _, _, sql, ms in (entry for entry in entries if entry[0] == "submit")
         ]
+
+    def table_versions(self):
+        return []
 
     def joined_in_mesh(self, saved):
         return None

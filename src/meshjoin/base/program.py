@@ -5,6 +5,7 @@ unasked, publish what that proves, request whatever the live windows still lack,
 catch up on older windows and bring the mesh to its plan.
 """
 
+import json
 import zlib
 from contextlib import suppress
 from pathlib import Path
@@ -35,7 +36,7 @@ from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Standing, Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.store import Store, StoreError
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, Deployment, Lookup
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.mesh import Mesh
@@ -128,8 +129,17 @@ class Base:
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self._orders.submit(now_ms, sql, submitted_ms)
 
+    def submit_with_override(self, now_ms: int, sql: str, submitted_ms: int) -> None:
+        self._orders.submit(now_ms, sql, submitted_ms, override_energy=True)
+
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
         self._orders.drop(now_ms, name, dropped_ms)
+
+    def pause(self, now_ms: int, name: str, paused_ms: int) -> None:
+        self._orders.pause(now_ms, name, paused_ms)
+
+    def load_table(self, now_ms: int, name: str, as_json: str, loaded_ms: int) -> None:
+        self._orders.load_table(now_ms, name, Lookup.of_json(json.loads(as_json)), loaded_ms)
 
     def close(self) -> None:
         self.desk.close()

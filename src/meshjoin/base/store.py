@@ -403,11 +403,13 @@ def _start_notice(now_ms: int, written_ms: int | None) -> str:
     if written_ms is None:
         return (
             f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
-            "If it has run before, they are all lost: submit the queries again"
+            "If it has run before, they are all lost, and so are its questions about the past: "
+            "load the lookup tables again, and then submit the queries"
         )
     return (
         f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
         f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
-        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: repeat the changes, and expect "
-        "those windows to be reported again"
+        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: repeat the changes to lookup tables "
+        "and queries in their order, and any questions about the past. Those windows are reported again, "
+        "by the tables and queries that the store then holds for them"
     )

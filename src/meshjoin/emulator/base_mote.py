@@ -1,12 +1,9 @@
 """The base as the world sees it: a mote with a disk instead of flash, and an operator who gives it orders.
 
 An order is kept until the base has answered it, and before a wipe or a rollback all the orders behind
-the store's queries are taken up again, those that came through the API too. Whenever the base returns, it
-is given the ones that its store does not show.
+the store's queries and lookup tables are taken up again, those that came through the API too. Whenever the
+base returns, it is given the ones that its store does not show.
 """
-
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple, Protocol
 
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
@@ -14,26 +11,10 @@ from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
+from meshjoin.emulator.orders import Order, as_new, orders_behind, without
 from meshjoin.emulator.run_folder import RunFolder
 
 BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
-
-
-class Order(NamedTuple):
-    """To submit the query `name`, or with no `sql` to drop it."""
-
-    name: str
-    sql: str | None
-    first_tried_ms: int
-
-
-class Submission(Protocol):
-    """What the base's archive tells of a query."""
-
-    name: str
-    sql: str
-    submitted_ms: int
-    dropped_ms: int | None
 
 
 class BaseMote(Mote):
@@ -57,14 +38,14 @@ class BaseMote(Mote):
 
     def release(self, kind: str) -> None:
         if kind == "wipe":
-            self.orders = list(_as_new(self.orders, self._agenda.now_ms))
+            self.orders = list(as_new(self.orders, self._agenda.now_ms))
         if self.orders and not self.running:
-            held = set(_orders_behind(self._folder.archive().queries()))
-            self.orders = [order for order in dict.fromkeys(self.orders) if order not in held]
+            self.orders = list(without(self.orders, self._stored_orders()))
         super().release(kind)
 
     def _spoil(self, kind: str, at_ms: int) -> None:
-        self.orders[:0] = _orders_behind(self._folder.archive().queries())
+        stored = self._stored_orders()
+        self.orders = [*stored, *without(self.orders, stored)]
         self._folder.write_ahead()
         self._backups.update(at_ms)
         {"wipe": self._backups.wipe, "rollback": self._backups.roll_back}[kind](at_ms)
@@ -75,8 +56,11 @@ class BaseMote(Mote):
         super()._catch_up()
 
     def _give(self, order: Order) -> None:
-        method, text = ("drop", order.name) if order.sql is None else ("submit", order.sql)
-        self.device.call(method, self._agenda.now_ms, text, order.first_tried_ms)
+        self.device.call(order.action, self._agenda.now_ms, *order.arguments)
+
+    def _stored_orders(self) -> list[Order]:
+        archive = self._folder.archive()
+        return list(orders_behind(archive.queries(), archive.table_versions()))
 
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
@@ -84,18 +68,3 @@ class BaseMote(Mote):
             if self.running:
                 self.orders = []
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)
-
-
-def _orders_behind(queries: Sequence[Submission]) -> Iterator[Order]:
-    for query in queries:
-        yield Order(query.name, query.sql, query.submitted_ms)
-        if query.dropped_ms is not None:
-            yield Order(query.name, None, query.dropped_ms)
-
-
-def _as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
-    """An empty store owes nothing of the past, so it never hears of a query that has been dropped."""
-    for place, order in enumerate(orders):
-        drops = (later for later in orders[place:] if later.sql is None and later.name == order.name)
-        if not any(drop.first_tried_ms <= now_ms for drop in drops):
-            yield order._replace(first_tried_ms=max(order.first_tried_ms, now_ms))

@@ -14,11 +14,12 @@ from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.agenda import Agenda
-from meshjoin.emulator.base_mote import BaseMote, Order
+from meshjoin.emulator.base_mote import BaseMote
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.links import links_of
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
+from meshjoin.emulator.orders import Order
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.sensor import Sensor
 from meshjoin.net.ports import NEVER
@@ -100,9 +101,9 @@ class World:
                 self._schedule(number)
         order = self.base.order
         for query in self.scenario.queries:
-            unless_past(query.submit_ms, order, Order(query.name, query.sql, query.submit_ms))
+            unless_past(query.submit_ms, order, Order("submit", query.name, query.submit_ms, query.sql))
             if query.drop_ms is not None:
-                unless_past(query.drop_ms, order, Order(query.name, None, query.drop_ms))
+                unless_past(query.drop_ms, order, Order("drop", query.name, query.drop_ms))
         unless_past(settings.warmup_ms, self.batteries.start_meter, settings.warmup_ms)
         unless_past(settings.duration_ms, self.batteries.stop_meter, settings.duration_ms)
         self._check_batteries()

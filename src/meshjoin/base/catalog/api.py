@@ -61,9 +61,9 @@ class CatalogApi:
         """Windows that have already ended are still reported and revised."""
         self._end(now_ms, self.admitted(name), now_ms if dropped_ms is None else dropped_ms, paused=False)
 
-    def pause(self, now_ms: int, name: str) -> None:
+    def pause(self, now_ms: int, name: str, paused_ms: int | None = None) -> None:
         """A drop that can be undone by `resume`."""
-        self._end(now_ms, self._not_dropped(name), now_ms, paused=True)
+        self._end(now_ms, self._not_dropped(name), now_ms if paused_ms is None else paused_ms, paused=True)
 
     def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
         """A paused or suspended query has freed its budget, so it must be admitted again. An earlier
@@ -73,14 +73,14 @@ class CatalogApi:
     def suspend(self, now_ms: int, name: str, reason: str) -> None:
         self.catalog.suspend(now_ms, self.admitted(name).id, reason)
 
-    def load_table(self, now_ms: int, name: str, lookup: Lookup) -> TableChange:
+    def load_table(self, now_ms: int, name: str, lookup: Lookup, loaded_ms: int | None = None) -> TableChange:
         """Adds a lookup table or a new version of one, and replaces each running query that reads it by the
         same text over the new version. If any of them is refused, so is the table. One that runs by an
         override keeps it: the operator has asked for nothing new of that query."""
-        table = self.catalog.next_version(now_ms, name, lookup)
+        table = self.catalog.next_version(now_ms if loaded_ms is None else loaded_ms, name, lookup)
         running, records, entries = self.catalog.running, [], list[Entry]()
         for old in [entry for entry in running if name.lower() in entry.answerer.tables]:
-            record = self.record_of(old.record.sql, now_ms)
+            record = self.record_of(old.record.sql, table.loaded_ms)
             record = record._replace(id=record.id + len(entries), tables_version=table.version)
             running.remove(old)
             entry, decision = self._judge(record, [*running, *entries], bool(old.record.overridden), table)

@@ -18,9 +18,9 @@ from hashlib import blake2s
 from pathlib import Path
 from typing import Any
 
-from meshjoin.emulator.base_mote import Order
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
+from meshjoin.emulator.orders import Order
 from meshjoin.emulator.run_folder import LOG_NAME
 from meshjoin.emulator.world import Storm, World
 from meshjoin.scenario.model import Fault, Scenario

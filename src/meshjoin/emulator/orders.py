@@ -1,0 +1,75 @@
+"""What an operator has told the base, worked out from its store, so that it can be told again.
+
+Given to an empty store in the same order, these orders lead to the same queries and lookup tables. Each text
+is followed at once by its end, if it has one, and a table comes just before the first text that saw it. So a
+replacement or a change of a table needs no order of its own: the old text ends, and the new one begins.
+
+Equal orders are counted, and never merged. A text and its replacement may well end at the same moment, and a
+table may be changed and changed back.
+"""
+
+import json
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal, NamedTuple
+
+from meshjoin.base.store import QueryRecord, TableVersion
+
+
+class Order(NamedTuple):
+    """Made of plain values, so that it can be logged, and sent to another process."""
+
+    action: Literal["submit", "submit_with_override", "drop", "pause", "load_table"]  # a method of the base
+    name: str  # of the query or the table
+    first_tried_ms: int
+    text: str | None = None  # the query's SQL, or the table as JSON
+
+    @property
+    def arguments(self) -> tuple[str | int | None, ...]:
+        match self.action:
+            case "drop" | "pause":
+                return self.name, self.first_tried_ms
+            case "load_table":
+                return self.name, self.text, self.first_tried_ms
+            case _:
+                return self.text, self.first_tried_ms
+
+
+def orders_behind(queries: Sequence[QueryRecord], tables: Sequence[TableVersion]) -> Iterator[Order]:
+    """Both come oldest first."""
+    unloaded = deque(tables)
+    newest = {query.name.lower(): query for query in queries if query.admitted}
+    for query in queries:
+        while unloaded and unloaded[0].version <= query.tables_version:
+            yield _loading(unloaded.popleft())
+        yield Order(
+            "submit_with_override" if query.overridden else "submit",
+            query.name,
+            query.submitted_ms,
+            query.sql,
+        )
+        if query.dropped_ms is not None:
+            is_paused = query.paused and query is newest.get(query.name.lower())
+            yield Order("pause" if is_paused else "drop", query.name, query.dropped_ms)
+    yield from map(_loading, unloaded)
+
+
+def without(orders: Iterable[Order], done: Iterable[Order]) -> Iterator[Order]:
+    """Each that is done cancels the first that equals it."""
+    left = Counter(done)
+    for order in orders:
+        left[order] -= 1
+        if left[order] < 0:
+            yield order
+
+
+def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
+    """An empty store owes nothing of the past, so it never hears of a query that has been dropped."""
+    for place, order in enumerate(orders):
+        drops = (later for later in orders[place:] if later.action == "drop" and later.name == order.name)
+        if order.action == "load_table" or not any(drop.first_tried_ms <= now_ms for drop in drops):
+            yield order._replace(first_tried_ms=max(order.first_tried_ms, now_ms))
+
+
+def _loading(table: TableVersion) -> Order:
+    return Order("load_table", table.name, table.loaded_ms, json.dumps(table.lookup.as_json()))

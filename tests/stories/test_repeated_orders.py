@@ -1,0 +1,121 @@
+"""What an operator has had confirmed holds again once the base returns with an old or an empty store."""
+
+from dataclasses import replace
+from decimal import Decimal
+
+import pytest
+
+from meshjoin.deployment import Lookup
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, summary
+
+OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
+LINE = "base", "relay", "soil", "rain"
+LOSSES = "wipe", "rollback"
+
+
+def limit_of(mm):
+    return Lookup(("mm",), ((Decimal(mm),),))
+
+
+def load(mesh, mm):
+    assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "limits", limit_of(mm)).reason
+
+
+def counting_over(mm):
+    """The gauge takes three readings of 9 mm in each window."""
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    load(mesh, mm)
+    assert mesh.base.submit(mesh.simulation.now_ms, OVER).admitted
+    return mesh
+
+
+def counts(mesh):
+    """By the start of each window, in seconds."""
+    reports = [r for r in mesh.reports() if r.query == "over" and r.status == "complete"]
+    by_start = {r.window_start // 1000: mesh.archive.rows(r)["n"][0].as_py() for r in reports}
+    assert len(by_start) == len(reports)
+    return by_start
+
+
+def state_of(mesh, name):
+    return mesh.base.catalog.latest(name).state
+
+
+@pytest.mark.parametrize("struck_s", [800, 900, 1210], ids=["all lost", "change lost", "nothing lost"])
+def test_after_a_rollback_each_window_has_the_table_that_was_confirmed_for_it(struck_s):
+    mesh = counting_over("1.5")
+    load(mesh.run_to(600), "100")
+    mesh.run_to(struck_s).fault("rollback", 0, for_s=10)
+    mesh.run_to(1500)
+    assert counts(mesh) == {start_s: 3 if start_s < 720 else 0 for start_s in range(360, 1440, 30)}
+    assert [(table.loaded_ms, table.lookup) for table in mesh.archive.table_versions()] == [
+        (240_000, limit_of("1.5")),
+        (600_000, limit_of("100")),
+    ]
+
+
+@pytest.mark.parametrize("struck_s", [610, 900], ids=["just after a change", "long after"])
+@pytest.mark.parametrize("again", [None, "crash", *LOSSES])
+def test_after_a_wipe_a_query_runs_on_the_newest_table_even_if_it_equals_an_older_one(struck_s, again):
+    mesh = counting_over("1.5")
+    load(mesh.run_to(590), "100")
+    load(mesh.run_to(600), "1.5")
+    mesh.run_to(struck_s).fault("wipe", 0, for_s=10)
+    if again:
+        mesh.run_to(struck_s + 10.001).fault(again, 0, for_s=5)
+    mesh.run_to(1500)
+    assert {counts(mesh).get(start_s) for start_s in range(1050, 1440, 30)} == {3}
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_table_that_no_query_reads_comes_back(kind):
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
+    load(mesh, "7")
+    mesh.run_to(700).fault(kind, 0, for_s=10)
+    assert [table.lookup for table in mesh.run_to(720).archive.table_versions()] == [limit_of("7")]
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_query_that_was_dropped_just_after_its_replacement_stays_dropped(kind):
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
+    assert mesh.base.desk.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
+    mesh.run_to(630).base.desk.drop(630_000, "flash_flood")
+    mesh.run_to(700).fault(kind, 0, for_s=10)
+    assert not mesh.run_to(1000).base.catalog.running
+    assert not [report for report in mesh.reports() if report.window_end > 630_000]
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_paused_query_can_still_be_resumed(kind):
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
+    mesh.base.desk.pause(600_000, "flash_flood")
+    mesh.run_to(700).fault(kind, 0, for_s=10)
+    assert state_of(mesh.run_to(720), "flash_flood") == "paused"
+    assert mesh.base.desk.resume(720_000, "flash_flood").admitted
+
+
+def test_a_pause_that_the_backup_shows_as_over_is_not_repeated():
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
+    mesh.base.desk.pause(240_000, "flash_flood")
+    mesh.run_to(250).base.desk.resume(250_000, "flash_flood")
+    mesh.run_to(810).base.desk.drop(810_000, "flash_flood")
+    mesh.run_to(900).fault("rollback", 0, for_s=10)
+    assert {r.window_start for r in mesh.run_to(1100).reports()} == set(range(390_000, 810_000, 30_000))
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_query_that_ran_by_an_override_runs_again(kind):
+    deployment = deployment_of(*LINE, seconds=1200, batteries_j={1: 100})
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, must_last_season=True))).running()
+    assert mesh.base.desk.submit(240_000, FLASH_FLOOD, override_energy=True).overridden
+    mesh.run_to(300).fault(kind, 0, for_s=10)
+    assert state_of(mesh.run_to(320), "flash_flood") == "running"
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_the_notice_names_every_kind_of_thing_that_may_be_lost(kind):
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=900)
+    mesh.fault(kind, 0, for_s=10)
+    notice = mesh.run_to(911).archive.notices()[0].text
+    assert "lookup tables" in notice and "questions about the past" in notice
