@@ -214,7 +214,7 @@ class Link:
         if key in self._assemblies and self._assemblies[key].first_count != first_count:
             self._drop(key)
         while not self._memory.reassembly.take(
-            size_bytes := len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies)
+            size_bytes := len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies), may_borrow=True
         ):
             if not self._assemblies:
                 return b""

@@ -94,14 +94,14 @@ class Monitor:
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
 
     def wide_damage(self, now_ms: int) -> np.ndarray:
-        """If there are many: the nodes that have lately fallen silent, for longer than the air could explain."""
+        """If there are many: the nodes that lately fell silent, for longer than the air could explain."""
         away_ms = now_ms - self.detector.suspected_ms
         is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
         away = np.flatnonzero(is_lately & (self.detector.state != ALIVE))
         return away if len(away) >= max(WIDE_SHARE * len(away_ms), WIDE_NODES) else away[:0]
 
     def is_damage_scattered(self, now_ms: int) -> bool:
-        """Wide damage that lies among working nodes cuts the tree in many places, and a lost district in few."""
+        """Damage that lies among working nodes cuts the tree in many places, and a lost district in few."""
         if not len(away := self.wide_damage(now_ms)):
             return False
         mesh, reachable = self.reach.mesh, self.reach.reachable
