@@ -10,8 +10,7 @@ HOURS = 4
 
 def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(tmp_path, monkeypatch):
     monkeypatch.setattr(windows, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
-    for limit in ("REMEMBERED", "REMEMBERED_OPERANDS"):  # and so that it fills the plan's caches early
-        monkeypatch.setattr(fragments, limit, 8)
+    monkeypatch.setattr(fragments, "REMEMBERED", 8)  # and so that it fills the plan's caches early
     table = soak_scenario(0.5, tmp_path, 1).deployment.settings.tables["rain"]
     assert horizon_ms(table, FLASH_BYTES) < HOURS * HOUR_MS / 3
     soaked = soak(HOURS, tmp_path)

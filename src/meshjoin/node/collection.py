@@ -42,8 +42,8 @@ NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
-OVERTAKE = 1
-_SPARE_BYTES = 500  # of the queue, that a kept wave must leave for requests and their replies
+TIMED = 0
+_SPARE_BYTES = 300  # of the queue, that a kept wave must leave for requests and their replies
 _SENT_BYTES = 12  # kept with a wave: its promise and its first counter
 
 
@@ -203,6 +203,12 @@ class Collection:
                 now_ms, self.parent, Enrol(told.end_ms, told.due_ms) if told else Enrol(None)
             )
 
+    def on_reboot(self, now_ms: int, neighbour: int) -> None:
+        """A parent that has started again has forgotten its children, and would not ask for a lost wave."""
+        if neighbour == self.parent and self._enrolment:
+            self._enrolment = None
+            self.reschedule(now_ms)
+
     def on_parent_failure(self, now_ms: int) -> None:
         self._enrolment = None
         if sent := self._sent:
@@ -248,7 +254,7 @@ class Collection:
                 self._batch, self._batch_bytes, other = Batch(batch.end_ms), 0, batch
         if other.covered:
             # An acknowledged wave queues behind this, so the parent is still gathering when it comes.
-            self._is_in_doubt |= bool(batch and batch.end_ms == other.end_ms) and hops < OVERTAKE
+            self._is_in_doubt |= bool(batch and batch.end_ms == other.end_ms) and not hops
             self._send_up(now_ms, [self._pack(other, plan, None)], hops)
 
     def _close(self, now_ms: int) -> None:
@@ -312,6 +318,7 @@ class Collection:
             sent.frames, self._handed_ms = transport.send_once(now_ms, parent, data), now_ms
         else:
             transport.send(now_ms, parent, data, sent.wave)
+            self._handed_ms = now_ms if TIMED and transport.harshness else NEVER
             self._parent_heard_ms = now_ms
 
     def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

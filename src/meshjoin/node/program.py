@@ -187,6 +187,7 @@ class Node:
                 collection.reschedule(now_ms)
             case m.Solicit():
                 self._discovery.on_solicit(now_ms, src)
+                collection.on_reboot(now_ms, src)
             case m.Fetch():
                 self._plans.on_fetch(now_ms, message)
 
