@@ -45,7 +45,7 @@ short where a source could take over 128 readings in one, and a burst's bits cou
 The rule is that a cluster's burst, times its hops, may be 8.5 queuefuls. That marks the end of what was tried more than
 a cliff. Under 2 KB every query is refused. The first engine carried a burst of 60 on 1,280 bytes, and this one does not:
 six divisions of memory and sizes of the base's window were all late there, because a queue of a few hundred bytes cannot
-hold the replies of ten sources. The test now takes the largest burst that is admitted on 2 KB and on 3 KB, and demands
-that it be on time.
+hold the replies of ten sources. The test of that case still stands, and fails. A new one takes the largest burst that is
+admitted on 2 KB and on 3 KB, and demands that it be on time.
 
 Flash is exact: one window in the log at the burst rate, and the query plan as the compiler would write it.

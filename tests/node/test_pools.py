@@ -106,7 +106,9 @@ def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
 
 def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
     for name, method in (("take", Pool.take), ("give_back", Pool.give_back)):
-        monkeypatch.setattr(Pool, name, lambda pool, size, method=method, **how: method(pool, size / 2, **how))
+        monkeypatch.setattr(
+            Pool, name, lambda pool, size, method=method, **how: method(pool, size / 2, **how)
+        )
     assert "queue" in weighed_under_load("auto")[1]
 
 

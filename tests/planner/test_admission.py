@@ -117,6 +117,13 @@ def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_by
         assert node == 1 and needed > available and fitting < crowd == 10
 
 
+def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_time():
+    mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=60, hardware=Hardware(ram_bytes=1_280))
+    mesh.bursting(300, 420).noisy(30).running(FLASH_FLOOD).measure(**STORM)
+    mesh.keeps_every_promise()
+    assert mesh.reports(330) and not any(report.missing for report in mesh.reports())
+
+
 def test_relays_with_less_than_the_smallest_memory_are_refused_any_query():
     mesh = mesh_with([(9, 97)], CROWD, must_last=False, hardware=Hardware(ram_bytes=SMALLEST_RAM_BYTES - 1))
     assert "2,048 bytes of RAM" in submit(mesh.running(until_s=1), FLASH_FLOOD).reason

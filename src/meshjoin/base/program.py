@@ -53,7 +53,6 @@ WAVE_WAIT_SHARE = 0.6  # the same, while a child has yet to deliver its wave
 LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 LATE_SOURCES = 0.03  # of the mesh, that must still be lacking then
-CAP = 4
 CATCH_UP_MS = 2_000
 HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
 PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
@@ -292,7 +291,7 @@ class Base:
         elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
         is_coming = self._radio.due_ms(self._end_ms) is not None
         if elapsed_ms >= (WAVE_WAIT_SHARE if is_coming else COLLECTING_SHARE) * min(
-            self._time_left_ms, self.controller.round_ms * CAP // 3
+            self._time_left_ms, self.controller.round_ms * 4 // 3
         ):
             return True
         if self._roll_call.called_ms is not None or is_coming:

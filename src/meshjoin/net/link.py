@@ -23,7 +23,6 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
-ALONE = 1
 FRAMES_IN_FLIGHT = 8
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
@@ -191,7 +190,7 @@ class Link:
             return []
         if not flow.unacknowledged:
             flow.unacknowledged = self._frames(now_ms, dst, flow.packets[0].data, wants_ack=True)
-        self.repeat(flow.unacknowledged[: 1 if flow.failures > ALONE else FRAMES_IN_FLIGHT])
+        self.repeat(flow.unacknowledged[: 1 if flow.failures > 1 else FRAMES_IN_FLIGHT])
         return []
 
     def _release(self, flow: _Flow) -> None:

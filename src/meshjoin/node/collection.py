@@ -42,7 +42,6 @@ NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
-TIMED = 0
 _SPARE_BYTES = 300  # of the queue, that a kept wave must leave for requests and their replies
 _SENT_BYTES = 12  # kept with a wave: its promise and its first counter
 
@@ -318,7 +317,6 @@ class Collection:
             sent.frames, self._handed_ms = transport.send_once(now_ms, parent, data), now_ms
         else:
             transport.send(now_ms, parent, data, sent.wave)
-            self._handed_ms = now_ms if TIMED and transport.harshness else NEVER
             self._parent_heard_ms = now_ms
 
     def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

@@ -7,7 +7,6 @@ from functools import lru_cache
 from meshjoin.deployment import Settings
 from meshjoin.query.logical import Query
 
-SHORTEST = 4000
 LONGEST_ROUND_MS = 300_000
 MOST_READINGS = 64  # of one source in a round, at its usual rate
 BURST_ALLOWANCE = 2  # times as many in a burst, which sets in unforeseen and must still be home in time
@@ -35,7 +34,7 @@ def _round_ms(
         return max(deadline_ms // 2000, 1) * 1000
     longest_ms = max(min(LONGEST_ROUND_MS, MOST_READINGS * fastest_ms), deadline_ms // 2)
     needed_ms = (HURRIED_SHARE if is_hurried else USUAL_SHARE) * deadline_ms
-    shortest_ms = max(deadline_ms // (SHORTEST if is_hurried else 4000), 1) * 1000
+    shortest_ms = max(deadline_ms // 4000, 1) * 1000
     fitting = [
         length_ms
         for length_ms in range(longest_ms // 1000 * 1000, shortest_ms, -1000)

@@ -29,12 +29,14 @@ class Event(IntEnum):
     PROBE_FAILED = 2
     NEW_ROUND = 3
     LONG_SILENCE = 4
+    WAY_OPENED = 5  # it missed a roll call behind others, and a node of its area has been heard since
 
 
 ALIVE, SUSPECT, DOWN, GONE = State
 TRANSITIONS = {
     (ALIVE, Event.MISSED): SUSPECT,
     (SUSPECT, Event.HEARD): ALIVE,
+    (SUSPECT, Event.WAY_OPENED): ALIVE,
     (SUSPECT, Event.PROBE_FAILED): DOWN,
     (DOWN, Event.HEARD): ALIVE,
     (DOWN, Event.NEW_ROUND): SUSPECT,

@@ -19,6 +19,7 @@ TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the 
 FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS = 100_000
+NO_AREA = -1
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
@@ -51,6 +52,7 @@ class Monitor:
         self._counted_from_ms = now_ms
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
+        self._silent_area = np.full(stations, NO_AREA)
         self._version = 0
         self._counted: tuple[tuple, int] = (), 0
         self._reach: tuple[tuple, Reach] | None = None
@@ -82,7 +84,12 @@ class Monitor:
                 and not self.air.harshness
             ):
                 self.topology.note_false_alarm(now_ms, one, other)
+        areas = self._silent_area[stations]
         self.detector.apply(now_ms, stations, Event.HEARD)
+        if (areas != NO_AREA).any():
+            behind = np.flatnonzero(np.isin(self._silent_area, areas[areas != NO_AREA]))
+            self._silent_area[behind] = NO_AREA
+            self.detector.apply(now_ms, behind, Event.WAY_OPENED)
 
     def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
         count, _ = self._failures.get((station, neighbour), (0, 0))
@@ -125,6 +132,10 @@ class Monitor:
     def end_roll_call(self, now_ms: int, called_ms: int) -> None:
         self.detector.apply(now_ms, np.flatnonzero(self.detector.heard_ms < called_ms), Event.MISSED)
         self._counted_from_ms = now_ms
+        # Whoever lies behind other silent nodes may never have heard the call.
+        reach, was_heard = self.reach, self.detector.heard_ms >= 0
+        is_behind = was_heard & ~reach.reachable & ~reach.border & (self.detector.suspected_ms == now_ms)
+        self._silent_area = np.where(is_behind, reach.area, NO_AREA)
 
     @property
     def reach(self) -> Reach:
