@@ -11,6 +11,10 @@ the checker that came with them, written apart from `meshjoin verify`.
 | the engine | |
 |---|---|
 | [first-end-to-end.md](first-end-to-end.md) | the version that later ones are measured against |
+| [path-join.md](path-join.md) | one join operator, on the collection path |
+| [tree-search.md](tree-search.md) | choosing the tree |
+| [dissemination.md](dissemination.md) | the query plan in every node's flash |
+| [self-repair.md](self-repair.md) | routing round failures, and where that is still too slow |
 | [bands.md](bands.md) | what keeps readings at home, and what proves a window complete |
 | [placement.md](placement.md) | when a path, a region or a centroid beats the base |
 | [admission.md](admission.md) | refusing what would not fit, and only that |
