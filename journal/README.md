@@ -2,6 +2,7 @@
 
 One entry for each key decision: the problem and how it showed, what was tried, what failed, and why one
 option was chosen. Figures belong to the commits that the entries name; docs/benchmarks.md has the present ones.
+An entry whose design has since been replaced says so in its first line.
 
 Some figures are from scenarios that came with the Flood Authority's requirements, and are not in this repository.
 `tarrow` is the main one, much like the preset `storm`; `creek` and `valley` are small meshes. The *referee* is
@@ -9,11 +10,15 @@ the checker that came with them, written apart from `meshjoin verify`.
 
 | the engine | |
 |---|---|
-| [redesign.md](redesign.md) | the second engine: what it does, where it is, and why it is held back |
 | [first-end-to-end.md](first-end-to-end.md) | the version that later ones are measured against |
+| [path-join.md](path-join.md) | one join operator, on the collection path |
+| [tree-search.md](tree-search.md) | choosing the tree |
+| [dissemination.md](dissemination.md) | the query plan in every node's flash |
+| [self-repair.md](self-repair.md) | routing round failures, and where that is still too slow |
 | [bands.md](bands.md) | what keeps readings at home, and what proves a window complete |
 | [placement.md](placement.md) | when a path, a region or a centroid beats the base |
 | [admission.md](admission.md) | refusing what would not fit, and only that |
+| [joined-in-mesh.md](joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [waves.md](waves.md) | gathering a round into full frames |
 | [trains.md](trains.md) | one acknowledgement for a packet |
 | [trust.md](trust.md) | and none for a round |
@@ -31,13 +36,18 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [strict-sql.md](strict-sql.md), [query-evaluation.md](query-evaluation.md) | the SQL front end, and its three evaluators |
 | [pushdown.md](pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox.md](sandbox.md), [answers.md](answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
+| [beside-the-loop.md](beside-the-loop.md) | a slow query must stop neither the radio nor another query |
+| [absences.md](absences.md) | telling a long crash from lost flash, and where nobody can |
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
+| [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
 | [import.md](import.md) | field data that does not fit a node |
 | [verifying-any-query.md](verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |
 | [backups.md](backups.md), [resume.md](resume.md) | a base that loses its disk, and a run that is killed |
+| [past.md](past.md) | questions about the past, beside the live windows |
+| [replays.md](replays.md) | turning replays away when the nonce does not come from the clock |
 | [store.md](store.md) | a store that grows all season |
 | [lost-writes.md](lost-writes.md) | a store that fills up, is wiped or is restored |

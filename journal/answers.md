@@ -35,13 +35,25 @@ counts into seconds were measured with every reading passing its filters.
 | work | measured | assumed |
 |---|---|---|
 | the numpy join, with `DISTINCT` | 65 million pairs a second | 30 million |
-| DuckDB, joining on distance | 1.6 to 2.1 million pairs a second | 2 million |
-| sending readings to the sandbox, and grouping them | 1.2 million readings a second | 0.9 million: 1.5 to send them, and 2 as above |
+| DuckDB, joining on distance or on equality | 10 to 40 million tries a second | 20 million |
+| DuckDB, joining on an inequality, with a cheap aggregate | 140 to 190 million tries a second | the same |
+| sending readings to the sandbox, and grouping them | 1.2 million readings a second | 1.4 million: 1.5 to send them, and 20 as above |
 
-The dearest query of any scenario is put at under 0.1 s. The self-join that killed the base is put at 9.4 s, and refused.
+At first we counted the combinations that a join keeps, at 2 million a second, as measured on 900 nodes. The swarm then
+refused three-table queries on 35 to 50 nodes. Over four maps and eight shapes of query, joins on distance kept anything from
+0.9 to 27 million a second, so no rate would do. DuckDB joins on `x` alone and then tests the distance, so its time goes on
+the whole strip from north to south. Admission now counts that strip.
 
-**Not solved.** A query that overruns holds up the base's loop for up to 3 s, once, before it is suspended. Answering
-beside the loop would end that, at the price of reports that are pending.
+| three tables, every reading passing | first estimate | now | took |
+|---|---|---|---|
+| 35 nodes, 5 minutes | 2.5 s | 0.6 s | 0.3 s |
+| 51 nodes, 5 minutes | 1.8 s | 0.5 s | 0.5 s |
+| 49 nodes, 5 minutes | 3.4 s | 0.5 s | 0.2 s |
+| `compound_flood` on `tarrow` with 90 river gauges | 0.2 s | 0.3 s | 0.3 s |
+
+The last is the dearest of the `hydrology` queries on that map. Since answers are worked out
+[beside the loop](beside-the-loop.md), a window may cost 5 s instead of 1. The self-join that killed the base is put at
+9.4 s, and refused. A cheap join on an inequality is still refused at a seventh of the size that could be answered.
 
 **Lookup tables** have versions, and a change replaces each query that reads the table. Changing a table in place would have
 needed a second way to tell nodes of new thresholds, and a record of which window saw which. Replacement already has both.

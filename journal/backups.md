@@ -18,7 +18,7 @@ complete that lacked rows.
 It takes 0.09 s of `creek`'s 5.2 s, and 0.9 s of `tarrow`'s 96 s. A full copy is still made for each 4 MB that is
 written, so a store of gigabytes would need more thought.
 
-**The mend**, which is in commit `f1e7510` and is **not in force**: [redesign.md](redesign.md) says why. Nothing in a store can show that it is old, so every restart is taken for a restore.
+**The mend.** Nothing in a store can show that it is old, so every restart is taken for a restore.
 
 - Slots are numbered from the map alone, so every life of the base gives the same ones.
 - Serials of watches, cells and duties start from the time of the boot, so none is ever used twice.
@@ -28,5 +28,5 @@ written, so a store of gigabytes would need more thought.
 Sending every watch again at once was tried first. Those orders ran into damage that the base had not yet heard of,
 and it named sources that a rally was about to fetch. Now a source gets its watch when it is next heard from.
 
-With it, the referee finds every promise kept on `creek-empty-disk` and `creek-old-disk`, seeds 1 to 20. Without faults, `creek`
+The referee finds every promise kept on `creek-empty-disk` and `creek-old-disk`, seeds 1 to 20. Without faults, `creek`
 still lasts 630 days.

@@ -1,5 +1,7 @@
 # What keeps readings at home, and what proves a window complete
 
+> Partly replaced: the proof stands, but most joins now run on the collection path, and bands serve only some that run at the base. See [docs/architecture.md](../docs/architecture.md#the-planner).
+
 **Problem.** Forty queries overlap on interleaved sources, results outgrow inputs, and silence proves
 nothing. Any scheme has to drop most readings far from the base, and still let the base prove that none that
 it dropped could have matched, through crashes and plan changes.

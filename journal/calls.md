@@ -1,5 +1,7 @@
 # A rally that fetches
 
+> Replaced: a flood now only calls the roll, and batches come round a failure by detours. See [docs/protocol.md](../docs/protocol.md#when-a-node-fails).
+
 **Problem.** Of 60 fresh swarm seeds with 900 nodes, 14 named reachable sources at `ac75456`. Their timelines all
 looked alike. After a restart or a partition the base asked hundreds of sources one by one, for long spans, along routes
 that it only guessed at. Each answer took ten bytes or more, the air near the base carries about 250 a second, and the

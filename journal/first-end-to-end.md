@@ -1,5 +1,7 @@
 # The first end-to-end version
 
+> This version's protocol and its join sites have been replaced. See [docs/architecture.md](../docs/architecture.md).
+
 Commit `128c8e1`. Later versions are measured against it. The figures are the referee's, for `simulate`,
 seed 1, on the acceptance scenarios. Every promise held in every run below.
 

@@ -30,8 +30,8 @@ so no cache can go stale. A client could once count on numbers with no gaps. Eac
 since the store's last report or change of query. That costs a notice after every plain crash. A threshold would have
 hidden the restore of a recent backup.
 
-**The emulator repeats all that was confirmed.** It once repeated only submissions and drops, so a restored base had the
-backup's lookup tables, and had forgotten pauses and overrides. Copying the lost rows into the store would have been shorter, but would
+**The emulator repeats all that was confirmed.** It once repeated only submissions and drops, and an independent check saw a window that had
+counted 0 come back as `complete` with 3, by the backup's lookup table. Copying the lost rows into the store would have been shorter, but would
 skip admission, and is nothing that an operator does. So tables, pauses and overrides became orders too. Orders are counted, not kept as a set: a
 text and its replacement can end at the same moment, and merging those two drops had brought a dropped query back.
 

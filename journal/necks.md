@@ -1,5 +1,7 @@
 # When damage leaves one way through
 
+> Replaced: these rules went with the old repair logic. For the present one, and where it can fail, see [docs/protocol.md](../docs/protocol.md#the-deadline).
+
 **Problem.** At `4e263c0` about one full-size swarm seed in twenty named a reachable source, most of them with patchy links.
 A trace of each, with the frames within two hops of the base counted by kind, showed that the base was seldom short of
 air or time. It waited when it could have asked, spent the air on the dead, or believed what was not so.

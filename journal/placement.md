@@ -1,7 +1,9 @@
 # Where a join runs
 
+> Replaced: sites and cells are gone, and the join runs on the collection path. See [docs/architecture.md](../docs/architecture.md#the-join).
+
 **Problem.** `auto` never left the base, and forced sites cost three to five times as much. A sweep
-(`meshjoin bench family`) showed why. Its middle point has 16 gauges and 48 probes in two patches, 1,800 m
+(`meshjoin bench family`, as it was at `80551f9`) showed why. Its middle point has 16 gauges and 48 probes in two patches, 1,800 m
 from the base, with noise for readings. There a centroid halves the total energy, but heats its
 own node, and the objective counts the hottest node 250 times. The planner also took every value for 5 bits,
 when these took 15.

@@ -1,5 +1,7 @@
 # Retry at each hop
 
+> Partly replaced: loss is still repaired hop by hop, but for waves by NACKs, not acknowledgements. See [docs/protocol.md](../docs/protocol.md#waves-and-nacks).
+
 **Problem.** At 15% loss, a frame crosses 12 hops one time in seven, and so does its receipt.
 
 **Measured** with two minimal programs on the emulated medium (`meshjoin bench retries`): one full frame over

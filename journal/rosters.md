@@ -1,5 +1,7 @@
 # Names cost more than readings
 
+> Replaced: rosters and slots are gone. A batch names sources by the query plan's directory, and is coded against the one before. See [docs/protocol.md](../docs/protocol.md#waves-and-nacks).
+
 **Problem.** With acknowledgements gone we counted the bytes at the base. Tarrow's rounds brought 45 KB, of which
 about 24 were readings. The rest said *who* was speaking. Slots follow the first tree, so a relay's sources had been
 a few runs; but every move that balances the batteries breaks the runs up, and after an hour a source cost three or

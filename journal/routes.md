@@ -1,5 +1,7 @@
 # Spreading the load
 
+> Partly replaced: the objective stands, but the tree is now also the join's path, and is searched for differently. See [docs/architecture.md](../docs/architecture.md#the-planner).
+
 **Problem.** The first battery to die is next to the base, which has seven neighbours, and a storm is on one
 side of it. Every change of parent is an order that those same neighbours carry.
 

@@ -1,5 +1,7 @@
 # One acknowledgement for a packet
 
+> Replaced: a packet now has either every frame acknowledged, or none. See [docs/protocol.md](../docs/protocol.md#waves-and-nacks).
+
 **Problem.** Near the base, packets are several frames long. With each frame acknowledged, a hop took 113 ms a
 frame, mostly latency, and acknowledgements and the repeats that their loss causes were 35% of its energy. In
 a gorge, answers came so slowly that the base asked again and choked the road (swarm seed 69).

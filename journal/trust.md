@@ -1,5 +1,7 @@
 # Rounds without acknowledgements
 
+> The idea stands, but its words and code have been replaced: a prod is now a NACK or a poll. See [docs/protocol.md](../docs/protocol.md#waves-and-nacks).
+
 **Problem.** A dry round is one short frame a link. Sending and hearing it costs 1.1 mJ, but the exchange costs
 2.5: the acknowledgement is nearly as long as the frame, and 15% of them are lost and cause a repeat. On tarrow
 that fixed cost was about two fifths of what the hottest nodes spent.

@@ -57,7 +57,6 @@ class Radio:
     wake_ms: float = 1
     tx_mw: float = 67
     rx_mw: float = 24
-    loss_burst_ms: int = 0  # mean length of a link's bad spell; 0 means independent losses
 
     def airtime_us(self, payload_bytes: int) -> int:
         return (self.overhead_bytes + payload_bytes) * 8_000_000 // self.bitrate
@@ -144,7 +143,7 @@ class Deployment:
     @cached_property
     def width(self) -> int:
         """The most columns that any table has."""
-        return max(len(table.columns) for table in self.settings.tables.values())
+        return max((len(table.columns) for table in self.settings.tables.values()), default=0)
 
     def battery_j(self, station: Station) -> float:
         """A `battery_j` column in nodes.csv gives nodes unequal batteries."""

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from meshjoin.base import reporter
+from meshjoin.base.results import windows
 from meshjoin.scenario.model import ScheduledQuery
 from tests.stories.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query
 
@@ -65,7 +65,7 @@ def test_nor_by_a_kill_right_after_any_kind_of_write(write):
 
 
 def test_a_window_that_passes_its_horizon_while_the_base_is_down_still_gets_its_last_word(monkeypatch):
-    monkeypatch.setattr(reporter, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
     mesh = columns_of("base", "relay", "rain soil", seconds=1_800).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(310).fault("sleep", 3)

@@ -94,6 +94,7 @@ def test_a_query_is_explained_with_no_mesh_running(tmp_path):
     plan = json.loads(
         meshjoin("explain", "flood", "--scenario", tmp_path, "--strategy=path", "--json").stdout
     )["plan"]
-    assert {plan["place"], *(cell["shape"] for cell in plan["cells"])} == {"path"}
+    assert (plan["strategy"], plan["place"], plan["paths_are_laid"]) == ("path", "mesh", False)
+    assert {node for path in plan["paths"] for node in path["nodes"]} == set(range(21))
     wrong = meshjoin("explain", flood(mm="'deep'"), "--scenario", tmp_path)
     assert (wrong.returncode, "line 4" in wrong.stdout) == (1, True)

@@ -33,6 +33,14 @@ def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
     assert meshjoin("verify", scenario, tmp_path).returncode == 0
 
 
+def test_the_demo_shows_where_to_flag_being_joined_in_the_mesh(tmp_path):
+    options = ["--preset=demo", "--nodes=30", "--queries=3", "--weather=steady", "--duration-s=600"]
+    meshjoin("scenario", "new", tmp_path / "demo", *options)
+    shown = meshjoin("run", tmp_path / "demo", "--out", tmp_path / "run", "--speed=60").stdout
+    assert "marked * below: flag_where" in shown and "rows: flag_where* " in shown
+    assert json.loads((tmp_path / "run" / "run.json").read_text())["joined_in_mesh"] > 0
+
+
 def test_a_run_is_overwritten_only_by_force_and_a_scenario_never(scenario, tmp_path):
     assert meshjoin("simulate", scenario, "--out", tmp_path, "--seed=5").returncode == 0
     refused = meshjoin("simulate", scenario, "--out", tmp_path)

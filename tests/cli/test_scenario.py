@@ -1,6 +1,7 @@
 """The scenario and verify commands, run as a user runs them."""
 
 import json
+import re
 import subprocess
 import sys
 from dataclasses import replace
@@ -60,6 +61,16 @@ def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
     assert done.returncode == 1
     assert "Cannot reach the base: 3 (Island)" in done.stdout
     assert "1 (Mill) is the only way to the base for 2 (Ridge)" in done.stdout
+
+
+def test_the_check_says_when_the_true_links_cannot_carry_the_queries_in_time(tmp_path):
+    options = ["--preset=gorge", "--nodes=40", "--weather=steady", "--queries=1", "--duration-s=1000"]
+    meshjoin("scenario", "new", tmp_path, *options)
+    assert "The links can carry the queries in time" in meshjoin("scenario", "check", tmp_path).stdout
+    toml = tmp_path / "scenario.toml"
+    toml.write_text(re.sub(r"bitrate = \d+", "bitrate = 300", toml.read_text()))
+    overload = json.loads(meshjoin("scenario", "check", tmp_path, "--json").stdout)["overload"]
+    assert re.match(r"air time: the routes through node \d+ would need .* s .* and have .* s", overload)
 
 
 def test_verify_excuses_a_fault_from_outside_only_when_told_of_it(tmp_path):

@@ -15,7 +15,7 @@ from types import SimpleNamespace
 from zlib import crc32
 
 from meshjoin.emulator.board import Software
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST, Frame
 
 RELAYS = Software(*(f"{__name__}:{name}" for name in ("Relay", "saved_times", "Sink", "Archive")))
@@ -203,7 +203,7 @@ class Archive:
     def table_versions(self):
         return []
 
-    def joined_in_mesh(self):
+    def joined_in_mesh(self, saved):
         return None
 
     def export(self, run_folder):

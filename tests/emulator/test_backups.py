@@ -22,12 +22,13 @@ def contents(store):
     return store.execute("SELECT * FROM things").fetchall()
 
 
-def restored_by_rollbacks(path, seed, weights, duration_ms):
+@pytest.mark.parametrize("seed", range(5))
+def test_a_rollback_restores_exactly_what_was_held_and_has_not_been_lost_since(tmp_path, seed):
     """Checkpoints, restarts and failed transactions lose nothing. Wipes and rollbacks lose it for good."""
-    random, held, restored = Random(seed), {}, []
+    path, random, held = tmp_path / "base.sqlite", Random(seed), {}
     store, backups = opened(path), Backups(path)
-    for now_ms in range(0, duration_ms, STEP_MS):
-        event = random.choices(["write", "restart", "wipe", "rollback"], weights)[0]
+    for now_ms in range(0, 3_000_000, STEP_MS):
+        event = random.choices(["write", "restart", "wipe", "rollback"], [40, 2, 1, 4])[0]
         if event == "write":
             for _ in range(random.randrange(6)):
                 store.execute("BEGIN")
@@ -41,42 +42,10 @@ def restored_by_rollbacks(path, seed, weights, duration_ms):
         held[now_ms] = contents(store)
         if event in ("wipe", "rollback"):
             assert held[now_ms] == (held.get(now_ms - 600_000, []) if event == "rollback" else [])
-            restored += [held[now_ms]] * (event == "rollback")
             lost_after_ms = now_ms - 600_000 if event == "rollback" else -1
             held |= {ms: held[now_ms] for ms in held if ms > lost_after_ms}
         backups.update(now_ms)
     store.close()
-    return restored
-
-
-@pytest.mark.parametrize("seed", range(5))
-def test_a_rollback_restores_exactly_what_was_held_and_has_not_been_lost_since(tmp_path, seed):
-    restored_by_rollbacks(tmp_path / "base.sqlite", seed, [40, 2, 1, 4], 3_000_000)
-
-
-@pytest.mark.parametrize("seed", range(5))
-def test_rollbacks_that_are_far_apart_restore_exactly_what_was_written_between_them(tmp_path, seed):
-    """Losses that come less than 600 s apart all lead back to the empty store, which shows little."""
-    restored = restored_by_rollbacks(tmp_path / "base.sqlite", seed, [40, 2, 0.05, 0.6], 15_000_000)
-    assert len({tuple(rows) for rows in restored if rows}) >= 3
-
-
-@pytest.mark.parametrize(
-    ("again_ms", "kept_ms"), [(800_000, [0, 100_000]), (1_310_000, [0, 100_000, 710_000])]
-)
-def test_a_second_rollback_finds_what_was_written_since_the_first_and_nothing_that_it_lost(
-    tmp_path, again_ms, kept_ms
-):
-    path = tmp_path / "base.sqlite"
-    backups = Backups(path)
-    for writes_ms, struck_ms in (([0, 100_000, 200_000], 700_000), ([710_000], again_ms)):
-        with closing(opened(path)) as store:
-            for now_ms in writes_ms:
-                store.execute("INSERT INTO things VALUES (?, 0)", [now_ms])
-                backups.update(now_ms)
-        backups.roll_back(struck_ms)
-    with closing(opened(path)) as store:
-        assert [key for key, _ in contents(store)] == kept_ms
 
 
 def test_backups_that_no_rollback_can_reach_are_removed(tmp_path):

@@ -39,7 +39,7 @@ def test_the_medium_obeys_the_air_and_not_the_data_sheet(tmp_path):
 
 def test_the_same_seed_gives_the_same_run_and_another_seed_does_not(tmp_path):
     for name, seed in [("a", 1), ("b", 1), ("c", 2)]:
-        simulated(line(5, radio=Radio(loss=0.3, loss_burst_ms=200)), tmp_path / name, seed)
+        simulated(replace(line(5, radio=Radio(loss=0.3)), air=Air(burst_ms=200)), tmp_path / name, seed)
     assert frames(tmp_path / "a") == frames(tmp_path / "b") != frames(tmp_path / "c")
 
 

@@ -1,14 +1,16 @@
 """A short soak. `meshjoin soak` runs the same for three days."""
 
-from meshjoin.base import reporter
+from meshjoin.base.results import windows
 from meshjoin.lab.soak import FLASH_BYTES, HOUR_MS, WEIGHINGS, soak, soak_scenario
+from meshjoin.node import fragments
 from meshjoin.node.log import horizon_ms
 
 HOURS = 4
 
 
 def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(tmp_path, monkeypatch):
-    monkeypatch.setattr(reporter, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
+    monkeypatch.setattr(windows, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
+    monkeypatch.setattr(fragments, "REMEMBERED", 8)  # and so that it fills the plan's caches early
     table = soak_scenario(0.5, tmp_path, 1).deployment.settings.tables["rain"]
     assert horizon_ms(table, FLASH_BYTES) < HOURS * HOUR_MS / 3
     soaked = soak(HOURS, tmp_path)

@@ -6,85 +6,104 @@ nobody expected it overflows them, and state that a pool undercounts outweighs w
 
 from collections import Counter, deque
 from random import Random
+from types import FunctionType, MethodType
 
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
+from meshjoin.deployment import Settings
 from meshjoin.emulator.flash import Chip
+from meshjoin.net.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
+from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import Timing
+from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
-from meshjoin.node.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
-from meshjoin.node.ports import NEVER
-from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import Call, Topic
-from meshjoin.wire.series import Series
-from meshjoin.wire.slots import runs_bits
+from meshjoin.wire.bits import BitWriter
+from meshjoin.wire.facts import write_facts
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import Hello
+from meshjoin.wire.series import Series, Shape
 
+POOLS = ("reassembly", "queue", "tuples", "contexts")
 CHARGED_TO = {
-    "Neighbours._table": "neighbours",
-    "Neighbours._listed": "neighbours",
-    "Seal._latest": "neighbours",
-    "Relay.roll": "neighbours",
-    "Trust._expected": "neighbours",
-    "Relay._repliers": "neighbours",
-    "Assembly._partials": "reassembly",
-    "Link._flows": "queue",
-    "Rosters._rosters": "queue",
-    "Link._kept": "queue",
-    "Call.slots": "queue",
-    "Relay._waiting": "queue",
-    "Cells._parts": "duty",
-    "Cells._roles": "duty",
-    "Cells._feed_at_ms": "duty",
-    "Cells._shares": "duty",
-    "Relay._rolls": "duty",
-    "Relay._toward_site": "duty",
-    "Share._stored": "tuples",
-    "Share._probing": "tuples",
-    "Share._gathered": "tuples",
+    "Neighbours.table": "neighbours",
+    "Seal._windows": "neighbours",
+    "Children._children": "neighbours",
+    "_Child.context": "contexts",
+    "Collection._context": "contexts",
+    "Collection._batch": "tuples",
+    "Transport._assemblies": "reassembly",
+    "_Flow.packets": "queue",
+    "Transport._flows": "neighbours",
+    "Collection._notes": "queue",
+    "Collection._sent": "queue",
+    "Detours._evidence": "queue",
+    "Detours._news": "queue",
+    "Replies._echoes": "queue",
 }
-NOT_RAM = (Chip, _Ring, Cadence, AESCCM, Memory, Pool)  # hardware, settings, and the accounts themselves
-RANDOM_BYTES = 8
+SAME_BYTES = {"_Packet.about", "_Flow.unacknowledged"}
+"""A queued packet, decoded and sealed. Both follow from its bytes and its first counter."""
+NOT_RAM = (Chip, _Ring, Fragments, Settings, Timing, Shape, AESCCM, FunctionType, MethodType, Memory, Pool)
+"""Hardware, what lies in the flash, the program itself, and the accounts."""
+RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4
 
 
 def overdrafts(node) -> dict[str, tuple[int, int]]:
-    """By account: the bytes held and the bytes charged, wherever more is held."""
+    """By account: the bytes held and the bytes charged, wherever more is held, or a pool has leaked."""
     memory = node.memory
-    charged = {name: getattr(memory, name).used_bytes for name in ("reassembly", "queue", "duty", "tuples")}
+    charged = {name: getattr(memory, name).used_bytes for name in POOLS}
     charged |= {"registers": REGISTER_BYTES, "neighbours": memory.neighbours * NEIGHBOUR_BYTES}
-    return {name: (held, charged[name]) for name, held in weigh(node).items() if int(held) > charged[name]}
+    held = weigh(node)
+    leaked = {name for name in POOLS if charged[name] and not held[name]}
+    return {
+        name: (held[name], most) for name, most in charged.items() if int(held[name]) > most or name in leaked
+    }
 
 
 def weigh(node) -> Counter[str]:
     held, seen, waiting = Counter(), set(), deque([(node, "registers")])
-    while waiting:
-        thing, account = waiting.popleft()
+    with_radio = []
+    while waiting or with_radio:  # those last, as most are frames that are kept somewhere else
+        thing, account = waiting.popleft() if waiting else with_radio.pop()
         if isinstance(thing, int | float | None):
             held[account] += _number_bytes(thing)
         elif id(thing) not in seen and not isinstance(thing, NOT_RAM):
             seen.add(id(thing))
-            if isinstance(thing, bytes | str | Random | Series | Topic):
+            if isinstance(thing, bytes | str | Random | Series | Frame | Hello):
                 held[account] += _packed_bytes(thing)
-            else:
-                waiting += ((part, CHARGED_TO.get(name, account)) for name, part in _parts(thing))
+                continue
+            for name, part in _parts(thing):
+                if name == "_Flow.with_radio":
+                    unqueued = (frame for frame in part if not frame.wants_ack)
+                    with_radio += [(f, "registers" if f.dst == BROADCAST else "neighbours") for f in unqueued]
+                elif name not in SAME_BYTES:
+                    is_vacant = part is None or (name == "Collection._batch" and not part.covered)
+                    waiting.append((part, account if is_vacant else CHARGED_TO.get(name, account)))
     return held
 
 
 def _number_bytes(number) -> float:
-    """As many bits as it needs, and one to say that it is there."""
-    return (1 + (0 if number in (None, NEVER) else int(abs(number)).bit_length())) / 8
+    """As many bits as it needs, and one to say that it is there. A sparse set is a list of its members."""
+    if isinstance(number, float):
+        return FLOAT_BYTES
+    bits = 0 if number in (None, NEVER) else abs(number).bit_length()
+    return (1 + (min(bits, 16 * number.bit_count()) if bits > 64 else bits)) / 8
 
 
 def _packed_bytes(thing) -> float:
+    """A name, as the key of a dictionary, is not there at run time."""
     if isinstance(thing, Series):
         return thing.length / 8
-    return RANDOM_BYTES if isinstance(thing, Random) else 2 if isinstance(thing, Topic) else len(thing)
+    if isinstance(thing, Hello):
+        write_facts(out := BitWriter(), [thing], 0)
+        return out.length / 8
+    if isinstance(thing, Frame):
+        return len(thing.payload) + COUNTER_BYTES
+    return RANDOM_BYTES if isinstance(thing, Random) else 0 if isinstance(thing, str) else len(thing)
 
 
 def _parts(thing) -> list[tuple[str | None, object]]:
     if isinstance(thing, dict):
         return [(None, part) for part in (*thing, *thing.values())]
-    if isinstance(thing, Call):
-        packed = bytes(runs_bits(thing.slots) // 8) if thing.slots else b""
-        return [(None, thing.ask), (None, thing.since_s), ("Call.slots", packed)]
     if isinstance(thing, list | tuple | set | deque):
         return [(None, part) for part in thing]
     names = getattr(thing, "__slots__", None) or vars(thing)

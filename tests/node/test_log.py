@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 from meshjoin.deployment import Column, Hardware, Table
 from meshjoin.emulator.flash import Chip, PowerCut
+from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.node.log import Log, horizon_ms, record_bytes, saved_times
 
 PERIOD_MS = 10_000
@@ -19,7 +20,7 @@ class Logger:
     """A log, and beside it the truth."""
 
     def __init__(self, records=200):
-        self.flash_bytes = records * record_bytes(TABLE) + 5
+        self.flash_bytes = (records * record_bytes(TABLE) + 5) * 4 // 3  # a quarter is for the query plan
         self.chip, self.now_ms, self.taken = Chip.in_memory(self.flash_bytes), 0, []
         self.boot()
 
@@ -92,7 +93,8 @@ def test_a_ring_that_has_wrapped_covers_its_newest_records_even_after_a_reboot()
 
 def test_any_flipped_bit_costs_only_the_span_around_its_record():
     for bit in range(8 * record_bytes(TABLE)):
-        logger, offset = Logger().sample(6), 3 * record_bytes(TABLE) + bit // 8
+        logger = Logger().sample(6)
+        offset = plan_area_bytes(logger.flash_bytes) + 3 * record_bytes(TABLE) + bit // 8
         logger.chip.write(offset, bytes([logger.chip.read(offset, 1)[0] ^ 1 << bit % 8]))
         assert logger.covered() == [(1, 20_002), (40_001, 60_002)]
 

@@ -1,27 +1,34 @@
 """No state escapes the pools: every node is weighed again and again through a storm with faults."""
 
 from collections import Counter
+from dataclasses import replace
 from itertools import count
 
 import pytest
 
-from meshjoin.deployment import Hardware, Radio
-from meshjoin.node.link import Link
-from meshjoin.node.pools import SMALLEST_RAM_BYTES, Memory, Pool
-from tests.node.census import overdrafts, weigh
-from tests.stories.mesh import STORM, WETTER, columns_of
+from meshjoin.deployment import Hardware
+from meshjoin.net.link import Link
+from meshjoin.net.pools import NEIGHBOUR_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
+from tests.net.air import Air
+from tests.node.basin import ROUND_MS, SETTINGS, SOURCES, compiled
+from tests.node.census import POOLS, overdrafts, weigh
+from tests.stories.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
 WEIGH_EVERY = 61  # events
+WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
+BY_PROBE = query(
+    "by_probe", "s.node, sum(r.mm) AS mm, max(r.mm) AS most", "r.mm > 0 GROUP BY s.node", size_s=10
+)
 
 
-def weighed_under_load(strategy, ram_bytes=4_096):
-    """The most that each account held, and the overdrafts that were found."""
+def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
+    """The most that each account held, and the overdrafts and leaks that were found."""
     columns = "base", "relay relay", "relay relay", "rain " * 6 + "soil soil soil"
     mesh = (
         columns_of(*columns, burst=20, hardware=Hardware(ram_bytes=ram_bytes)).bursting(300, 600).noisy(200)
     )
-    mesh.running(WETTER, strategy=strategy, until_s=0).measure(**STORM)
+    mesh.running(*queries, strategy=strategy, until_s=0).measure(**STORM)
     most, found, events = Counter(), {}, count()
 
     def take_stock():
@@ -36,15 +43,54 @@ def weighed_under_load(strategy, ram_bytes=4_096):
         mesh.simulation.run_until(at_s * 1000, take_stock)
         mesh.fault(*fault, for_s=40)
     mesh.simulation.run_until(660_000, take_stock)
+    assert mesh.reports(), "the queries were admitted"
     return most, found
 
 
-@pytest.mark.parametrize("strategy", ["auto", "path", "region"])
-def test_a_node_holds_no_more_than_its_pools_were_charged(strategy):
-    most, found = weighed_under_load(strategy)
+@pytest.mark.parametrize(
+    "strategy, ram_bytes",
+    [
+        ("auto", 4_096),
+        ("region", 4_096),
+        ("path", 4_096),
+        ("at-base", SMALLEST_RAM_BYTES),
+        ("region", 32_768),
+        ("path", 32_768),
+    ],
+)
+def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, ram_bytes):
+    most, found = weighed_under_load(
+        strategy, (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,), ram_bytes
+    )
     assert found == {}
     assert most["queue"] > 300 and most["reassembly"] > 100
-    assert strategy == "auto" or most["tuples"] > 300
+    assert ram_bytes < 32_768 or min(most["tuples"], most["contexts"]) > 300
+
+
+def test_full_tables_of_neighbours_and_children_fit_their_share():
+    """The relay hears more neighbours than it can keep, and is the parent of them all."""
+    relay, hardware = SOURCES + 1, Hardware(ram_bytes=SMALLEST_RAM_BYTES)
+    parents = {relay: 0} | dict.fromkeys(range(1, relay), relay)
+    air = Air(*parents.items(), settings=replace(SETTINGS, hardware=hardware))
+    air.collecting(compiled("totals"), parents)
+    node, fullest = air.programs[relay], 0
+    while air.now_ms < 400_000:
+        air.run_for(50 if air.now_ms % ROUND_MS < 3_000 else -air.now_ms % ROUND_MS)
+        assert overdrafts(node) == {}
+        fullest = max(fullest, weigh(node)["neighbours"])
+    assert fullest > node.memory.neighbours * NEIGHBOUR_BYTES / 2
+
+
+def test_a_join_whose_results_outgrow_its_pool_sends_them_on():
+    """Short windows and several sums make far more bytes of results than the two tuples had."""
+    parents, hardware = {10: 0, 1: 10, 4: 10}, Hardware(ram_bytes=SMALLEST_RAM_BYTES)
+    air = Air(*parents.items(), settings=replace(SETTINGS, hardware=hardware))
+    air.collecting(compiled("totals", "by_probe", size_s=10), parents).run_to(3 * ROUND_MS - 1).crash(4)
+    for _ in range(100):
+        assert overdrafts(air.run_for(50).programs[10]) == {}
+    assert [
+        len(batch.totals) for batch in air.root.batches if batch.end_ms == 3 * ROUND_MS and batch.covered
+    ] == [12]
 
 
 def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
@@ -60,42 +106,30 @@ def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
 
 def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
     for name, method in (("take", Pool.take), ("give_back", Pool.give_back)):
-        monkeypatch.setattr(Pool, name, lambda pool, size_bytes, method=method: method(pool, size_bytes / 2))
+        monkeypatch.setattr(
+            Pool, name, lambda pool, size, method=method, **how: method(pool, size / 2, **how)
+        )
     assert "queue" in weighed_under_load("auto")[1]
+
+
+def test_the_census_finds_a_pool_that_is_given_back_too_little(monkeypatch):
+    give_back = Pool.give_back
+    monkeypatch.setattr(Pool, "give_back", lambda pool, size_bytes: give_back(pool, max(size_bytes - 1, 0)))
+    assert {name for name, (held, _) in weighed_under_load("auto")[1].items() if not held} >= {*POOLS[:3]}
 
 
 @pytest.mark.parametrize("ram_bytes", [SMALLEST_RAM_BYTES, 2_900, 32_768])
 def test_with_every_pool_full_a_node_is_still_within_its_ram(ram_bytes):
     memory = Memory(ram_bytes)
-    for pool in memory.pools:
-        assert pool.take(pool.capacity_bytes)
-    for pool in memory.pools:
-        fill(pool)
-    assert memory.peak_bytes == ram_bytes
+    for pool in (getattr(memory, name) for name in POOLS):
+        assert pool.take(pool.capacity_bytes) and not pool.take(1)
+    assert ram_bytes - len(POOLS) < memory.peak_bytes <= ram_bytes
 
 
-def fill(pool):
-    while pool.take(1):
-        pass
-    return pool.used_bytes
-
-
-def test_a_queue_borrows_what_is_unused_but_not_from_reassembly_or_a_site():
-    relay, site = Memory(4_096), Memory(4_096)
-    site.tuples.is_reserved = True
-    assert fill(relay.queue) > 2 * relay.queue.capacity_bytes
-    assert fill(relay.reassembly) == relay.reassembly.capacity_bytes
-    assert fill(site.queue) > site.queue.capacity_bytes
-    assert fill(site.tuples) == site.tuples.capacity_bytes
-    assert relay.peak_bytes == 4_096 >= site.peak_bytes
-
-
-def test_trains_that_are_only_kept_make_way_for_any_pool():
+def test_a_pool_borrows_only_what_the_others_leave_free():
     memory = Memory(SMALLEST_RAM_BYTES)
-    link = Link(1, bytes(16), Radio(), memory, now_ms=0)
-    assert link.send(0, 2, bytes(2 * link.room_bytes))
-    for _ in range(2):
-        link.on_sent(0, 2, acked=True)
-    assert memory.queue.used_bytes > 2 * link.room_bytes
-    fill(memory.reassembly)
-    assert memory.queue.used_bytes == 0
+    assert memory.reassembly.take(2 * memory.reassembly.capacity_bytes, may_borrow=True)
+    for pool in (memory.queue, memory.tuples, memory.contexts):
+        while pool.take(1):
+            pass
+    assert not memory.reassembly.take(1, may_borrow=True) and memory.peak_bytes == SMALLEST_RAM_BYTES

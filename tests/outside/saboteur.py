@@ -72,7 +72,7 @@ class Saboteur:
     def _relays(self) -> list[int]:
         """Some of the nodes that others depend on just now."""
         status = self._api.get("/status")
-        busy = {node["parent"] for node in status["nodes"]} | {n for c in status["cells"] for n in c["site"]}
+        busy = {node["parent"] for node in status["nodes"]}
         relays = sorted(busy - {None, BASE}) or self._nodes
         return self._random.sample(relays, min(len(relays), self._count // 2))
 

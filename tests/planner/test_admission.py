@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware, History, Table
+from meshjoin.net.pools import SMALLEST_RAM_BYTES
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query
 
 ROAD = ("base", *["relay"] * 6)
@@ -103,32 +104,6 @@ def test_a_query_that_needs_more_air_than_there_is_is_refused_only_if_the_season
     assert warned.admitted and warned.warning == refusal.reason
 
 
-@pytest.mark.parametrize(("period_ms", "round_ms"), [(10_000, 60_000), (200, 30_000)])
-def test_rounds_are_short_even_in_dry_weather_if_a_storm_could_not_be_fetched_after_a_long_one(
-    period_ms, round_ms
-):
-    mesh = mesh_with([*DRY_SEASON, (9, 97)], CROWD, period_ms=period_ms, hardware=Hardware(battery_j=1e7))
-    assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
-
-
-@pytest.mark.parametrize(("period_ms", "round_ms"), [(500, 60_000), (400, 30_000)])
-def test_so_are_they_if_one_source_would_have_to_send_a_long_round_in_pieces(period_ms, round_ms):
-    mesh = mesh_with(DRY_SEASON, "rain soil", period_ms=period_ms, hardware=Hardware(battery_j=1e7))
-    assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
-
-
-@pytest.mark.parametrize(
-    ("burst", "ram_bytes", "round_ms"), [(40, 32_768, 60_000), (40, 1_280, 30_000), (200, 32_768, 30_000)]
-)
-def test_so_are_they_if_a_long_round_of_a_burst_would_outgrow_the_queues_or_the_air(
-    burst, ram_bytes, round_ms
-):
-    mesh = mesh_with(
-        [*DRY_SEASON, (9, 97)], CROWD, must_last=False, burst=burst, hardware=Hardware(ram_bytes=ram_bytes)
-    )
-    assert mesh.running(FLASH_FLOOD).run_to(600).base.steering.rollout.round_ms == round_ms
-
-
 @pytest.mark.parametrize(("ram_bytes", "admitted"), [(1_280, False), (8_192, True)])
 def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_bytes, admitted):
     mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=90, hardware=Hardware(ram_bytes=ram_bytes))
@@ -149,6 +124,38 @@ def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_
     assert mesh.reports(330) and not any(report.missing for report in mesh.reports())
 
 
+def test_relays_with_less_than_the_smallest_memory_are_refused_any_query():
+    mesh = mesh_with([(9, 97)], CROWD, must_last=False, hardware=Hardware(ram_bytes=SMALLEST_RAM_BYTES - 1))
+    assert "2,048 bytes of RAM" in submit(mesh.running(until_s=1), FLASH_FLOOD).reason
+
+
+@pytest.mark.parametrize(("ram_bytes", "least_burst"), [(SMALLEST_RAM_BYTES, 30), (3_072, 60)])
+def test_the_largest_burst_that_small_relays_are_admitted_for_is_reported_on_time(ram_bytes, least_burst):
+    def mesh_for(burst):
+        return mesh_with(
+            [(9, 97)], CROWD, must_last=False, burst=burst, hardware=Hardware(ram_bytes=ram_bytes)
+        )
+
+    def is_admitted(burst):
+        return submit(mesh_for(burst).running(until_s=1), FLASH_FLOOD).admitted
+
+    mesh = mesh_for(burst := next(filter(is_admitted, range(90, 0, -10))))
+    assert burst >= least_burst
+    mesh.bursting(300, 420).noisy(30).running(FLASH_FLOOD).measure(**STORM)
+    mesh.keeps_every_promise()
+    assert mesh.reports(330) and not any(report.missing for report in mesh.reports())
+
+
+@pytest.mark.parametrize(("burst", "is_warned"), [(10, False), (40, False), (90, True)])
+def test_a_burst_is_reported_on_time_unless_admission_has_warned_of_the_air(burst, is_warned):
+    mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=burst, hardware=Hardware(ram_bytes=4_096))
+    mesh.bursting(300, 420).noisy(30).running(FLASH_FLOOD).measure(**STORM)
+    [record] = mesh.archive.queries()
+    assert ("air time" in (record.warning or "")) == is_warned
+    if not is_warned:
+        mesh.keeps_every_promise()
+
+
 def test_a_window_longer_than_the_log_is_refused_and_the_length_that_it_names_fits():
     mesh = mesh_with(DRY_SEASON, "rain soil", hardware=Hardware(flash_bytes=1_200)).running(until_s=1)
     _, needed, available, fitting_s = numbers(
@@ -167,3 +174,32 @@ def test_a_season_wetter_than_history_brings_a_warning(weather, warned):
     mesh.measure(**weather)
     warnings = mesh.run_to(1_400).base.desk.status(1_400_000)["warnings"]
     assert any("will not last the season" in warning for warning in warnings) == warned
+
+
+def test_a_query_whose_plan_would_not_fit_the_flash_is_refused_and_a_drop_makes_room():
+    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(flash_bytes=1_200)).running(until_s=1)
+    texts = [query(f"over_{mm}", where=f"r.mm > {mm} AND s.saturation >= 95") for mm in range(40)]
+    refused, refusal = next((sql, d) for sql in texts if not (d := submit(mesh, sql)).admitted)
+    _, needed, available = numbers(
+        "memory: node #, .* would need # bytes of flash for the query plan, and has #", refusal.reason
+    )
+    assert refused != texts[0] and needed > available and not refusal.can_override
+    mesh.base.drop(mesh.simulation.now_ms, "over_1")
+    assert submit(mesh, refused).admitted
+
+
+def test_flags_need_less_energy_than_the_listing_of_the_same_matches():
+    def needed_j(select):
+        mesh = mesh_with([(9, 97)], CROWD, period_ms=2_000, hardware=Hardware(battery_j=5_500))
+        return numbers("would need # J", submit(mesh.running(until_s=1), query(select=select)).reason)[0]
+
+    assert needed_j("DISTINCT s.node") < needed_j(None) / 2
+
+
+def test_links_that_the_survey_finds_poorer_than_the_data_sheet_count_against_a_query():
+    def needed_j(at_s):
+        mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, hardware=Hardware(battery_j=6_000))
+        mesh.in_air(loss=0.35).running(FLASH_FLOOD, until_s=at_s)
+        return numbers("would need # J", submit(mesh, EVERYTHING).warning)[0]
+
+    assert needed_j(at_s=240) > 1.1 * needed_j(at_s=1)

@@ -6,13 +6,11 @@ import numpy as np
 import pytest
 
 from meshjoin.planner import boxes as box
-from meshjoin.planner.bounds import Bounds, filter_only, ship_all
+from meshjoin.planner.bounds import Bounds, failing_bands
 from meshjoin.planner.outlook import Outlook
 from meshjoin.query.boxes import Boxes
-from meshjoin.query.join import Join
-from meshjoin.query.parse import parse
 from meshjoin.wire import band
-from tests.stories.mesh import deployment_of, query
+from tests.stories.mesh import deployment_of, join_of, query
 
 DEPLOYMENT = deployment_of("base", "rain rain rain soil soil soil relay")
 GAUGES, PROBES, RELAY, ROUND_MS = (1, 2, 3), (4, 5, 6), 7, 30_000
@@ -21,15 +19,11 @@ FLOOD = "r.mm > 8 AND s.saturation >= 95"
 PREDICATES = [FLOOD, "r.mm > 2 AND r.mm * 10 > s.saturation", "abs(r.mm - s.saturation) < 3"]
 
 
-def join_of(where):
-    return Join(parse(query(where=where), DEPLOYMENT), DEPLOYMENT)
-
-
 class Rounds:
     def __init__(self, where):
-        self.join, self.end_ms = join_of(where), 0
+        self.join, self.end_ms = join_of(query(where=where), DEPLOYMENT), 0
         self.bounds = Bounds(DEPLOYMENT, [self.join], np.isin(range(8), GAUGES), TYPICAL)
-        self.outlook, self.bands = Outlook(TYPICAL, np.ones(8, bool)), ship_all(DEPLOYMENT, [self.join])
+        self.outlook, self.bands = Outlook(TYPICAL, np.ones(8, bool)), [None, *[band.NOTHING] * 6, None]
 
     def senders(self, levels):
         watching = {station: self.bands[station] for station in levels if self.bands[station] is not None}
@@ -80,6 +74,6 @@ def test_probes_sleep_under_dry_gauges_wake_for_rain_and_sleep_again():
     assert [rounds.bands[probe] for probe in PROBES] == [None] * 3
 
 
-def test_the_filter_only_baseline_keeps_back_exactly_what_fails_its_own_predicates():
-    bands = filter_only(DEPLOYMENT, [join_of(FLOOD)], TYPICAL)
-    assert (bands[1][0][1], bands[4][0][1], bands[RELAY]) == (80, 949, None)
+def test_a_request_lets_a_source_keep_back_exactly_what_fails_its_own_predicates():
+    bands = failing_bands(DEPLOYMENT, [join_of(query(where=FLOOD), DEPLOYMENT)], TYPICAL)
+    assert (bands[1][0][1], bands[4][0][1], bands[RELAY]) == (80, 949, band.NOTHING)

@@ -4,13 +4,11 @@ from hypothesis import strategies as st
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.planner import boxes as box
-from meshjoin.query.join import Join
-from meshjoin.query.parse import parse
-from tests.stories.mesh import deployment_of, query
+from tests.stories.mesh import deployment_of, join_of, query
 
 DEPLOYMENT = deployment_of("base", "rain soil")
 GAUGE, PROBE = 1, 2
-PAIRS = box.Pairs.of([Join(parse(query(where="r.mm >= s.saturation"), DEPLOYMENT), DEPLOYMENT)], 3)
+PAIRS = box.Pairs.of([join_of(query(where="r.mm >= s.saturation"), DEPLOYMENT)], 3)
 ANY = box.unbounded((3, 1))
 
 

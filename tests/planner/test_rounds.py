@@ -3,18 +3,20 @@ from dataclasses import replace
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshjoin.planner.rounds import longest_round_ms, time_left_ms
-from meshjoin.query.parse import parse
-from meshjoin.wire.cadence import Cadence
+from meshjoin.planner.rounds import round_ms as longest_round_ms
+from meshjoin.planner.rounds import time_left_ms
+from meshjoin.query.logical import plan_query
 from tests.stories.mesh import deployment_of, query
 
 DEPLOYMENT = deployment_of("base", "rain soil")
 SETTINGS = DEPLOYMENT.settings
 
 
+QUERY = plan_query(query(), DEPLOYMENT)
+
+
 def hopping(size_s, advance_s):
-    window = f"HOPPING (SIZE {size_s} SECONDS, ADVANCE BY {advance_s} SECONDS)"
-    return parse(query().replace("TUMBLING (SIZE 30 SECONDS)", window), DEPLOYMENT)
+    return replace(QUERY, size_ms=1000 * size_s, advance_ms=1000 * advance_s)
 
 
 windows = st.lists(st.integers(1, 300), min_size=2, max_size=2).map(
@@ -29,7 +31,7 @@ def test_every_window_is_closed_by_a_round_with_time_to_spare(queries, deadline_
     ends_ms = [start * q.advance_ms + q.size_ms for q in queries for start in range(round_ms // 1000)]
     left_ms = settings.deadline_ms - max(-end_ms % round_ms for end_ms in ends_ms)
     assert time_left_ms(settings, queries, round_ms) == left_ms
-    assert left_ms >= min(settings.deadline_ms / 2, Cadence.of(settings).tick_ms)
+    assert left_ms >= settings.deadline_ms / 2
 
 
 def test_windows_share_a_round_when_the_deadline_allows():
@@ -37,6 +39,11 @@ def test_windows_share_a_round_when_the_deadline_allows():
     assert longest_round_ms(replace(SETTINGS, deadline_ms=20_000), [hopping(10, 10)]) <= 20_000
 
 
-def test_rounds_only_get_shorter_as_the_air_fills():
-    lengths_ms = [longest_round_ms(SETTINGS, [hopping(120, 120)], share) for share in (0, 0.2, 0.5, 0.9)]
-    assert lengths_ms == sorted(lengths_ms, reverse=True) and lengths_ms[0] > lengths_ms[-1]
+@given(st.lists(windows, min_size=1, max_size=3))
+def test_a_hurried_round_leaves_no_less_time_than_three_quarters_of_the_deadline(queries):
+    hurried_ms = longest_round_ms(SETTINGS, queries, is_hurried=True)
+    assert time_left_ms(SETTINGS, queries, hurried_ms) >= 0.75 * SETTINGS.deadline_ms
+
+
+def test_a_round_is_a_little_shorter_if_it_then_holds_whole_windows():
+    assert longest_round_ms(SETTINGS, [hopping(20, 20)]) % 20_000 == 0

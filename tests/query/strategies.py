@@ -54,8 +54,3 @@ def conditions(tables: Tables) -> st.SearchStrategy[str]:
         return st.builds(str.format, templates, inner, inner)
 
     return st.recursive(st.booleans().flatmap(lambda rare: rarer if rare else comparison), grow, max_leaves=3)
-
-
-def select_lists(tables: Tables) -> st.SearchStrategy[str]:
-    items = st.lists(numbers(tables) | _TEXTS, min_size=1, max_size=4).map(", ".join)
-    return _format("{}{}", st.sampled_from(["", "DISTINCT "]), items)

@@ -4,9 +4,12 @@ import numpy as np
 import pytest
 
 from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.code import Op
+from meshjoin.query.compile import static_columns_of
 from meshjoin.query.join import CHUNK_PAIRS
+from meshjoin.query.model import TRUE, Constant, Measured, Operation
 from meshjoin.query.rows import unique_rows
-from tests.query.sample import SENSORS, STATIONS, bag, duckdb_answer, join, select_sql
+from tests.query.sample import SENSORS, STATIONS, bag, block, duckdb_answer, join, select_sql
 
 
 def everywhere(lo: int, hi: int) -> Boxes:
@@ -22,6 +25,18 @@ def downpour(per_station: int) -> Readings:
     station = np.repeat(SENSORS, per_station)
     values = np.random.default_rng(1).integers(0, 1000, (len(station), 2)) + 100 * station[:, None]
     return Readings(station, np.arange(len(station)), values)
+
+
+def test_conjuncts_are_split_by_what_they_mention():
+    split = block(select_sql("(a.mm > 8 AND b.x = 0) AND b.ts > b.y AND a.mm > b.y", on="a.x < b.x"))
+    assert split.static == block(select_sql("a.x < b.x AND b.x = 0")).static != TRUE
+    assert split.own[0] == Operation(Op.LT, (Constant(80), Measured(0, 0)))
+    assert static_columns_of(split.own[1]) == static_columns_of(split.joint) == ("y",)
+
+
+@pytest.mark.parametrize("term", ["a.x = 1 OR a.mm > 2", "a.x = 1 OR a.ts = 1"])
+def test_a_conjunct_with_a_measured_column_never_narrows_the_sources(term):
+    assert block(select_sql(term)).static == TRUE
 
 
 def test_distance_is_inclusive():

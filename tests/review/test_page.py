@@ -16,7 +16,7 @@ def test_both_accounts_of_the_joules_add_up_to_the_total(run):
     kinds = joules.by_kind(played, run, Wiretap(run, played.deployment.settings).read(frame_log(run)))
     assert sum(sum(parts.values()) for parts in kinds.values()) == pytest.approx(energy.radio_j)
     assert sum(ring.radio_j for ring in joules.by_hops(played, energy)) == pytest.approx(energy.radio_j)
-    assert next(iter(kinds)) == "round bundle"
+    assert next(iter(kinds)) == "wave"
 
 
 def test_the_page_stands_alone_and_judges_the_run_as_it_was_played(run, tmp_path):

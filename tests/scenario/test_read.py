@@ -14,7 +14,7 @@ colour = "blue"
 
 [radio]
 loss = 0.2
-loss_burst_ms = 300
+bitrate = 9600
 
 [tables.rain]
 period_s = 10
@@ -85,7 +85,7 @@ def test_the_air_is_read_and_the_deployment_knows_nothing_of_it(folder):
 def test_settings_have_defaults_and_unknown_keys_are_ignored(folder):
     settings = read_scenario(folder).deployment.settings
     assert (settings.duration_ms, settings.deadline_ms) == (600_500, 60_000)
-    assert (settings.radio.loss, settings.radio.loss_burst_ms, settings.radio.range_m) == (0.2, 300, 250)
+    assert (settings.radio.loss, settings.radio.bitrate, settings.radio.range_m) == (0.2, 9600, 250)
 
 
 def test_the_queries_must_last_the_season_unless_the_file_says_otherwise(folder):

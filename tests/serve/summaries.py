@@ -4,6 +4,7 @@ import numpy as np
 
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.query.boxes import Readings
+from tests.base.results.publishing import published
 
 PEAKS = """CREATE QUERY peaks AS
 SELECT r.node, max(r.mm) AS peak, avg(r.mm) AS mean, max(r.mm) > 8 AS heavy, list(r.mm ORDER BY r.ts) AS each,
@@ -32,8 +33,8 @@ class Peaks:
         )
         evidence = Evidence(Readings(*(column[:0] for column in held)), (), 0)
         [self._latest] = self._mesh.call(
-            lambda base, now_ms: Publisher(base.store, base.desk.catalog).publish(
-                now_ms, [statement], evidence
+            lambda base, now_ms: published(
+                Publisher(base.store, base.desk.catalog), now_ms, [statement], evidence
             )
         )
         return self._latest.report

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from meshjoin.base.explanation import Study
+from meshjoin.base import explanation
 from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
 from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
@@ -32,19 +32,19 @@ def test_a_slow_answer_is_not_worked_out_again_until_the_base_has_rested():
 
 @pytest.mark.parametrize("ask", [lambda c: c.explain("flood"), lambda c: c.preview(flood("other"))])
 def test_reports_are_published_while_a_plan_is_being_worked_out(mesh, client, monkeypatch, ask):
-    begun, expected_plan = threading.Event(), Study.expected_plan
+    begun, explain = threading.Event(), explanation.explain
 
-    def until_there_is_a_report(study):
+    def until_there_is_a_report(workload, study):
         begun.set()
         eventually(client.latest)
-        return expected_plan(study)
+        return explain(workload, study)
 
-    monkeypatch.setattr(Study, "expected_plan", until_there_is_a_report)
+    monkeypatch.setattr(explanation, "explain", until_there_is_a_report)
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(ask, client)
         assert begun.wait(PATIENCE_S)
         mesh.advance(WARMUP_S + 170)
-        assert answer.result().plan.place == "bounds"
+        assert answer.result().plan.place == "mesh"
 
 
 def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):

@@ -138,7 +138,8 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
     assert new[0].follows == (kept[-1].report if kept else 0)
     assert (new[0].query_id == before[0].query_id) == (kind == "rollback")
 
-    [notice] = client.status().notices
+    notice, *others = client.status().notices
+    assert ["plan that this store does not know" in other.text for other in others] in ([], [True])
     last_write = f"after {kept[-1].reported_at_ms // 1000} s" if kept else "no queries or reports"
     assert "started at 1,021 s" in notice.text and last_write in notice.text
     eventually(lambda: notice.text in [line.get("text") for line in lines_of(mesh.folder / LOG_NAME)])

@@ -11,7 +11,7 @@ from tests.serve.programs import program
 from tests.serve.summaries import Peaks
 
 OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
-MATCH, MISSING = (255, 84, 104), (255, 178, 36)
+MATCH, MISSING, PATH = (255, 84, 104), (255, 178, 36), (61, 219, 196)
 HAS_PIXEL = """(colour) => {
   const canvas = document.querySelector("canvas");
   const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
@@ -103,6 +103,8 @@ def test_a_query_is_paused_resumed_replaced_and_dropped(live, page):
     page.locator("button.query").click()
     press(page, "Plan")
     expect(page.locator("#panel")).to_contain_text("filter-only")
+    expect(page.locator("#panel")).to_contain_text("tuples in")
+    map_shows(page, PATH)
     for action, state in (("Pause", "paused"), ("Resume", "running")):
         press(page, action)
         expect(page.locator("#panel .state")).to_have_text(state)

@@ -5,7 +5,10 @@ from contextlib import suppress
 import pytest
 
 from meshjoin.serve.errors import ApiError, Unreachable
-from tests.serve.meshes import eventually, flood
+from tests.serve.meshes import eventually
+
+OVER = """CREATE QUERY over AS SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm AND l.place = 0
+WINDOW TUMBLING (SIZE 30 SECONDS)"""
 
 
 def limits(mm):
@@ -14,10 +17,10 @@ def limits(mm):
 
 
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
-def test_a_table_a_query_and_a_pause_are_repeated(live, kind):
+def test_a_table_its_query_and_a_pause_are_repeated(live, kind):
     with live.client() as client:
         client.load_table("limits", limits(-1.5))
-        client.submit(flood("over", mm=9))
+        client.submit(OVER)
         version = client.load_table("limits", limits(100.5)).version
         client.pause("flood")
         before = client.table("limits")

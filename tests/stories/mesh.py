@@ -10,15 +10,14 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Report
 from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.node.link import Link
-from meshjoin.node.pools import Memory
-from meshjoin.node.porter import Porter
+from meshjoin.lab.listener import listen
+from meshjoin.query.join import Join
+from meshjoin.query.logical import plan_query
 from meshjoin.query.statements import statement_name
-from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
+from meshjoin.scenario.model import Air, Fault, Scenario, ScheduledQuery, Trace
 from meshjoin.verify.verdict import Verdict, verify
-from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Bundle, Claim, Message
+from meshjoin.wire.frame import Frame
+from meshjoin.wire.messages import Message
 
 WARMUP_S = 240
 PERIOD_MS = 10_000
@@ -36,7 +35,18 @@ def query(name="flash_flood", select=None, where="r.mm > 8 AND s.saturation >= 9
 
 FLASH_FLOOD = query()
 WETTER = query(where="r.mm > 8 AND s.saturation > r.mm + 80")
-"""No probe can tell by itself whether it matches, so the gauges are the operand that a site stores."""
+"""No probe can tell by itself whether it matches, so no predicate of its own lets it sleep."""
+FLAGS = query("flags", select="DISTINCT r.node AS gauge")
+TOTAL = query("total", select="count(*) AS pairs, sum(r.mm + s.saturation) AS total")
+
+
+def summary(name, select, window="TUMBLING (SIZE 30 SECONDS)"):
+    return f"CREATE QUERY {name} AS {select} WINDOW {window}"
+
+
+def join_of(sql: str, deployment: Deployment) -> Join:
+    [block] = plan_query(sql, deployment).blocks
+    return Join(block, deployment)
 
 
 def line_of(*kinds: str, **options) -> "Mesh":
@@ -79,7 +89,7 @@ class Mesh:
             for s in deployment.stations
             if s.kind in DRY
         }
-        self._noise = 0
+        self._noise, self._air, self._links, self._faults = 0, Air(), None, ()
 
     def bursting(self, from_s: float, until_s: float) -> "Mesh":
         """In that span the gauges sample at their declared burst."""
@@ -101,11 +111,42 @@ class Mesh:
         self._noise = tenths
         return self
 
+    def in_air(self, **air) -> "Mesh":
+        """What the air really does, of which no node is told."""
+        self._air = Air(**air)
+        return self
+
+    def with_links(self, changed: dict[tuple[int, int], float]) -> "Mesh":
+        """By sender and receiver: links that deliver another share of frames than the map suggests."""
+        stations, radio = self.deployment.stations, self.deployment.settings.radio
+        mapped = {
+            (a.node, b.node): 1 - radio.loss
+            for a in stations
+            for b in stations
+            if a is not b and np.hypot(a.x - b.x, a.y - b.y) <= radio.range_m
+        }
+        self._links = {link: delivers for link, delivers in (mapped | changed).items() if delivers}
+        return self
+
+    def switched_on_late(self, *nodes: int, at_s: float) -> "Mesh":
+        self._faults += (Fault(0, round(1000 * at_s), "crash", nodes),)
+        return self
+
     def running(self, *queries: str | ScheduledQuery, strategy="auto", seed=1, until_s=WARMUP_S) -> "Mesh":
         """In dry weather, up to the start of the first window."""
         scheduled = tuple(ScheduledQuery(statement_name(q), q) if isinstance(q, str) else q for q in queries)
         traces = {node: Trace(ts, np.zeros((len(ts), 1), np.int16)) for node, ts in self._times.items()}
-        self.scenario = Scenario(self.folder, self.deployment, seed, frozenset(), scheduled, (), None, traces)
+        self.scenario = Scenario(
+            self.folder,
+            self.deployment,
+            seed,
+            frozenset(),
+            scheduled,
+            self._faults,
+            self._links,
+            traces,
+            air=self._air,
+        )
         self.simulation = Simulation(self.scenario, self.folder, strategy, seed)
         self.archive = Archive(self.simulation.store_path, self.deployment)
         self.measure(**DRY)
@@ -125,12 +166,19 @@ class Mesh:
     def nodes_of(self, kind: str) -> list[int]:
         return [station.node for station in self.deployment.stations if station.kind == kind]
 
-    def site(self) -> tuple[int, ...]:
-        """The holders of the cell that stores the most sources."""
-        return max(self.base.steering.siting.cells.values(), key=lambda cell: len(cell.sources[0])).holders
-
     def parent_of(self, node: int) -> int:
-        return self.base.steering.rollout.parent[node]
+        return self.base.controller.reconciler.parent[node]
+
+    def holds_tuples(self, node: int) -> bool:
+        """Whether it is in the middle of a round, with a batch in its memory."""
+        return bool(self.node(node).memory.tuples.used_bytes)
+
+    def has_reached_base(self, node: int, from_s: float, until_s: float) -> bool:
+        """Whether any of its readings of that span has."""
+        return bool(self.base.windows.dossier.ledger.readings_of(node, 1000 * from_s, 1000 * until_s))
+
+    def status(self) -> dict:
+        return self.base.desk.status(self.simulation.now_ms)
 
     def radio_mj(self, node: int) -> float:
         return self.simulation.world.medium.transceivers[node].spent_mj
@@ -161,17 +209,6 @@ class Mesh:
         now_ms = self.simulation.now_ms
         self.simulation.inject(Fault(now_ms, for_s and now_ms + round(for_s * 1000), kind, nodes))
 
-    def overhear(self) -> list[Claim]:
-        """A list that fills with every claim that is sent from now on."""
-        claims = []
-
-        def on_message(frame, message):
-            facts = message.facts if isinstance(message, Bundle) else []
-            claims.extend(fact for fact in facts if isinstance(fact, Claim))
-
-        self.listen(on_message)
-        return claims
-
     def transcript(self) -> list[tuple[Frame, Message]]:
         """A list that fills with every message that is sent from now on, and its last frame."""
         said = []
@@ -179,19 +216,8 @@ class Mesh:
         return said
 
     def listen(self, on_message) -> None:
-        """It is called as a message's last frame goes out for the first time, before anyone has heard it.
-        One that rests on a roster from before the listening began is None."""
-        links, porters, settings = {}, {}, self.deployment.settings
-
-        def on_frame(frame):
-            now_ms, ear = self.simulation.now_ms, frame.src if frame.dst == BROADCAST else frame.dst
-            if ear not in links:
-                links[ear] = Link(ear, self.simulation.key, settings.radio, Memory(1 << 20), 0)
-                porters[ear] = Porter(links[ear], Memory(1 << 20), Cadence.of(settings), 0)
-            for data in links[ear].on_frame(now_ms, frame):
-                on_message(frame, porters[ear].read(now_ms, frame.src, data))
-
-        self.simulation.eavesdrop(on_frame)
+        """It is called as a message's last frame goes out for the first time, before anyone has heard it."""
+        listen(self.simulation, self.deployment.settings, on_message)
 
     def set_link(self, src: int, dst: int, delivers: float) -> None:
         self.simulation.world.medium.transceivers[src].links[dst] = delivers
@@ -204,6 +230,13 @@ class Mesh:
     def story_of(self, window_s: float) -> list[tuple[int, dict[int, str]]]:
         """For each revision of that window: the rows that it adds, and whom it names and why."""
         return [(r.rows, dict(zip(r.missing, r.causes, strict=True))) for r in self.reports(window_s)]
+
+    def answers(self, window_s: float) -> list[tuple[list[tuple], tuple[int, ...]]]:
+        """For each revision of a summary: its rows, each ending in `provisional`, and whom it excludes."""
+        tables = [(self.archive.rows(report), report.excluded) for report in self.reports(window_s)]
+        return [
+            (sorted(tuple(row.values()) for row in rows.to_pylist()), left_out) for rows, left_out in tables
+        ]
 
     def verdict(self) -> Verdict:
         """Runs to the end, and checks the whole run against every promise."""

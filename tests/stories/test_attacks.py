@@ -1,25 +1,31 @@
 """Frames from someone without the key change nothing. Nonsense from someone with it crashes nothing."""
 
+import zlib
 from random import Random
 
 import pytest
 
-from meshjoin.node.link import Link
-from meshjoin.node.pools import Memory
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import Outbox
+from meshjoin.net.timing import usual_shape
+from meshjoin.net.transport import Transport
+from meshjoin.node import fragments
+from meshjoin.wire import codec, series
 from meshjoin.wire import messages as m
-from meshjoin.wire import packet, series
-from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.duty import Feed, Hold, Match, Role, Timing, encode_duty
+from meshjoin.wire import plan as wire
+from meshjoin.wire.batch import Batch, write_batch
+from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import COUNTS_PER_MS, FRESH_MS
-from meshjoin.wire.slots import runs_of
+from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
 from tests.node.census import overdrafts
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, query
+
+WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
 
 
-def stormy_mesh(strategy="auto", seed=1):
+def stormy_mesh(strategy="auto", seed=1, queries=(FLASH_FLOOD,)):
     mesh = columns_of("base", "relay relay", "rain rain soil").noisy(20)
-    mesh.running(FLASH_FLOOD, strategy=strategy, seed=seed).measure(**STORM)
+    mesh.running(*queries, strategy=strategy, seed=seed).measure(**STORM)
     return mesh
 
 
@@ -50,17 +56,16 @@ ATTACKS = {
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_frames_from_an_outsider_are_dropped_and_counted_and_change_nothing(attack):
     mesh, untouched, random, recorded = stormy_mesh(), stormy_mesh(), Random(1), []
-    mesh.simulation.eavesdrop(recorded.append)
+    mesh.simulation.eavesdrop(lambda frame: recorded.append((mesh.simulation.now_ms, frame)))
     injected = retries = 0
     for quiet_s in range(325, 720, 60):
         mesh.run_to(quiet_s)
-        latest = {frame[:2]: frame.counter for frame in sorted(recorded)}
-        fresh_from = (1000 * quiet_s - FRESH_MS) * COUNTS_PER_MS
-        for frame in [f for f in recorded if f.dst != BROADCAST]:
+        fresh_from_ms = (1000 * quiet_s - FRESH_MS) // EPOCH_MS * EPOCH_MS
+        for sent_ms, frame in [each for each in recorded if each[1].dst != BROADCAST]:
             mesh.simulation.inject_frame(frame.dst, ATTACKS[attack](frame, random))
             injected += 1
-            # A fresh copy of a link's latest frame is what a lost acknowledgement causes: dropped uncounted.
-            retries += attack == "replayed" and fresh_from <= frame.counter == latest[frame[:2]]
+            # A fresh copy is what a lost acknowledgement or a needless NACK causes: dropped uncounted.
+            retries += attack == "replayed" and fresh_from_ms <= sent_ms
     assert rejected(mesh) - rejected(untouched.run_to(quiet_s)) == injected - retries > 100
     assert outcome(mesh) == outcome(untouched)
 
@@ -69,23 +74,41 @@ class Insider:
     """A faulty node that holds the key."""
 
     def __init__(self, mesh, seed):
-        self.mesh, self.random = mesh, Random(seed)
-        self.cadence = Cadence.of(mesh.deployment.settings)
-        self.kinds = [self.bundle, self.dispatch]
+        self.mesh, self.random, self.settings = mesh, Random(seed), mesh.deployment.settings
+        self.kinds = [self.wave, self.upward, self.dispatch]
 
     def say(self, src, dst, data):
-        simulation, radio = self.mesh.simulation, self.mesh.deployment.settings.radio
+        simulation = self.mesh.simulation
         simulation.run_until(simulation.now_ms + 1)
-        link = Link(src, simulation.key, radio, Memory(32_768), 0)
-        link.send(simulation.now_ms, dst, data)
-        for frame in link.outbox:
-            simulation.inject_frame(dst, frame)
+        link = Transport(src, self.settings, simulation.key, outbox := Outbox(), Memory(32_768), self.random)
+        link.send_once(simulation.now_ms, dst, data)
+        for frame in outbox:
+            simulation.inject_frame(dst, frame._replace(wants_ack=len(data) % 2 == 0))
 
     def nonsense(self):
         random, now_ms = self.random, self.mesh.simulation.now_ms
-        data = packet.encode(random.choice(self.kinds)(now_ms), now_ms, self.cadence)
+        data = codec.encode(random.choice(self.kinds)(now_ms), now_ms)
         flipped = (int.from_bytes(data) ^ 1 << random.randrange(8 * len(data))).to_bytes(len(data))
         return random.choice([data, data, flipped, random.randbytes(random.randint(1, 60))])
+
+    def spread_plan(self, src, dst):
+        """One that passes its checksum."""
+        random, stamp_s = self.random, self.mesh.simulation.now_ms // 1000
+        times_ms = [random.choice([0, 5_000, 30_000, 30_000, 30_000]) for _ in range(2)]
+        codes = [b"\x2b", b"\x2b", b"", b"\x7c\x02\x13"]  # true, empty, and a field that no row has
+        fragment = wire.Fragment(
+            random.choice([*wire.Mode]), (0, 1), 0, (0, 1), self.number(), 1, times_ms[0]
+        )
+        records = (
+            wire.Directory(((3, 4), (5, self.number()))),
+            *(wire.Code((), random.choice(codes)) for _ in range(2)),
+            fragment,
+            wire.Selection(times_ms[1], (0,)),
+        )
+        log, now_ms = b"".join(map(wire.encode, records)), self.mesh.simulation.now_ms
+        beacon = m.Beacon(self.number(), m.Flood(0, 0), m.Version(stamp_s, len(log), zlib.crc32(log)))
+        for message in (beacon, m.Chunk(stamp_s, 0, log[:37]), m.Chunk(stamp_s, 1, log[37:])):
+            self.say(src, dst, codec.encode(message, now_ms))
 
     def number(self):
         return self.random.choice([0, 1, 2, 3, 4, 5, 5, 6, 65_000])
@@ -93,94 +116,122 @@ class Insider:
     def value(self):
         return self.random.choice([0, 90, 970, -32_768, 40_000])
 
+    def flag(self):
+        return self.random.random() < 0.5
+
+    def end_ms(self, now_ms):
+        return (now_ms // 30_000 + self.random.randint(-1, 1)) * 30_000
+
     def series(self, start_ms, end_ms):
         columns, first_ms = self.random.choice([1, 1, 1, 3]), start_ms + self.random.choice([0, 10**6])
         readings = [
             (first_ms + 9_000 * n, (self.value(),) * columns) for n in range(self.random.randrange(4))
         ]
         before = [(start_ms - 1, (0,) * columns)] * self.random.randrange(2)
-        return series.encode(readings, start_ms, end_ms, self.cadence, before)
+        return series.encode(readings, start_ms, end_ms, usual_shape(self.settings), before)
 
     def band(self):
         return ((low := self.value(), low + self.number()),) * self.random.choice([0, 1, 1, 3])
 
-    def bundle(self, now_ms):
-        random, number, tick_ms = self.random, self.number, self.cadence.tick_ms
-        end_ms, length_ms = (
-            (now_ms // tick_ms + random.randint(-1, 1)) * tick_ms,
-            random.randint(1, 2) * tick_ms,
-        )
+    def packed(self, now_ms):
+        """A batch in the numbers of the plan that the mesh really runs."""
+        random, plan = self.random, fragments.load(self.mesh.base.controller.log, self.settings)
+        end_ms, covered = self.end_ms(now_ms), random.getrandbits(plan.size)
+        batch = Batch(end_ms, covered, *(covered & random.getrandbits(plan.size) for _ in range(3)))
+        for source in (s for s in range(plan.size) if (batch.held | batch.wanted) >> s & 1):
+            batch.tuples[source] = self.series(end_ms - plan.round_ms, end_ms)
+        for output, among, width in plan.outputs(end_ms):
+            if width:
+                batch.totals[output] = {
+                    among.bit_length() - 1: tuple(self.value() << 60 * self.flag() for _ in range(width))
+                }
+        write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+        return m.Packed(self.number(), end_ms, plan.checksum ^ (random.random() < 0.1), out.to_bytes())
+
+    def facts(self, now_ms):
+        random, number, end_ms = self.random, self.number, self.end_ms(now_ms)
+        length_ms = random.randint(1, 2) * 30_000
         span = end_ms - random.choice([length_ms, length_ms, 0, -length_ms]), end_ms
-        topic = m.Topic(end_ms, length_ms, random.randrange(4), random.randrange(2), random.choice([*m.Leg]))
         facts = [
-            m.Claim(topic, number(), random.choice([None, self.series(*span)]), number() % 8, number()),
+            self.packed(now_ms),
             m.Logged(number(), *span, self.series(*span)),
             m.Bounded(number(), *span, self.band()),
-            m.Hole(number(), *span),
-            m.Hello(number(), random.random() < 0.5, random.random() < 0.5, ((number(), 16),)),
-            m.Broken(number(), number(), random.random() < 0.5),
+            m.Hole(number(), *span, self.flag()),
+            m.Confirm(number(), *span),
+            m.Hello(number(), self.flag(), ((number(), 16),)),
+            m.Broken(number(), number(), self.flag()),
+            m.Degraded(number(), number(), 1),
             m.Battery(number(), number() << 20),
-            m.Installed(number(), number()),
+            m.Status(number(), (self.value(),) * random.choice([0, 1, 1, 3])),
+            m.Unplaced(number()),
+            m.Spell(number(), 1000 * number()),
+            m.Alive(number()),
         ]
-        return m.Bundle(
-            random.choice([*m.Lane]), random.sample(facts, 2), topic, random.random() < 0.5, number()
+        return random.sample(facts, 2)
+
+    def wave(self, now_ms):
+        promise, notes = self.random.choice([None, (self.number(), 40 * self.number())]), self.facts(now_ms)
+        relative = now_ms // 60_000, self.random.getrandbits(20), 20
+        return self.random.choice(
+            [m.Wave(promise, notes, self.packed(now_ms)), m.Wave(promise, [], None, relative)]
+        )
+
+    def upward(self, now_ms):
+        number, facts = self.number, self.facts(now_ms)
+        return self.random.choice(
+            [
+                m.Upward(number(), facts),
+                m.Detour(number(), number(), facts),
+                m.Reply(now_ms, self.flag(), facts),
+            ]
         )
 
     def word(self, now_ms):
-        """One of the short messages between neighbours, or a dispatch by short addresses."""
-        random, number, tick_ms = self.random, self.number, self.cadence.tick_ms
-        rally_s = now_ms // 1000 + random.choice([-30, 0, 0, 0, 30])
-        end_ms = (rally_s * 1000 // tick_ms - number()) * tick_ms
-        ask = m.Ask(end_ms - (1 + number()) * tick_ms, end_ms, random.random() < 0.5)
-        slots = random.choice([None, (), ((0, 1 + number()),), runs_of(range(0, 900, 3))])
-        moved = m.Branch(m.Order(m.Place(~number())), {})
-        topic = m.Topic((now_ms // tick_ms + random.randint(-1, 1)) * tick_ms, tick_ms)
+        """One of the short messages between neighbours."""
+        random, number = self.random, self.number
+        stamp_s = now_ms // 1000 + random.choice([-30, 0, 0, 0, 30])
         words = [
-            m.Beacon(False, number() % (m.NO_ROUTE + 1), rally_s, m.Call(ask, slots, rally_s - number())),
-            m.Prod(random.random() < 0.5),
-            m.Forgot(),
-            m.Enrol(random.choice([None, number()])),
-            m.Dispatch(now_ms // 100 * 100, moved._replace(onward={~number(): moved})),
-            m.Bundle(m.Lane.ROUND, [m.Claim(topic, number())], topic, height=number(), promises=True),
+            m.Beacon(
+                number(),
+                m.Flood(stamp_s, number(), number()),
+                m.Version(stamp_s - number() % 200, number(), number()),
+            ),
+            m.Survey(random.choice([None, ((number(), 16),)])),
+            m.Enrol(random.choice([None, self.end_ms(now_ms)]), 40 * number()),
+            m.Nack(number()),
+            m.Poll(self.flag()),
+            m.Alert(number()),
+            m.Fetch(number() % 4_096, number()),
+            m.Chunk(stamp_s, number() % 4_096, random.randbytes(number() % 37)),
+            m.Wake(),
+            m.Solicit(),
         ]
         return random.choice(words)
 
-    def duty(self):
-        random, number = self.random, self.number
-        times_ms = [random.choice([0, 5_000, 30_000, 30_000, 30_000]) for _ in range(7)]
-        code = random.choice(
-            [b"\x2b", b"\x2b", b"", b"\x7c\x02\x13"]
-        )  # true, empty, and a field that no row has
-        hold = Hold((Match(code, True, *times_ms[5:]),), dict.fromkeys(range(7), ()), 100, number())
-        feeds = (Feed(random.randrange(2), code, ()),)
-        return encode_duty(
-            [Role(random.randrange(4), Timing(*times_ms[:5]), random.choice([None, 1]), feeds, hold)]
-        )
-
     def dispatch(self, now_ms):
-        random, number, tick_ms = self.random, self.number, self.cadence.tick_ms
-        end_ms = now_ms // tick_ms * tick_ms
+        random, number, end_ms = self.random, self.number, self.end_ms(now_ms)
         parts = (
-            m.Place(number(), number(), random.random() < 0.5),
-            m.Watch(self.band(), tick_ms, 0),
-            m.Ask(end_ms - (1 + number()) * tick_ms, end_ms, random.random() < 0.5),
-            m.DutyPart(now_ms // 20_000, *random.choice([(0, 1), (number(), number())]), self.duty()),
+            number(),
+            self.flag(),
+            self.band(),
+            m.Request(end_ms - (1 + number()) * 30_000, end_ms, self.band()),
         )
-        branch = m.Branch(
-            m.Order(*(part if random.random() < 0.3 else None for part in parts), ping=True), {}
-        )
-        return m.Dispatch(now_ms // 100 * 100, random.choice([branch, m.Branch(None, {number(): branch})]))
+        order = m.Order(*(part if random.random() < 0.3 else None for part in parts), True, self.flag())
+        branch = random.choice([m.Branch(order, {}), m.Branch(None, {number(): m.Branch(order, {})})])
+        return m.Dispatch(now_ms, number() % 16, self.flag(), branch)
 
 
 @pytest.mark.parametrize("seed", [*range(12), 105, 107])
 def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
-    mesh = stormy_mesh(("auto", "path", "region")[seed % 3])
+    mesh = stormy_mesh(("auto", "path", "region")[seed % 3], queries=(FLASH_FLOOD, WETNESS)[: 1 + seed % 2])
     insider, nodes = Insider(mesh, seed), range(len(mesh.deployment.stations))
     insider.kinds += [insider.word] * (seed >= 6)
     while mesh.now_s < 480:
         mesh.run_to(mesh.now_s + insider.random.random() / 2)
         insider.say(*insider.random.sample(nodes, 2), insider.nonsense())
-        assert not any(overdrafts(mesh.node(node)) for node in nodes[1:])
+        if mesh.now_s > 400 and insider.random.random() < 0.05:
+            insider.spread_plan(*insider.random.sample(nodes, 2))
+        assert [found for node in nodes[1:] if (found := overdrafts(mesh.node(node)))] == []
     mesh.run_to(660)
-    assert not any(overdrafts(mesh.node(node)) for node in nodes[1:])
+    assert [found for node in nodes[1:] if (found := overdrafts(mesh.node(node)))] == []
     assert mesh.reports(540), "the base has stopped reporting"

@@ -14,21 +14,21 @@ DAY_S = 86_400
 RELAYS = (1, 2, 3)
 
 
-def relayed_storm(batteries_j, **hardware):
+def relayed_storm(batteries_j, seconds=10_800, **hardware):
     columns = "base", "relay relay relay", "rain soil " * 8
-    mesh = columns_of(*columns, seconds=10_800, batteries_j=batteries_j, hardware=Hardware(**hardware))
+    mesh = columns_of(*columns, seconds=seconds, batteries_j=batteries_j, hardware=Hardware(**hardware))
     mesh.noisy(3_000).running(FLASH_FLOOD).measure(**STORM)
     return mesh
 
 
 def first_empty_s(mesh):
-    return mesh.now_s + mesh.base.desk.status(mesh.simulation.now_ms)["days_left"] * DAY_S
+    return mesh.now_s + mesh.status()["days_left"] * DAY_S
 
 
 def test_the_forecast_stays_within_a_fifth_where_it_is_the_radio_that_empties_a_relay():
-    mesh = relayed_storm({1: 1, 2: 2, 3: 2}, idle_mw=0.02)
+    mesh = relayed_storm({1: 1, 2: 2, 3: 2}, seconds=21_600, idle_mw=0.02)
     forecasts_s = [first_empty_s(mesh.run_to(WARMUP_S + after_s)) for after_s in (1_800, 3_600, 5_400)]
-    mesh.run_until(lambda: mesh.simulation.world.outages, within_s=9_000)
+    mesh.run_until(lambda: mesh.simulation.world.outages, within_s=16_000)
     assert forecasts_s == pytest.approx([mesh.now_s] * 3, rel=0.2)
 
 

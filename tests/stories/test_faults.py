@@ -5,6 +5,7 @@ import pytest
 from meshjoin.deployment import Hardware, Radio
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.violation import Promise
+from meshjoin.wire.messages import Beacon, Chunk
 from tests.stories.mesh import DRY, FLASH_FLOOD, STORM, columns_of, complete, line_of, query
 
 ONLY_DELAY = {Promise.ON_TIME, Promise.NOT_LOST}
@@ -88,7 +89,7 @@ def test_a_window_with_a_hole_is_closed_for_good_even_if_the_base_restarts():
     mesh = stormy_line(seconds=1500).run_to(300)
     mesh.fault("crash", RAIN, for_s=120)
     mesh.run_to(1400).fault("crash", 0, for_s=5)
-    assert mesh.run_to(1406).base.reporter.incomplete_windows == 0
+    assert mesh.run_to(1406).base.windows.incomplete_windows == 0
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [(0, {RAIN: "unreachable"}), (0, {RAIN: "hole"})]
 
@@ -106,14 +107,31 @@ def test_a_storm_too_large_for_the_air_is_reported_on_time_as_late_and_completed
     assert {cause for report in mesh.reports() for cause in report.causes} == {"late"}
 
 
+TOO_LONG_FOR_A_BEACON = "".join(f" AND r.mm <> {mm}" for mm in range(100, 3_000, 77))
+
+
+def the_new_plan_is_announced(frame, message, victim):
+    return isinstance(message, Beacon) and message.version.stamp_s >= 300
+
+
+def it_fetches_or_serves_the_plan(frame, message, victim):
+    """Or hears a chunk that a neighbour has fetched."""
+    return isinstance(message, Chunk) and (frame.src + 1) // 2 >= (victim - 1) // 2
+
+
 @pytest.mark.parametrize("strategy", ["auto", "path"])
 @pytest.mark.parametrize("victim", [0, 1, 3, 5])
-def test_a_crash_in_the_middle_of_a_plan_change_costs_no_answer(victim, strategy):
-    damp = ScheduledQuery("damp", query("damp", where="r.mm >= 0 AND s.saturation < 50"), 300_000)
+@pytest.mark.parametrize(
+    ("is_moment", "padding"),
+    [(the_new_plan_is_announced, ""), (it_fetches_or_serves_the_plan, TOO_LONG_FOR_A_BEACON)],
+    ids=["announced", "fetched"],
+)
+def test_a_crash_in_the_middle_of_a_plan_change_costs_no_answer(is_moment, padding, victim, strategy):
+    damp = ScheduledQuery("damp", query("damp", where="r.mm >= 0 AND s.saturation < 50" + padding), 300_000)
     mesh = columns_of("base", "relay relay", "relay relay", "rain soil soil")
     mesh.running(FLASH_FLOOD, damp, strategy=strategy).run_to(300)
-    rollout = mesh.base.steering.rollout
-    mesh.fault("crash", victim, for_s=5, when=lambda: rollout.watch_sent_ms.max() > 300_000)
+    said = mesh.transcript()
+    mesh.fault("crash", victim, for_s=5, when=lambda: any(is_moment(f, m, victim) for f, m in said))
     mesh.keeps_every_promise()
     assert {(r.rows, r.status) for r in mesh.reports() if r.query == "damp"} == {(18, "complete")}
 
@@ -132,7 +150,6 @@ def test_a_source_that_has_only_rebooted_is_called_late_and_not_unreachable(monk
     mesh.measure(**STORM)
     mesh.run_to(329).fault("crash", 3, for_s=0.5)
     mesh.run_to(330)
-    for method in ("_claim", "_recount"):  # as if its answers were always just too slow
-        monkeypatch.setattr(mesh.node(3)._source, method, lambda *_: [])
+    monkeypatch.setattr(mesh.node(3)._source, "answer", lambda *_: [])  # as if it were always just too slow
     mesh.run_until(lambda: mesh.reports(330))
     assert mesh.story_of(330) == [(0, {3: "late"})]

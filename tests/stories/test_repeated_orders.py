@@ -6,8 +6,9 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Lookup
-from tests.stories.mesh import FLASH_FLOOD, Mesh, deployment_of, line_of
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, summary
 
+OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
 LINE = "base", "relay", "soil", "rain"
 LOSSES = "wipe", "rollback"
 
@@ -20,34 +21,51 @@ def load(mesh, mm):
     assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "limits", limit_of(mm)).reason
 
 
-def tables_of(mesh):
-    return [(table.loaded_ms, table.lookup) for table in mesh.archive.table_versions()]
+def counting_over(mm):
+    """The gauge takes three readings of 9 mm in each window."""
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    load(mesh, mm)
+    assert mesh.base.submit(mesh.simulation.now_ms, OVER).admitted
+    return mesh
+
+
+def counts(mesh):
+    """By the start of each window, in seconds."""
+    reports = [r for r in mesh.reports() if r.query == "over" and r.status == "complete"]
+    by_start = {r.window_start // 1000: mesh.archive.rows(r)["n"][0].as_py() for r in reports}
+    assert len(by_start) == len(reports)
+    return by_start
 
 
 def state_of(mesh, name):
-    return mesh.base.desk.catalog.latest(name).state
+    return mesh.base.catalog.latest(name).state
 
 
 @pytest.mark.parametrize("struck_s", [800, 900, 1210], ids=["all lost", "change lost", "nothing lost"])
-def test_after_a_rollback_each_table_is_back_as_of_the_time_when_it_was_confirmed(struck_s):
-    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
-    load(mesh, "1.5")
+def test_after_a_rollback_each_window_has_the_table_that_was_confirmed_for_it(struck_s):
+    mesh = counting_over("1.5")
     load(mesh.run_to(600), "100")
     mesh.run_to(struck_s).fault("rollback", 0, for_s=10)
-    assert tables_of(mesh.run_to(1500)) == [(240_000, limit_of("1.5")), (600_000, limit_of("100"))]
+    mesh.run_to(1500)
+    assert counts(mesh) == {start_s: 3 if start_s < 720 else 0 for start_s in range(360, 1440, 30)}
+    assert [(table.loaded_ms, table.lookup) for table in mesh.archive.table_versions()] == [
+        (240_000, limit_of("1.5")),
+        (600_000, limit_of("100")),
+    ]
 
 
 @pytest.mark.parametrize("struck_s", [610, 900], ids=["just after a change", "long after"])
 @pytest.mark.parametrize("again", [None, "crash", *LOSSES])
-def test_after_a_wipe_the_newest_table_is_back_even_if_it_equals_an_older_one(struck_s, again):
-    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
-    load(mesh, "1.5")
+def test_after_a_wipe_a_query_runs_on_the_newest_table_even_if_it_equals_an_older_one(struck_s, again):
+    mesh = counting_over("1.5")
     load(mesh.run_to(590), "100")
     load(mesh.run_to(600), "1.5")
     mesh.run_to(struck_s).fault("wipe", 0, for_s=10)
     if again:
         mesh.run_to(struck_s + 10.001).fault(again, 0, for_s=5)
-    assert [lookup for _, lookup in tables_of(mesh.run_to(1500))] == [*map(limit_of, ("1.5", "100", "1.5"))]
+    mesh.run_to(1500)
+    assert {counts(mesh).get(start_s) for start_s in range(1050, 1440, 30)} == {3}
 
 
 @pytest.mark.parametrize("kind", LOSSES)
@@ -64,7 +82,7 @@ def test_a_query_that_was_dropped_just_after_its_replacement_stays_dropped(kind)
     assert mesh.base.desk.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
     mesh.run_to(630).base.desk.drop(630_000, "flash_flood")
     mesh.run_to(700).fault(kind, 0, for_s=10)
-    assert not mesh.run_to(1000).base.desk.catalog.running
+    assert not mesh.run_to(1000).base.catalog.running
     assert not [report for report in mesh.reports() if report.window_end > 630_000]
 
 
@@ -100,4 +118,4 @@ def test_the_notice_names_every_kind_of_thing_that_may_be_lost(kind):
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=900)
     mesh.fault(kind, 0, for_s=10)
     notice = mesh.run_to(911).archive.notices()[0].text
-    assert "lookup tables" in notice and "queries" in notice
+    assert "lookup tables" in notice and "questions about the past" in notice

@@ -23,6 +23,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.verify.question import understand
 from meshjoin.verify.truth import Truth
 from meshjoin.verify.verdict import verify
+from tests.base.results.publishing import published
 
 RECIPE = replace(PRESETS["small"], nodes=30, queries=20, stream_share=0.15, warmup_s=300, duration_s=420)
 FIRST_MS, REVISED_MS = 440_000, 460_000
@@ -55,8 +56,8 @@ def publish_twice(scenario, run, late):
                 held = readings_of(scenario, everyone - lacking, start_ms, start_ms + question.size_ms)
                 causes, previous = dict.fromkeys(named, "unreachable"), latest.get((entry, start_ms))
                 statements.append(Statement(entry, start_ms, previous, causes, tuple(named), (), False, held))
-        reports = publisher.publish(
-            now_ms, statements, Evidence(readings_of(scenario, fresh, 0, now_ms), (), 0)
+        reports = published(
+            publisher, now_ms, statements, Evidence(readings_of(scenario, fresh, 0, now_ms), (), 0)
         )
         latest = {(s.entry, s.start_ms): report for s, report in zip(statements, reports, strict=True)}
     Archive(run / "base.sqlite", deployment).export(run)

@@ -123,6 +123,28 @@ def test_only_a_lost_log_keeps_a_node_excluded_once_it_is_back(totals, kind, exc
     assert totals.holds() if excused else totals.breaks(Promise.NOT_LOST, f"still excludes {FAR_PROBE}")
 
 
+@pytest.mark.parametrize("loss", ["wipe", "rollback"])
+@pytest.mark.parametrize(
+    ("others", "excused"),
+    [
+        ([("crash", 50_000, 138_000)], True),
+        ([("crash", 50_000, 137_999)], False),
+        ([("crash", 30_000, 138_000)], True),
+        ([("crash", 50_000, 100_000), ("pause", 100_000, 138_000)], True),
+        ([("crash", 50_000, 100_000), ("pause", 100_001, 138_000)], False),
+        ([("sleep", 50_000, 138_000)], False),
+    ],
+    ids=["held", "back too soon", "around", "held twice", "ran between", "only asleep"],
+)
+def test_a_lost_log_excuses_windows_until_the_node_first_runs_again(totals, loss, others, excused):
+    """The window starts at 150 s. A period and the slack before that is 138 s."""
+    without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="crash")
+    for kind, start_ms, end_ms in [(loss, 40_000, 60_000), *others]:
+        totals.schedule(kind, FAR_PROBE, start_ms, end_ms)
+    complaints = totals.verdict().broken().get(Promise.NOT_LOST, [])
+    assert any(f"still excludes {FAR_PROBE}" in each for each in complaints) != excused
+
+
 def test_a_node_with_a_hole_stays_named_but_not_excluded(totals):
     without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="crash")
     totals.entries.append(Entry(150_000, 230_000, [(*BOTH, PROVISIONAL)], [FAR_PROBE]))

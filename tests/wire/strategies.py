@@ -1,140 +1,122 @@
-"""Any message that the wire can carry, as it would be sent at NOW_MS."""
+"""Every value that the wire should be able to carry, for Hypothesis to draw from."""
 
-from itertools import accumulate
+from random import Random
 
+from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 
 from meshjoin.deployment import MAX_NODE_ID, VALUE_MAX, VALUE_MIN
 from meshjoin.wire import messages as m
 from meshjoin.wire import series
-from meshjoin.wire.cadence import MAX_ROUND_TICKS, PACKET_LIFE_MS, Cadence
-from meshjoin.wire.notes import BATTERY_STEP_MJ
-from meshjoin.wire.slots import runs_of
-from tests.stories.mesh import deployment_of
+from meshjoin.wire.facts import BATTERY_STEP_MJ
+from meshjoin.wire.series import Shape
 
-CADENCE = Cadence.of(deployment_of("base", "rain").settings)
-TICK_MS = CADENCE.tick_ms
-ROUND_END_MS = 100_000 * TICK_MS
-NOW_MS = ROUND_END_MS + 1_234
+SHAPE, ROUND_MS, NOW_MS = Shape(10_000, 1), 30_000, 90_001_234
+END_MS = NOW_MS // ROUND_MS * ROUND_MS
 
-ids = st.integers(0, 12) | st.integers(0, MAX_NODE_ID)
-values = st.sampled_from([VALUE_MIN, -1, 0, 1, VALUE_MAX]) | st.integers(VALUE_MIN, VALUE_MAX)
-bands = st.lists(st.tuples(values, values).map(sorted).map(tuple), max_size=4).map(tuple)
-round_lengths = st.integers(1, MAX_ROUND_TICKS).map(TICK_MS.__mul__)
+patiently = settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
+
+nodes = st.integers(0, 1_000) | st.integers(0, MAX_NODE_ID)
+values = st.integers(VALUE_MIN, VALUE_MAX) | st.sampled_from([VALUE_MIN, 0, VALUE_MAX])
+qualities = st.integers(1, m.QUALITY_STEPS)
+heard = st.dictionaries(nodes, qualities, max_size=26).map(lambda counts: tuple(sorted(counts.items())))
+bands = st.lists(st.tuples(values, values).map(sorted).map(tuple), max_size=3).map(tuple)
+times_ms = st.integers(0, NOW_MS) | st.integers(-3, 1).map(lambda rounds: END_MS + rounds * ROUND_MS)
+spans = st.tuples(times_ms, times_ms).map(sorted)
+seconds_ms = st.integers(-100, 5).map(lambda seconds: END_MS + 1000 * seconds)
+dues_ms = st.integers(0, 750).map(lambda steps: steps * m.DUE_STEP_MS)
+stamps_ms = st.integers(0, 500).map(lambda steps: (NOW_MS // m.STAMP_STEP_MS - steps) * m.STAMP_STEP_MS)
 
 
 @st.composite
-def runs(draw, start_ms=0, most=40, columns=None):
-    """Readings on the grid, with jitter, in a burst or at any times, whose values rest, creep or leap."""
-    period_ms, columns = CADENCE.period_ms, columns or draw(st.sampled_from([1, 1, 2, series.MAX_COLUMNS]))
-    gaps = [
-        st.just(period_ms),
-        st.integers(period_ms - 400, period_ms + 400),
-        st.just(500),
-        st.integers(1, 10**7),
-    ]
-    gaps_ms = draw(st.lists(draw(st.sampled_from(gaps)), max_size=most))
-    times = list(accumulate(gaps_ms, initial=start_ms + draw(st.integers(0, period_ms - 1))))[:-1]
-    random, leap = draw(st.randoms(use_true_random=True)), draw(st.sampled_from([0, 1, 30, 1 << 17]))
-    share, row, readings = draw(st.sampled_from([0.1, 1])), (draw(values),) * columns, []
-    for ts in times:
-        moved = (value + random.randint(-leap, leap) * (random.random() < share) for value in row)
-        row = tuple(max(VALUE_MIN, min(value, VALUE_MAX)) for value in moved)
-        readings.append((ts, row))
+def runs(draw, start_ms=0):
+    """Readings that are on the sampling grid or off it, and smooth or wild."""
+    columns, ts, readings = draw(st.integers(1, 3)), start_ms + draw(st.integers(0, SHAPE.period_ms)), []
+    gaps_ms = draw(st.sampled_from([st.just(SHAPE.period_ms), st.just(500), st.integers(1, 40_000)]))
+    levels = draw(st.sampled_from([values, st.integers(400, 403), st.just(0)]))
+    for _ in range(draw(st.integers(0, 40))):
+        readings.append((ts, tuple(draw(levels) for _ in range(columns))))
+        ts += draw(gaps_ms)
     return readings
 
 
-def coded(start_ms, end_ms):
-    return runs(start_ms, most=5).map(lambda readings: series.encode(readings, start_ms, end_ms, CADENCE))
-
-
-_ends = st.sampled_from([ROUND_END_MS, ROUND_END_MS - TICK_MS])
-topics = st.tuples(_ends, round_lengths).map(lambda times: m.Topic(*times)) | st.builds(
-    m.Topic,
-    _ends,
-    round_lengths,
-    st.integers(1, 3) | st.integers(1, 10**6),
-    st.integers(0, 1),
-    st.sampled_from(m.Leg),
-)
-
-
 @st.composite
-def claims(draw, topic):
-    confirms = st.none() if topic.cell else st.none() | st.integers(0, m.WATCH_SERIALS - 1)
-    marks = st.integers(0, 1 << 70) if topic.leg in (m.Leg.ALONG, m.Leg.MARKED) else st.just(0)
-    said = st.none() | coded(topic.start_ms, topic.end_ms)
-    return [
-        m.Claim(topic, slot, draw(said), draw(confirms), draw(marks))
-        for slot in draw(st.sets(ids, max_size=6))
-    ]
+def logged(draw):
+    span = draw(spans)
+    return m.Logged(draw(nodes), *span, series.encode(draw(runs(span[0])), *span, SHAPE))
 
 
-@st.composite
-def answers(draw):
-    end_ms = NOW_MS - draw(st.integers(0, 10**8))
-    span = end_ms - draw(round_lengths | st.integers(1, 10**7)), end_ms
-    kind, *rest = draw(st.sampled_from([(m.Logged, coded(*span)), (m.Bounded, bands), (m.Hole,)]))
-    return kind(draw(ids), *span, *map(draw, rest))
-
-
-_heard = st.dictionaries(ids, st.integers(1, m.QUALITY_STEPS), max_size=6).map(
-    lambda d: tuple(sorted(d.items()))
-)
+packed = st.builds(m.Packed, nodes, seconds_ms, st.integers(0, 2**32 - 1), st.binary(max_size=60))
 notes = st.one_of(
-    answers(),
-    st.builds(m.Hello, ids, st.booleans(), st.booleans(), _heard),
-    st.builds(m.Broken, ids, ids, st.booleans()),
-    st.builds(m.Battery, ids, st.integers(0, 10**7).map(BATTERY_STEP_MJ.__mul__)),
-    st.builds(m.Installed, ids, st.integers(0, 10**6)),
-    st.builds(m.Alive, ids),
+    logged(),
+    st.builds(lambda node, span, band: m.Bounded(node, *span, band), nodes, spans, bands),
+    st.builds(lambda node, span, rebooted: m.Hole(node, *span, rebooted), nodes, spans, st.booleans()),
+    st.builds(m.Hello, nodes, st.booleans(), heard),
+    st.builds(m.Unplaced, nodes),
+    st.builds(m.Broken, nodes, nodes, st.booleans()),
+    st.builds(m.Degraded, nodes, nodes, qualities),
+    st.builds(m.Battery, nodes, st.integers(0, 10**8).map(lambda steps: steps * BATTERY_STEP_MJ)),
+    st.builds(m.Alive, nodes),
+    st.builds(m.Spell, nodes, st.integers(0, 600).map(lambda tenths: 100 * tenths)),
+    st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
+    st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
 )
+facts = st.lists(notes | packed, max_size=6)
 
-
-@st.composite
-def bundles(draw):
-    lane, about = draw(st.sampled_from(m.Lane)), draw(st.lists(topics, min_size=1, max_size=3, unique=True))
-    facts = [claim for topic in about for claim in draw(claims(topic))] + draw(st.lists(notes, max_size=4))
-    wave = about[0] if lane in (m.Lane.ROUND, m.Lane.SITE) else None
-    climbs = draw(st.integers(0, 3)) if lane == m.Lane.DETOUR else 0
-    promises = lane == m.Lane.ROUND and draw(st.booleans())
-    return m.Bundle(lane, facts, wave, draw(st.booleans()), draw(st.integers(0, 120)), climbs, promises)
-
-
-addresses = ids | st.integers(-30, -1)
-_asks = st.builds(
-    lambda ago, ticks, exact: m.Ask(
-        ROUND_END_MS - (ago + ticks) * TICK_MS, ROUND_END_MS - ago * TICK_MS, exact
-    ),
-    st.integers(2, 3_000),
-    st.integers(1, 50),
-    st.booleans(),
-)
-_small = st.integers(0, 300)
+requests = st.builds(lambda span, band: m.Request(*span, band), spans, bands)
+maybe = st.none()
 orders = st.builds(
     m.Order,
-    st.none()
-    | st.builds(m.Place, addresses, ids, st.booleans())
-    | st.builds(m.Place, addresses, st.none(), st.just(False)),
-    st.sampled_from([None, m.Watch(None)])
-    | st.builds(m.Watch, bands, round_lengths, st.integers(0, m.WATCH_SERIALS - 1)),
-    st.none() | _asks,
-    st.none() | st.builds(m.DutyPart, _small, _small, _small, st.binary(max_size=150)),
+    maybe | nodes,
+    maybe | st.booleans(),
+    maybe | bands,
+    maybe | requests,
     st.booleans(),
-).filter(any)
+    st.booleans(),
+)
 branches = st.recursive(
     st.builds(m.Branch, orders, st.just({})),
-    lambda onward: st.builds(m.Branch, st.none() | orders, st.dictionaries(addresses, onward, max_size=3)),
-    max_leaves=6,
+    lambda onward: st.builds(m.Branch, maybe | orders, st.dictionaries(nodes, onward, max_size=3)),
+    max_leaves=8,
 )
-_issued = st.integers(0, PACKET_LIFE_MS).map(lambda ago: (NOW_MS - ago) // m.ISSUE_STEP_MS * m.ISSUE_STEP_MS)
-dispatches = st.builds(m.Dispatch, _issued, branches, st.booleans())
-_calls = st.builds(m.Call, _asks, st.none() | st.sets(ids).map(runs_of), st.integers(0, NOW_MS // 1000))
-greetings = st.one_of(
-    st.just(m.Beacon(True, 0)),
-    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.integers(0, 10**8), st.none()),
-    st.builds(m.Beacon, st.just(False), st.integers(0, m.NO_ROUTE), st.just(NOW_MS // 1000), _calls),
-    st.builds(m.Enrol, st.none() | _small),
-    st.builds(m.Prod, st.booleans()),
-    st.just(m.Forgot()),
-)
+small = st.integers(0, 1_023)
+stamps_s = st.integers(0, 2**32 - 1)
+promises = maybe | st.tuples(st.integers(0, 120), dues_ms)
+versions = st.builds(m.Version, stamps_s, st.integers(0, 32_768), st.integers(0, 2**32 - 1))
+
+MESSAGES = {
+    m.Wave: st.builds(m.Wave, promises, st.lists(notes, max_size=3), packed, st.none()),
+    m.Enrol: st.just(m.Enrol(None)) | st.builds(m.Enrol, seconds_ms | st.just(END_MS + 86_400_000), dues_ms),
+    m.Nack: st.builds(m.Nack, st.integers(0, 2**48 - 1)),
+    m.Poll: st.builds(m.Poll, st.booleans()),
+    m.Upward: st.builds(m.Upward, small, facts),
+    m.Detour: st.builds(m.Detour, small, small, facts),
+    m.Alert: st.builds(m.Alert, nodes),
+    m.Wake: st.just(m.Wake()),
+    m.Survey: st.just(m.Survey(None)) | st.builds(m.Survey, heard, st.booleans()),
+    m.Solicit: st.just(m.Solicit()),
+    m.Beacon: st.builds(
+        m.Beacon,
+        small,
+        st.builds(m.Flood, stamps_s, small, small, st.booleans()),
+        versions,
+        st.binary(max_size=30),
+    ),
+    m.Fetch: st.builds(m.Fetch, small, st.integers(0, 2**256 - 1)),
+    m.Chunk: st.builds(m.Chunk, st.integers(0, 63), small, st.binary(max_size=37)),
+    m.Dispatch: st.builds(m.Dispatch, stamps_ms, st.integers(0, 15), st.booleans(), branches),
+    m.Reply: st.builds(m.Reply, stamps_ms, st.booleans(), facts),
+}
+messages = st.one_of(*MESSAGES.values())
+
+
+def noise(random: Random) -> bytes:
+    """Long runs of zeros and of ones make the large numbers and long lists that even bytes seldom do."""
+    alphabet = random.choice([range(256), range(256), (0, 255), (0, 0, 1, 128), (255, 255, 255, 170)])
+    return random.randbytes(1) + bytes(random.choices(alphabet, k=random.choice([0, 2, 10, 39, 312])))
+
+
+def damaged(data: bytes, random: Random) -> bytes:
+    """With one bit flipped, or cut short."""
+    flipped = (int.from_bytes(data) ^ 1 << random.randrange(8 * len(data))).to_bytes(len(data))
+    return random.choice([flipped, flipped, data[: random.randrange(len(data))]])

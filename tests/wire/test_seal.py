@@ -4,33 +4,40 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import COUNTS_PER_MS, FRESH_MS, Seal
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import Outbox
+from meshjoin.net.transport import Transport
+from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, Frame
+from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, WINDOW_FRAMES, Seal
+from tests.node.basin import SETTINGS
 
 KEY, SECRET, NOW_MS = bytes(range(16)), b"nine millimetres", 500_000
-WRAP_MS = (1 << 32) // COUNTS_PER_MS
+WRAP_MS = EPOCH_MS << 32 - COUNT_BITS
 
 
-def sealed(now_ms=NOW_MS, src=1, dst=2, key=KEY):
-    seal = Seal(src, key, now_ms, 8)
-    return seal.close(dst, seal.reserve(now_ms, 1), SECRET)
+def sender(src=1, first_count=5_000_000, key=KEY):
+    return Seal(src, key, first_count, 8)
+
+
+def sealed(now_ms=NOW_MS, dst=2, **options):
+    return sender(**options).close(now_ms, dst, SECRET, True)
 
 
 def receiver(booted_ms=0, senders=8):
-    return Seal(2, KEY, booted_ms, senders)
+    return Seal(2, KEY, 0, senders, booted_ms)
 
 
 def accepts(seal, now_ms, frame):
-    opened = seal.open(now_ms, frame)
-    return bool(opened and opened.is_new)
+    return seal.open(now_ms, frame) is not None and seal.is_new(now_ms, frame)
 
 
 @pytest.mark.parametrize("dst", [2, BROADCAST])
 def test_a_frame_is_unreadable_on_the_air_and_accepted_once(dst):
     frame, seal = sealed(dst=dst), receiver()
     assert len(frame.payload) == len(SECRET) and frame.payload != SECRET
-    assert seal.open(NOW_MS, frame).payload == SECRET
-    assert not accepts(seal, NOW_MS, frame)
+    assert seal.open(NOW_MS, frame) == SECRET
+    assert [accepts(seal, NOW_MS, frame) for _ in range(2)] == [True, False]
 
 
 def test_no_bit_can_be_changed_and_no_byte_cut_off():
@@ -56,34 +63,57 @@ def test_any_other_frame_is_turned_away(src, dst, counter, payload, tag):
     assert receiver().open(NOW_MS, Frame(src, dst, counter, payload, tag)) is None
 
 
-@pytest.mark.parametrize("later_ms", [FRESH_MS + 1, WRAP_MS - 1, WRAP_MS, WRAP_MS + 1, 2 * WRAP_MS])
-def test_a_recorded_frame_is_useless_later_even_when_the_counter_has_come_round(later_ms):
+@pytest.mark.parametrize("sent_ms", [0, NOW_MS, NOW_MS + EPOCH_MS - 1])
+@pytest.mark.parametrize("later_ms", [-CLOCK_SKEW_MS, 0, FRESH_MS])
+def test_a_frame_is_good_from_a_clock_that_is_a_little_ahead_and_through_its_retries(sent_ms, later_ms):
+    assert accepts(receiver(), max(sent_ms + later_ms, 0), sealed(sent_ms, src=MAX_NODE_ID))
+
+
+@pytest.mark.parametrize("later_ms", [FRESH_MS + EPOCH_MS, WRAP_MS - 1, WRAP_MS, WRAP_MS + 1, 2 * WRAP_MS])
+def test_a_recorded_frame_is_useless_later_even_when_the_epoch_has_come_round(later_ms):
     assert receiver().open(NOW_MS + later_ms, sealed()) is None
 
 
+def test_frames_may_overtake_each_other_and_each_is_still_accepted_once():
+    seal, source, random = receiver(), sender(first_count=-20), Random(1)
+    frames = [source.close(NOW_MS + 100 * n, 2, SECRET, True) for n in range(WINDOW_FRAMES)]
+    assert frames[-1].counter % (1 << COUNT_BITS) < WINDOW_FRAMES, "the count has wrapped"
+    accepted = [f for f in random.sample(3 * frames, 3 * len(frames)) if accepts(seal, NOW_MS + 7_000, f)]
+    assert sorted(accepted) == sorted(frames)
+
+
 def test_a_replay_is_turned_away_by_a_receiver_that_has_rebooted():
-    assert not accepts(receiver(booted_ms=NOW_MS + 1), NOW_MS + 2, sealed())
+    seal = receiver(booted_ms=NOW_MS + 1_000)
+    assert not accepts(seal, NOW_MS + 1_001, sealed())
+    assert accepts(seal, NOW_MS + 1_001, sealed(NOW_MS + 1_000))
 
 
 def test_a_replay_is_turned_away_after_its_sender_has_been_forgotten():
-    seal, frames = receiver(senders=2), [sealed(NOW_MS + src, src) for src in range(3, 9)]
-    assert all(accepts(seal, NOW_MS + 10, frame) for frame in frames)
-    assert not any(accepts(seal, NOW_MS + 10, frame) for frame in frames)
+    seal, senders = receiver(senders=2), [sender(src) for src in range(3, 9)]
+    frames = [each.close(NOW_MS + 1_000 * n, 2, SECRET, True) for n, each in enumerate(senders)]
+    assert all(accepts(seal, NOW_MS + 6_000, frame) for frame in frames)
+    assert not any(accepts(seal, NOW_MS + 6_000, frame) for frame in frames)
+    for each, frame in zip(senders, frames, strict=True):
+        assert accepts(seal, NOW_MS + 7_000, each.close(NOW_MS + 7_000, 2, SECRET, True))
+        assert not accepts(seal, NOW_MS + 7_000, frame)
 
 
-def test_frames_go_on_being_accepted_as_the_counter_wraps():
-    seal, frames = receiver(), [sealed(ms) for ms in range(WRAP_MS - 3, WRAP_MS + 3)]
-    assert frames[-1].counter < frames[0].counter
-    assert all(accepts(seal, WRAP_MS + 50, frame) for frame in frames)
+@pytest.mark.parametrize("jump", [-(10**6), -1_000, -3, 0, 3, 10**6])
+def test_a_sender_that_has_rebooted_is_heard_at_any_count_and_its_earlier_life_is_not(jump):
+    seal, before = receiver(), sealed()
+    after = sealed(NOW_MS + 1_000, first_count=5_000_000 + jump)
+    heard = [accepts(seal, NOW_MS + 1_000, frame) for frame in (before, after, before, after)]
+    assert heard == [True, True, False, False]
 
 
-def test_no_counter_is_used_twice_by_a_node_that_keeps_losing_all_that_it_knows():
-    random, now_ms, used = Random(1), 0, []
+def test_no_nonce_is_used_twice_by_a_node_that_keeps_rebooting_with_its_clock_set_back():
+    """It has no flash, so a wipe or a rollback is a reboot like any other."""
+    chip, used = Random(1), []
     for _ in range(300):
-        seal = Seal(1, KEY, now_ms, 8)  # it has no flash, so a wipe or a rollback is a reboot like any other
-        for _ in range(random.randrange(6)):
-            now_ms, frames = now_ms + random.randrange(2), random.randint(1, 32)
-            first = seal.reserve(now_ms, frames)
-            used += range(first, first + frames)
-        now_ms += 5  # to boot
-    assert len(used) == len(set(used))
+        transport = Transport(
+            1, SETTINGS, KEY, outbox := Outbox(), Memory(4_096), Random(chip.random()), NOW_MS
+        )
+        for _ in range(10):
+            transport.send_once(NOW_MS, 2, SECRET)
+        used += [frame.payload for frame in outbox]
+    assert len(used) == len(set(used)) == 3_000, "the same words under the same nonce give the same bytes"

@@ -3,17 +3,18 @@ explanations and the state of the mesh. Answers are plain data.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from dataclasses import replace
+from functools import cached_property, partial
+from typing import Any, Protocol
 
-from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, decision_on
-from meshjoin.base.explanation import Study
-from meshjoin.base.ledger import Ledger
-from meshjoin.base.overview import describe_mesh
-from meshjoin.base.steering import Steering
-from meshjoin.deployment import Deployment
+from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
+from meshjoin.base.explanation import Explainer, Study
+from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.planner.admission import Objection, objections
-from meshjoin.planner.rounds import longest_round_ms
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.plan import Snapshot
 from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 
@@ -21,61 +22,66 @@ Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
 
 
-class Desk(CatalogApi):
-    def __init__(self, deployment: Deployment, catalog: Catalog, steering: Steering, ledger: Ledger) -> None:
-        enforces_season = deployment.settings.must_last_season and steering.strategy == Strategy.AUTO
-        super().__init__(catalog, self._objections, enforces_season)
-        self._deployment = deployment
-        self._steering = steering
-        self._ledger = ledger
+class Knowledge(Protocol):
+    """What the base knows of the mesh, as values that it will not change."""
 
-    def submit(
+    def surveyed_mesh(self) -> Mesh | None: ...
+
+    def snapshot(self, now_ms: int) -> Snapshot: ...
+
+    def overview(self, now_ms: int) -> Overview: ...
+
+
+class Desk(CatalogApi):
+    def __init__(
         self,
-        now_ms: int,
-        sql: str,
-        submitted_ms: int | None = None,
-        replace: bool = False,
-        override_energy: bool = False,
-    ) -> Decision:
-        decision = super().submit(now_ms, sql, submitted_ms, replace, override_energy)
-        if decision.admitted and submitted_ms is not None and submitted_ms < now_ms:
-            self._shorten_rounds(now_ms)
-        return decision
+        workload: Workload,
+        catalog: Catalog,
+        strategy: Strategy,
+        knowledge: Knowledge,
+        explainer: Explainer,
+    ) -> None:
+        enforces_season = workload.deployment.settings.must_last_season and strategy == Strategy.AUTO
+        super().__init__(catalog, self._objections, enforces_season)
+        self._workload, self._strategy = workload, strategy
+        self._knowledge, self._explainer = knowledge, explainer
 
     def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
         """What `submit` would decide, and at what cost. Changes nothing."""
         record = self.record_of(sql, now_ms)
         try:
-            study = self._study(self.catalog.draft(record))
+            entry = self.catalog.draft(record)
+            overruns = base_objections(entry, self.beside(record.name))
         except QueryError as error:
             mistake = {"problem": error.problem, "line": error.line, "column": error.column}
             refusal = Decision(record.name, False, str(error))
             return lambda: refusal._asdict() | {"error": mistake}
-        return lambda: study.decision(self.enforces_season)._asdict() | study.expected_plan()
+        decision = decide(record.name, overruns, self.enforces_season) if overruns else None
+        return self._begin(now_ms, entry, decision)
 
-    def begin_explaining(self, name: str) -> Unfinished:
-        """The plan that is running, with what was expected of it and what has been measured."""
+    def begin_explaining(self, now_ms: int, name: str) -> Unfinished:
+        """A query that has been admitted, on the paths that the mesh has now."""
         record = self.admitted(name)
-        study = self._study(self.catalog.entry(record.id))
-        return lambda: decision_on(record)._asdict() | study.expected_plan() | study.running_plan()
-
-    def explain(self, name: str) -> dict[str, Any]:
-        """All at once, for virtual time, where nothing waits."""
-        return self.begin_explaining(name)()
+        return self._begin(now_ms, self.catalog.entry(record.id), decision_on(record))
 
     def status(self, now_ms: int) -> dict[str, Any]:
-        return describe_mesh(now_ms, self._steering, self._ledger)
+        return describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
+
+    def close(self) -> None:
+        self._explainer.close()
+
+    @cached_property
+    def _mapped_mesh(self) -> Mesh:
+        return Mesh.mapped(self._workload.deployment)
 
     def _objections(self, query: Query, others: Sequence[Query]) -> list[Objection]:
-        steering = self._steering
-        return objections(steering.mesh, [steering.profiles.of_query(each) for each in (*others, query)])
+        mesh = self._knowledge.surveyed_mesh() or self._mapped_mesh
+        return objections(self._workload, mesh, [*others, query], self._strategy)
 
-    def _shorten_rounds(self, now_ms: int) -> None:
-        """A query that had to wait for the base may owe a window before the round under way would end."""
-        rollout, queries = self._steering.rollout, [entry.join.query for entry in self.catalog.owing]
-        round_ms = min(rollout.round_ms, longest_round_ms(self._deployment.settings, queries))
-        rollout.set_bands(now_ms, rollout.bands, round_ms)
-        rollout.save()
-
-    def _study(self, entry: Entry) -> Study:
-        return Study.of(self._steering, entry, self.beside(entry.record.name))
+    def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
+        queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
+        snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
+        study = Study(
+            snapshot, entry.record.id, decision, self.enforces_season, entry in self.catalog.running
+        )
+        return partial(self._explainer.finish, study)

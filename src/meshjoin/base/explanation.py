@@ -1,98 +1,123 @@
-"""Whether one query fits, where it is joined and what that costs: as expected, and as measured.
+"""Whether one query fits, where it is joined and what that costs.
 
 Working that out takes seconds on a large mesh, and no report or repair may wait for it. So the base only
-takes a `Study`, which is quick. It holds nothing that the base will change, and any thread may finish it.
+takes a `Study`, which is quick and holds nothing that the base will change. A live base has it finished in
+another process.
 """
 
-from collections.abc import Sequence
-from copy import deepcopy
+import threading
+from collections.abc import Mapping
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
-from functools import partial
-from typing import Any
+from typing import Any, Protocol
 
-from meshjoin.base.catalog import Decision, Entry, base_objections, decide
-from meshjoin.base.pacing import time_for_sites_ms
-from meshjoin.base.profiles import Profiles
-from meshjoin.base.steering import Steering
-from meshjoin.planner.admission import objections, season_days, season_traffic
-from meshjoin.planner.demand import Demand, expected_demands
-from meshjoin.planner.energy import spread_mj
-from meshjoin.planner.explain import BOUNDS, describe_cells, describe_operands, price_places
+from meshjoin.base.catalog import Decision, decide
+from meshjoin.base.control.runner import new_pool, with_workload
+from meshjoin.deployment import Deployment
+from meshjoin.planner.admission import objections
+from meshjoin.planner.explain import (
+    describe_blocks,
+    describe_paths,
+    expected_operands,
+    measured_operands,
+    price_strategies,
+    season_mj,
+)
+from meshjoin.planner.forecast import season_days
 from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.operands import Cell
-from meshjoin.planner.placement import Situation, place
-from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.plan import Snapshot, make_plan
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
 
 
 @dataclass(frozen=True)
 class Study:
-    """One query, beside the others that are running. Plans are plain data."""
+    """One of the snapshot's queries, beside the others."""
 
-    mesh: Mesh
-    strategy: Strategy
-    profiles: Profiles
-    entry: Entry
-    others: tuple[Entry, ...]
-    measured: Demand | None  # once it has run for a round
-    cells: tuple[Cell, ...]
-    round_ms: int
+    snapshot: Snapshot
+    query_id: int
+    decision: Decision | None  # if it has been made already
+    enforces_season: bool
+    is_running: bool
 
-    @classmethod
-    def of(cls, steering: Steering, entry: Entry, others: Sequence[Entry]) -> "Study":
-        if measured := steering.usage.measured.get(entry.join):
-            measured = replace(measured, sizes=deepcopy(measured.sizes))  # they are updated in place
-        cells = tuple(cell for cell in steering.siting.cells.values() if cell.serves(entry.join))
-        # Sites keep their own rounds.
-        round_ms = cells[0].timing.round_ms if cells else steering.rollout.round_ms
-        return cls(
-            steering.mesh,
-            steering.strategy,
-            steering.profiles,
-            entry,
-            tuple(others),
-            measured,
-            cells,
-            round_ms,
-        )
 
-    def decision(self, enforces_season: bool) -> Decision:
-        profiles = [self.profiles.of(entry) for entry in (*self.others, self.entry)]
-        found = base_objections(self.entry, self.others) or objections(self.mesh, profiles)
-        return decide(self.entry.record.name, found, enforces_season)
+def explain(workload: Workload, study: Study) -> dict[str, Any]:
+    """The paths are those that the mesh has. Before its survey, they are sketched on the map."""
+    deployment, snapshot, strategy = workload.deployment, study.snapshot, study.snapshot.strategy
+    mesh = Mesh.mapped(deployment) if snapshot.quality is None else Mesh(deployment, snapshot.quality)
+    others = dict(snapshot.queries)
+    query = others.pop(study.query_id)
+    decision = study.decision or decide(
+        query.name, objections(workload, mesh, [*others.values(), query], strategy), study.enforces_season
+    )
+    plan = make_plan(workload, replace(snapshot, quality=mesh.quality))
+    assert plan.parent
+    placements = [plan.placed[study.query_id, at] for at in range(len(query.blocks))]
+    blocks = describe_blocks(workload, placements)
+    measured = measured_operands(workload, placements, snapshot.observed)
+    in_mesh = [block["in_mesh"] for block in blocks]
 
-    def expected_plan(self) -> dict[str, Any]:
-        """From the past season. The days are admission's: every query behind bands, whatever the strategy."""
-        mesh, strategy, entry = self.mesh, self.strategy, self.entry
-        beside, days = [self.profiles.of(other) for other in self.others], []
-        for profiles in (beside, [*beside, self.profiles.of(entry)]):
-            traffic, round_ms = season_traffic(mesh, profiles)
-            days.append(round(float(season_days(mesh, spread_mj(mesh, traffic), round_ms).min()), 1))
-        [demand] = expected_demands([self.profiles.of(entry)], mesh.size)
-        situation = Situation(round_ms, partial(time_for_sites_ms, mesh, [entry.join.query]), strategy.shape)
-        cells = [] if strategy.is_baseline else place(mesh, [demand], situation)
-        return self._placed(cells) | {
-            "sql": entry.record.sql,
-            "pairs": len(entry.join.left),
-            "round_ms": round_ms,
-            "operands": describe_operands(mesh.deployment, demand),
-            "places": price_places(mesh, demand, round_ms),
-            "season_days_without": days[0],
-            "season_days_with": days[1],
-        }
+    def days_of(queries: Mapping[int, Query]) -> float:
+        energy_mj = season_mj(workload, mesh, queries, strategy, plan.round_ms)
+        return round(float(season_days(mesh, energy_mj, plan.round_ms).min()), 1)
 
-    def running_plan(self) -> dict[str, Any]:
-        """What to lay over the expected plan."""
-        if not self.measured:
-            return {}
-        costs = {
-            "operands": describe_operands(self.mesh.deployment, self.measured),
-            "places": price_places(self.mesh, self.measured, self.round_ms, self.cells),
-        }
-        return self._placed(self.cells) | {"measured": costs}
+    return decision._asdict() | {
+        "sql": query.sql,
+        "strategy": strategy.value,
+        "place": "base" if not any(in_mesh) else "mesh" if all(in_mesh) else "both",
+        "round_ms": plan.round_ms,
+        "notes": list(query.notes),
+        "blocks": blocks,
+        "operands": expected_operands(workload, placements),
+        "measured": {"operands": measured} if study.is_running and snapshot.observed.spoke.any() else None,
+        "prices": price_strategies(workload, mesh, query, plan.round_ms),
+        "paths": describe_paths(workload, mesh, plan.parent, placements),
+        "paths_are_laid": snapshot.parent is not None,
+        "season_days_without": days_of(others),
+        "season_days_with": days_of(snapshot.queries),
+    }
 
-    def _placed(self, cells: Sequence[Cell]) -> dict[str, Any]:
-        at_base = self.strategy.value if self.strategy.is_baseline else BOUNDS
-        return {
-            "place": cells[0].shape.value if cells else at_base,
-            "cells": describe_cells(self.mesh.deployment, cells),
-        }
+
+class Explainer(Protocol):
+    def finish(self, study: Study) -> dict[str, Any]:
+        """Any thread may call it, and waits for the answer."""
+
+    def close(self) -> None: ...
+
+
+class InThisProcess:
+    """For virtual time, where nothing waits."""
+
+    def __init__(self, workload: Workload) -> None:
+        self._workload = workload
+
+    def finish(self, study: Study) -> dict[str, Any]:
+        return explain(self._workload, study)
+
+    def close(self) -> None:
+        pass
+
+
+class InAnotherProcess:
+    """Not the planner's, whose plans must not wait either. It starts when needed, even if killed."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment, self._lock = deployment, threading.Lock()
+        self._pool: ProcessPoolExecutor | None = None
+
+    def finish(self, study: Study) -> dict[str, Any]:
+        with self._lock:
+            try:
+                return self._ask(study)
+            except BrokenProcessPool:
+                self._pool = None
+                return self._ask(study)
+
+    def close(self) -> None:
+        if pool := self._pool:
+            pool.shutdown(wait=False, cancel_futures=True)
+
+    def _ask(self, study: Study) -> dict[str, Any]:
+        self._pool = pool = self._pool or new_pool(self._deployment)
+        return pool.submit(with_workload, explain, study).result()

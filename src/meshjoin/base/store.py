@@ -44,6 +44,11 @@ CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, dat
 CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
 CREATE TABLE evidence (last_ms INT, data BLOB);
 CREATE INDEX evidence_by_time ON evidence (last_ms);
+CREATE TABLE batches (first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX batches_by_time ON batches (last_ms);
+CREATE TABLE questions (id INTEGER PRIMARY KEY, unfinished INT, record TEXT, answer BLOB);
+CREATE TABLE recalled (first_ms INT, last_ms INT, readings BLOB, evidence BLOB);
+CREATE INDEX recalled_by_time ON recalled (last_ms, first_ms);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);
@@ -52,6 +57,7 @@ INSERT INTO clock VALUES (NULL);
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
 RECENT_NOTICES = 10
+RECENT_QUESTIONS = 100
 
 
 class QueryRecord(NamedTuple):
@@ -323,6 +329,46 @@ class Store:
         sql = "SELECT data FROM evidence WHERE last_ms >= ? ORDER BY rowid"
         return (data for (data,) in self._db.execute(sql, [since_ms]))
 
+    def add_batches(self, first_ms: int, last_ms: int, data: bytes) -> None:
+        """See `results.batches`."""
+        self._put("INSERT INTO batches", (first_ms, last_ms, data))
+
+    # Questions about the past, and what the nodes' logs have told them
+
+    @property
+    def next_question_id(self) -> int:
+        return max(self._highest("id", "questions") + 1, self.first_number)
+
+    def put_question(self, number: int, unfinished: bool, record: object, answer: bytes | None) -> None:
+        self._put("INSERT OR REPLACE INTO questions", (number, unfinished, json.dumps(record), answer))
+
+    def question(self, number: int) -> Any:
+        row = self._db.execute("SELECT record FROM questions WHERE id = ?", [number]).fetchone()
+        return row and json.loads(row[0])
+
+    def questions(self, unfinished: bool) -> list[Any]:
+        """The most recent, oldest first."""
+        sql = "SELECT record FROM questions WHERE unfinished = ? ORDER BY id DESC LIMIT ?"
+        return [json.loads(record) for (record,) in self._db.execute(sql, [unfinished, RECENT_QUESTIONS])][
+            ::-1
+        ]
+
+    def add_recalled(self, first_ms: int, last_ms: int, rows: np.ndarray, evidence: bytes) -> None:
+        """Kept for good, but outside the chunks that reports are made from."""
+        self._put(
+            "INSERT INTO recalled", (first_ms, last_ms, zlib.compress(rows.tobytes(), ZLIB_LEVEL), evidence)
+        )
+
+    def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]:
+        sql = "SELECT evidence FROM recalled WHERE last_ms >= ? AND first_ms < ?"
+        return (data for (data,) in self._db.execute(sql, [start_ms, end_ms]))
+
+    def readings_between(self, start_ms: int, end_ms: int, width: int) -> Iterator[np.ndarray]:
+        """Live and recalled. Whole chunks, so some of the readings may lie outside the span."""
+        where = "WHERE last_ms >= ?1 AND first_ms < ?2"
+        sql = f"SELECT data FROM readings {where} UNION ALL SELECT readings FROM recalled {where}"
+        return (unpack_readings(data, width) for (data,) in self._db.execute(sql, [start_ms, end_ms]))
+
     def put_state(self, key: str, state: object) -> None:
         """Bytes, or whatever JSON can hold."""
         data = state if isinstance(state, bytes) else json.dumps(state)
@@ -357,12 +403,13 @@ def _start_notice(now_ms: int, written_ms: int | None) -> str:
     if written_ms is None:
         return (
             f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
-            "If it has run before, they are all lost: load the lookup tables and submit the queries again"
+            "If it has run before, they are all lost, and so are its questions about the past: "
+            "load the lookup tables again, and then submit the queries"
         )
     return (
         f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
         f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
         f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: repeat the changes to lookup tables "
-        "and queries in their order. Those windows are reported again, by the queries that the store "
-        "then holds for them"
+        "and queries in their order, and any questions about the past. Those windows are reported again, "
+        "by the tables and queries that the store then holds for them"
     )

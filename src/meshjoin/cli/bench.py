@@ -1,6 +1,5 @@
-"""`meshjoin bench`: measure the engine on generated scenarios, and show tables and plots."""
+"""`meshjoin bench`: every strategy beside a lower bound, on generated scenarios."""
 
-from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
 
@@ -9,48 +8,56 @@ from typer import Argument, Option
 
 from meshjoin.cli.run import Cluster
 from meshjoin.cli.text import print_table
-
-
-class SuiteName(StrEnum):
-    WEATHER = "weather"
-    FAMILY = "family"
-    FUTILE = "futile"
-    RETRIES = "retries"
-    SENSITIVITY = "sensitivity"
-    GROWTH = "growth"
-    SPEED = "speed"
-    ADMISSION = "admission"
+from meshjoin.planner.strategy import Strategy
 
 
 def bench(
-    suites: Annotated[list[SuiteName] | None, Argument(help="Which suites.", show_default="all")] = None,
-    out: Annotated[Path, Option(help="The folder for results.md and the plots.")] = Path("runs/bench"),
-    quick: Annotated[bool, Option("--quick", help="Small meshes and few points.")] = False,
-    against: Annotated[
-        Path | None, Option(help="A checkout of another version, for the weather suite to compare with.")
+    cases: Annotated[
+        list[str] | None, Argument(help="Which cases: see --list.", show_default="the usual ones")
     ] = None,
-    seed: Annotated[int, Option(min=1, help="The first seed: another gives fresh scenarios.")] = 1,
+    list_cases: Annotated[bool, Option("--list", help="Only list the cases.")] = False,
+    strategy: Annotated[list[Strategy] | None, Option(help="May be repeated.", show_default="all")] = None,
+    seeds: Annotated[int, Option(min=1, help="How many seeds. Each has its own map and weather.")] = 1,
+    first_seed: Annotated[int, Option(min=1)] = 1,
+    nodes: Annotated[int | None, Option(min=20, help="Shrink every larger mesh to this size.")] = None,
+    minutes: Annotated[int | None, Option(min=3, help="Measure no longer, after the warm-up.")] = None,
+    quick: Annotated[bool, Option("--quick", help="Tiny runs, which only show that it all works.")] = False,
+    out: Annotated[Path, Option(help="The Markdown file, rewritten as runs end.")] = Path("runs/bench.md"),
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
 ) -> None:
-    """Generate, simulate and verify each suite's runs. Exits 1 if any of them breaks a promise."""
+    """Simulate and verify every strategy, beside a lower bound. Exits 1 if any run breaks a promise."""
     from rich.console import Console
     from rich.progress import track
 
-    from meshjoin.lab.bench.exhibits import Table
-    from meshjoin.lab.bench.runner import REPORT_NAME, Bench
+    from meshjoin.lab.bench.cases import CASES, USUAL
+    from meshjoin.lab.bench.runner import STRATEGIES, STUDIES, Bench
     from meshjoin.lab.bench.suite import Options
     from meshjoin.lab.spread import on_cluster, on_local_cores
 
-    if against and not (against / "src" / "meshjoin").is_dir():
-        raise typer.BadParameter(f"{against} is not a checkout of meshjoin", param_hint="--against")
-    out.mkdir(parents=True, exist_ok=True)
-    runs = Bench(suites or list(SuiteName), Options(quick, against, seed))
+    if list_cases:
+        rows = [(name, "yes" * (name in USUAL), named.description) for name, named in CASES.items()]
+        print_table(["case", "usual", "what"], [*rows, *((n, "", "a study of its own") for n in STUDIES)])
+        return
+    names = list(dict.fromkeys(cases or USUAL))
+    if unknown := [name for name in names if name not in CASES and name not in STUDIES]:
+        raise typer.BadParameter(f"there is no case {unknown[0]}: see --list", param_hint="CASES")
+    options = Options(
+        tuple(name for name in names if name in CASES),
+        tuple(strategy or Strategy),
+        range(first_seed, first_seed + seeds),
+        nodes,
+        minutes,
+        quick,
+    )
+    runs = Bench([STRATEGIES, *(STUDIES[name] for name in names if name in STUDIES)], options)
+    out.parent.mkdir(parents=True, exist_ok=True)
+    out.write_text(runs.markdown())
     ended = runs.run(on_cluster(cluster) if cluster else on_local_cores(workers))
-    for _ in track(ended, f"{len(runs.jobs)} runs", len(runs.jobs), console=Console(stderr=True)):
-        pass
-    for table in (exhibit for exhibit in runs.write(out) if isinstance(exhibit, Table)):
+    for _ in track(ended, f"{len(runs.jobs)} jobs", len(runs.jobs), console=Console(stderr=True)):
+        out.write_text(runs.markdown())
+    for table in runs.tables():
         print(f"\n{table.title}")
         print_table(table.header, table.cells, indent="  ")
-    print(f"\nTables and plots: {out / REPORT_NAME}")
+    print(f"\nAs Markdown: {out}")
     raise typer.Exit(1 if runs.problems else 0)

@@ -1,4 +1,4 @@
-"""`meshjoin explain`: where a query is joined, what that costs, and what the other places would have cost."""
+"""`meshjoin explain`: where a query is joined, along which paths, and what each strategy would cost."""
 
 from __future__ import annotations
 
@@ -12,22 +12,15 @@ from typer import Argument, Option
 
 from meshjoin.cli.query import read_statements
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import listed, print_json, print_table
+from meshjoin.cli.text import print_json, print_table
+from meshjoin.deployment import BASE
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.statements import NAME
 
 if TYPE_CHECKING:
-    from meshjoin.serve.schemas import Costs, Explanation, Plan
+    from meshjoin.serve.schemas import Explanation, Operand, Plan
 
-MOST_CELLS = 10
-PLACES = {
-    "bounds": "at the base, behind bands that keep most readings at their sources",
-    "path": "along paths of nodes inside the mesh",
-    "centroid": "at single nodes inside the mesh",
-    "region": "in regions of nodes inside the mesh",
-    "filter-only": "at the base, from every reading that passes its own table's filter",
-    "ship-all": "at the base, from every reading",
-}
+MOST_PATHS = 10
 
 
 def explain(
@@ -36,11 +29,11 @@ def explain(
     scenario: Annotated[
         Path | None, Option(help="Plan for this scenario folder, with no mesh running.")
     ] = None,
-    strategy: Annotated[Strategy, Option(help="With --scenario: force a shape.")] = Strategy.AUTO,
+    strategy: Annotated[Strategy, Option(help="With --scenario: force a strategy.")] = Strategy.AUTO,
     run: Run = None,
     as_json: Json = False,
 ) -> None:
-    """Show a query's plan, its estimates and the rejected shapes. Exits 1 if it would be refused."""
+    """Show a query's plan, its paths and the price of each strategy. Exits 1 if it would be refused."""
     sql = None if NAME.fullmatch(query) else _only_statement(query)
     if analyze and (scenario or sql):
         raise typer.BadParameter("only a query on a running mesh has been measured", param_hint="--analyze")
@@ -95,16 +88,18 @@ def _show(explanation: Explanation, analyze: bool) -> None:
             print(f"{label:<8} {text}")
     if not (plan := explanation.plan):
         return
-    print(f"Place    {plan.place}: joined {PLACES.get(plan.place, 'inside the mesh')}")
-    print(f"Pairs    {plan.pairs:,} pairs of sources, in rounds of {plan.round_ms / 1000:g} s")
-    print(
-        f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without"
-        + ("" if plan.place == "bounds" else ", if every query were joined behind bands instead")
-    )
-    _show_cells(plan)
-    _show_costs("Expected over the season, for this query alone", plan, plan.place)
+    for block in plan.blocks:
+        pairs = "" if block.pairs is None else f", {block.pairs:,} pairs of sources"
+        print(f"Block    {' and '.join(block.tables)}{pairs}. {block.how}")
+    for note in plan.notes:
+        print(f"Note     {note}")
+    print(f"Rounds   {plan.round_ms / 1000:g} s")
+    print(f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without")
+    _show_paths(plan)
+    _show_operands("Expected over the season, for this query alone", plan.operands)
+    _show_prices(plan)
     if analyze and plan.measured:
-        _show_costs("Measured in the recent weather", plan.measured, plan.place)
+        _show_operands("Measured in the latest round", plan.measured.operands)
     elif analyze:
         print("\nNothing has been measured yet: the query has not run for a round.")
 
@@ -117,33 +112,40 @@ def _verdict(explanation: Explanation) -> str:
     return "over its budget, and admitted with a warning" if explanation.warning else "fits its budgets"
 
 
-def _show_cells(plan: Plan) -> None:
-    if plan.cells:
-        print(
-            f"\nCells: {len(plan.cells)}"
-            + (f", the first {MOST_CELLS}" if len(plan.cells) > MOST_CELLS else "")
-        )
-        rows = ((c.shape, len(c.stored), len(c.routed), listed(c.site)) for c in plan.cells[:MOST_CELLS])
-        print_table(("shape", "stored sources", "routed sources", "site"), rows, indent="  ")
+def _show_paths(plan: Plan) -> None:
+    if not plan.paths:
+        return
+    joined = sum(path.tuples_in - path.tuples_out for path in plan.paths)
+    unjoined = sum(path.tuples_out for path in plan.paths if path.nodes[-1] == BASE)
+    print(
+        f"\nPaths: {len(plan.paths)}, {'as laid' if plan.paths_are_laid else 'sketched on the map'}. "
+        f"Of {joined + unjoined:,} sources' tuples, {joined:,} are finished on them and {unjoined:,} go on "
+        "to the base" + (f". The {MOST_PATHS} busiest:" if len(plan.paths) > MOST_PATHS else "")
+    )
+    rows = ((p.tuples_in, p.tuples_out, " > ".join(map(str, p.nodes))) for p in plan.paths[:MOST_PATHS])
+    print_table(("tuples in", "out", "nodes"), rows, indent="  ")
 
 
-def _show_costs(title: str, costs: Costs, chosen: str) -> None:
+def _show_operands(title: str, operands: list[Operand]) -> None:
     print(f"\n{title}")
     print_table(
         ("operand", "sources", "pass filter", "match", "sent"),
         (
             (o.table, len(o.sources), *(f"{share:.1%}" for share in (o.passing, o.matching, o.sent)))
-            for o in costs.operands
+            for o in operands
         ),
         indent="  ",
     )
+
+
+def _show_prices(plan: Plan) -> None:
     print()
     print_table(
-        ("place", "radio J/h", "hottest mW", "days", ""),
+        ("strategy", "radio J/h", "hottest mW", "days", ""),
         (
-            (p.place, f"{p.radio_j_per_hour:,.1f}", f"{p.hottest_radio_mw:.3f}", f"{p.days:,.0f}", mark)
-            for p in costs.places
-            for mark in ["<- chosen" if p.place == chosen else ""]
+            (p.strategy, f"{p.radio_j_per_hour:,.1f}", f"{p.hottest_radio_mw:.3f}", f"{p.days:,.0f}", mark)
+            for p in plan.prices
+            for mark in ["<- chosen" if p.strategy == plan.strategy else ""]
         ),
         indent="  ",
     )

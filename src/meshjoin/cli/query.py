@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
+from meshjoin.cli.once import once
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from meshjoin.serve.schemas import Decision, Query, Report
 
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
+app.command()(once)
 
 WATCH_PATIENCE_S = 60.0
 

@@ -12,7 +12,7 @@ from typer import Argument, Option
 from meshjoin.wire.frame import BROADCAST
 
 if TYPE_CHECKING:
-    from meshjoin.review.wiretap import Tapped
+    from meshjoin.review.wiretap import Contents, Tapped
 
 VERIFY_THREADS = 4
 
@@ -66,23 +66,27 @@ def trace(
 ) -> None:
     """Print a run's frames, decrypted and decoded. A message is shown on the frame that completes it."""
     from meshjoin.review.played import scenario_folder
-    from meshjoin.review.wiretap import Role, Wiretap, frame_log
+    from meshjoin.review.wiretap import BatchReader, Role, Wiretap, frame_log
     from meshjoin.scenario.manifest import read_manifest
 
     settings = read_manifest(scenario_folder(run, scenario) / "scenario.toml").settings
     from_us, nodes = round(from_s * 1e6), set(node or ())
     log = frame_log(run, None if to_s is None else round(to_s * 1e6))
+    reader = BatchReader(settings)
     for tapped in Wiretap(run, settings).read(log):
+        message = tapped.message
+        batches = [] if message is None else reader.read(tapped.start_us // 1000, tapped.frame.src, message)
         concerned = not nodes or nodes.intersection([tapped.frame.src, tapped.frame.dst, *tapped.heard])
         if concerned and tapped.start_us >= from_us and (acks or tapped.role != Role.ACK):
-            print(_line(tapped, as_json))
+            print(_line(tapped, batches, as_json))
 
 
-def _line(tapped: Tapped, as_json: bool) -> str:
+def _line(tapped: Tapped, batches: list[Contents], as_json: bool) -> str:
     from meshjoin.review.wiretap import Role, in_words, kind_of
 
     frame, message = tapped.frame, tapped.message
-    kind, words = (None, None) if message is None else (kind_of(message), in_words(message))
+    kind = None if message is None else kind_of(message)
+    words = kind and " ".join(map(in_words, (message, *batches)))
     if as_json:
         link = {"start_us": tapped.start_us, "src": frame.src, "dst": frame.dst, "heard": tapped.heard}
         return json.dumps(

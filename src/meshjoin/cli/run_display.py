@@ -23,6 +23,7 @@ class RunDisplay:
         self._archive = Archive(out / STORE_NAME, deployment)
         self._last_report = self._last_query = self._clock_line_due_ms = 0
         self._said: set[str] = set()
+        self._in_mesh: set[int] = set()
         self._console = Console(highlight=False, soft_wrap=True)
         columns = TextColumn("{task.description}"), BarColumn(), TimeRemainingColumn()
         self._progress = Progress(
@@ -50,13 +51,15 @@ class RunDisplay:
             self._clock_line_due_ms += CLOCK_LINE_EVERY_MS
             self._say(self._progress.tasks[0].description)
         self._show_admissions()
+        self._show_joins()
         windows: dict[tuple[int, bool], list[Report]] = defaultdict(list)
         for report in self._archive.reports(after=self._last_report):
             windows[report.window_end, report.revision > 0].append(report)
             self._last_report = report.report
         for reports in windows.values():
             style = "yellow" if any(report.missing or report.no_reading for report in reports) else None
-            self._say(_describe(reports), style or ("bold" if any(r.rows for r in reports) else "dim"))
+            line = _describe(reports, self._in_mesh)
+            self._say(line, style or ("bold" if any(r.rows for r in reports) else "dim"))
 
     def show_summary(self, summary: Summary, speed: float) -> None:
         settings = self._settings
@@ -70,6 +73,8 @@ class RunDisplay:
             f"Battery  {summary.days:,.0f} days in this weather until node {summary.hottest_node} is empty; "
             f"the season is {settings.season_days:g}",
         ]
+        if summary.joined_in_mesh is not None:
+            lines.insert(2, f"Joins    {summary.joined_in_mesh:.0%} of the matching pairs met in the mesh")
         if summary.outages:
             lines.append(f"Outages  {summary.outages} that the scenario did not plan: see outages.csv")
         print(*lines, f"The run is in {self._out}", sep="\n")
@@ -91,6 +96,12 @@ class RunDisplay:
         if warned := [record for record in admitted if record.warning]:
             self._say(f"Warning for {_names(warned)}: {warned[-1].warning}", "yellow")
 
+    def _show_joins(self) -> None:
+        if new := self._archive.joining_in_mesh() - self._in_mesh:
+            self._in_mesh |= new
+            names = _names([record for record in self._archive.queries() if record.id in new])
+            self._say(f"Joining in the mesh, on the way up, and marked * below: {names}")
+
     def _tally(self) -> str:
         totals = self._archive.totals()
         windows = sum(t.reports for t in totals if not t.revised)
@@ -103,16 +114,16 @@ class RunDisplay:
         self._console.print(line, style=style, markup=False)
 
 
-def _describe(reports: list[Report]) -> str:
-    """One line for reports that came together, on windows with the same end."""
+def _describe(reports: list[Report], in_mesh: set[int]) -> str:
+    """One line for reports that came together, on windows with the same end. Older queries come first."""
     last, rows = reports[-1], Counter[str]()
-    for report in reports:
-        rows[report.query] += report.rows
+    for report in sorted(reports, key=lambda report: report.query_id):
+        rows[report.query + "*" * (report.query_id in in_mesh)] += report.rows
     missing = sorted({node for report in reports for node in report.missing})
     status = f"incomplete, missing {listed(missing, MOST_NAMED)}" if missing else "complete"
     if blind := sorted({node for report in reports for node in report.no_reading}):
         status += f", no reading from {listed(blind, MOST_NAMED)}"
-    matches = listed([f"{query} {count:,}" for query, count in (+rows).most_common()], MOST_NAMED)
+    matches = listed([f"{query} {count:,}" for query, count in (+rows).items()], MOST_NAMED)
     window = f"{'revised' if last.revision else 'window '} to {clock(last.window_end)}"
     return f"{clock(last.reported_at)}  {window}  queries {len(rows):<3} {status}  rows: {matches or 'none'}"
 

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Annotated, Any
@@ -145,9 +146,9 @@ def check(
     from meshjoin.scenario.topology import survey
 
     scenario = read_scenario(folder)
-    found = survey(scenario)
+    found, overload = survey(scenario), _overload(scenario)
     if as_json:
-        print(json.dumps(asdict(found)))
+        print(json.dumps(asdict(found) | {"overload": overload}))
     else:
         print(_describe(scenario))
         print(
@@ -156,12 +157,32 @@ def check(
         )
         print(f"Cannot reach the base: {_listed(scenario, found.unreachable)}")
         print(f"Sensors with no readings: {_listed(scenario, found.silent_sensors)}")
+        print(f"Over the budget of {overload}" if overload else "The links can carry the queries in time.")
         print(f"Single points of failure: {len(found.single_points) or 'none'}")
         for node, stranded in sorted(found.single_points.items(), key=lambda item: -len(item[1])):
             print(
                 f"  {_listed(scenario, [node])} is the only way to the base for {_listed(scenario, stranded)}"
             )
     raise typer.Exit(1 if found.unreachable else 0)
+
+
+def _overload(scenario: Scenario) -> str | None:
+    """Admission's objection if all the queries ran at once, but on the true links, which no base is told."""
+    from meshjoin.planner.admission import objections
+    from meshjoin.planner.mesh import Mesh
+    from meshjoin.planner.strategy import Strategy
+    from meshjoin.planner.workload import Workload
+    from meshjoin.query.logical import plan_query
+    from meshjoin.query.model import QueryError
+    from meshjoin.scenario.topology import delivery_ratios
+
+    deployment, ratios, queries = scenario.deployment, delivery_ratios(scenario).toarray(), []
+    for query in scenario.queries:
+        with suppress(QueryError):  # admission will say what is wrong with it
+            queries.append(plan_query(query.sql, deployment))
+    mesh = Mesh(deployment, ratios * (ratios.T > 0))
+    found = objections(Workload(deployment), mesh, queries, Strategy.AUTO) if queries else []
+    return next((each.reason for each in found if each.budget == "air time"), None)
 
 
 def _describe(scenario: Scenario) -> str:

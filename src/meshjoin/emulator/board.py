@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol
 
 from meshjoin.deployment import Settings, Station, Values
 from meshjoin.emulator.flash import Chip, PowerCut
-from meshjoin.node.ports import Program
+from meshjoin.net.ports import Program
 
 
 class NodeProgram(Program, Protocol):

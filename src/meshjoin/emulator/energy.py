@@ -35,6 +35,12 @@ class Batteries:
         self._capacity_mj = {s.node: deployment.battery_j(s) * 1000 for s in deployment.stations}
         self._capacity_mj[BASE] = inf
         self._live = [(transceivers[node], mj) for node, mj in self._capacity_mj.items() if node != BASE]
+        radio = deployment.settings.radio
+        radio_mw = max(radio.tx_mw, radio.rx_mw)
+        # No radio draws more than one that is woken for one empty frame after another.
+        self._most_mw = self._idle_mw + radio_mw * radio.awake_s(0) * 1e6 / max(radio.airtime_us(0), 1)
+        self._margin_mj = 2 * radio_mw * radio.awake_s(radio.payload_bytes)  # frames are paid for at once
+        self._safe_until_ms = 0.0
         self._meter_start: MeterReading = 0, self.spent_mj()
         self._meter_stop: MeterReading | None = None
 
@@ -52,6 +58,11 @@ class Batteries:
         return max(0.0, self._capacity_mj[node] - self._transceivers[node].spent_mj - idle_mj)
 
     def newly_empty(self, now_ms: int) -> list[int]:
+        """They are looked at only once the lowest could have run out."""
+        if now_ms < self._safe_until_ms:
+            return []
+        least_mj = min((self.left_mj(radio.node, now_ms) for radio, _ in self._live), default=0)
+        self._safe_until_ms = now_ms + 1000 * (least_mj - self._margin_mj) / (self._most_mw or 1)
         idle_mj = self._idle_mw * now_ms / 1000
         empty = [radio.node for radio, capacity_mj in self._live if radio.spent_mj + idle_mj >= capacity_mj]
         if empty:

@@ -7,7 +7,6 @@ owner drains.
 """
 
 from collections.abc import Callable
-from dataclasses import replace
 from random import Random
 from typing import Protocol
 
@@ -44,7 +43,7 @@ class Transceiver:
         "partitions",
         "resets",
         "spent_mj",
-        "train",
+        "trains",
     )
     listener: Listener
 
@@ -57,7 +56,7 @@ class Transceiver:
         self.spent_mj = 0.0
         self.interruptions = 0
         self.resets = 0
-        self.train: tuple[int, int] | None = None  # whom its latest frame is for, and when that ends
+        self.trains: dict[int, int] = {}  # by addressee: when its latest frame ends
 
     def switch(self, on: bool, now_us: int) -> None:
         if on != self.on:
@@ -88,7 +87,6 @@ class Medium:
         self._tx_mj = [radio.awake_s(size) * radio.tx_mw for size in sizes]
         self._rx_mj = [radio.awake_s(size) * radio.rx_mw for size in sizes]
         self.timetable = Timetable(links, ack_us=self._airtime_us[0])
-        air = replace(air, burst_ms=air.burst_ms or radio.loss_burst_ms)
         self._delivers = loss_in(air, rng).delivers
 
     def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:
@@ -101,10 +99,9 @@ class Medium:
             agenda.at(ready_us, self._report, sender, sender.resets, frame.dst, False)
             return
         airtime_us = self._airtime_us[size]
-        if sender.train and sender.train[0] == frame.dst:
-            ready_us = max(ready_us, sender.train[1])  # a short frame must not overtake its train
+        ready_us = max(ready_us, sender.trains.get(frame.dst, 0))  # a short frame must not overtake its train
         start_us = self.timetable.book(sender.node, frame.dst, airtime_us, ready_us, agenda.now_us)
-        sender.train = frame.dst, start_us + airtime_us
+        sender.trains[frame.dst] = start_us + airtime_us
         booking = sender, sender.resets, sender.interruptions, frame, queued_us, start_us
         agenda.at(start_us + airtime_us, self._finish, *booking)
 

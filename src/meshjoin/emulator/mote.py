@@ -15,7 +15,7 @@ from meshjoin.emulator.board import Usage
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import Frame
 
 POWER_CUTS = ("crash", "wipe", "rollback")

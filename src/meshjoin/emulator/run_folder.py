@@ -14,12 +14,14 @@ from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
+from meshjoin.query.boxes import Readings
 from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_faults
@@ -58,6 +60,7 @@ class Summary:
     radio_j: float
     days: float
     hottest_node: int
+    joined_in_mesh: float | None
 
 
 def clear(path: Path) -> None:
@@ -174,6 +177,7 @@ class RunFolder:
         usage: Mapping[int, Usage],
         accounts: Sequence[Account],
         outages: Sequence[Fault],
+        traces: Mapping[int, Trace],
         facts: Mapping[str, object],
     ) -> Summary:
         self.frames.close()
@@ -195,12 +199,24 @@ class RunFolder:
             radio_j=round(sum(account.radio_j for account in accounts), 2),
             days=round(hottest.days, 1),
             hottest_node=hottest.node,
+            joined_in_mesh=archive.joined_in_mesh(self._saved_readings(traces)),
         )
         finished = now_ms >= self._deployment.settings.finish_ms
-        self._write_facts(
-            {"finished": finished, "joined_in_mesh": archive.joined_in_mesh(), **facts, **vars(summary)}
-        )
+        self._write_facts({"finished": finished, **facts, **vars(summary)})
         return summary
+
+    def _saved_readings(self, traces: Mapping[int, Trace]) -> Readings:
+        """What the sensors measured, of the readings that reached a node's flash."""
+        saved, width = pq.read_table(self.path / "saved.parquet").sort_by("node"), self._deployment.width
+        nodes, times_ms = saved["node"].to_numpy(), saved["ts"].to_numpy()
+        parts = [np.zeros((0, 2 + width), np.int64)]
+        for node, trace in sorted(traces.items()):
+            kept = np.isin(trace.ts, times_ms[slice(*nodes.searchsorted([node, node + 1]))])
+            parts.append(part := np.zeros((kept.sum(), 2 + width), np.int64))
+            part[:, 0], part[:, 1] = self._deployment.index_of[node], trace.ts[kept]
+            part[:, 2 : 2 + trace.values.shape[1]] = trace.values[kept]
+        rows = np.concatenate(parts)
+        return Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
 
     def _write_facts(self, more: Mapping[str, object]) -> None:
         (draft := self.path / "run.json.new").write_text(json.dumps({**self._facts, **more}, indent=2) + "\n")

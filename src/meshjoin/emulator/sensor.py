@@ -8,7 +8,7 @@ tells a skipped sample from time that it spent down.
 from collections.abc import Mapping
 
 from meshjoin.deployment import Values
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import Trace
 
 

@@ -39,10 +39,11 @@ def simulate(
     simulation = Simulation(scenario, out, strategy, seed)
     finish_ms = scenario.deployment.settings.finish_ms
     try:
-        while simulation.now_ms < finish_ms:
-            simulation.run_until(min(simulation.now_ms + PROGRESS_STEP_MS, finish_ms))
-            if progress:
-                progress(simulation.now_ms)
+        with _rare_collections():  # between the stretches too, or each would end with a collection
+            while simulation.now_ms < finish_ms:
+                simulation.run_until(min(simulation.now_ms + PROGRESS_STEP_MS, finish_ms))
+                if progress:
+                    progress(simulation.now_ms)
     finally:
         summary = simulation.finish()
     return summary

@@ -22,7 +22,7 @@ from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Order
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out
@@ -159,13 +159,13 @@ class World:
 
     def finish(self, **facts: object) -> Summary:
         """Write all that the emulator knows to the run folder. `facts` go into run.json."""
+        traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
         if self.storms:
-            traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
             self.folder.write_readings(traces)
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
-        return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, facts)
+        return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)
 
     def _sensor_of(self, station: Station) -> Sensor | None:
         table = self.settings.tables.get(station.kind)

@@ -1,22 +1,27 @@
 """Faults aimed at the moments when they can do most harm.
 
 A random fault nearly always lands while the mesh is idle. These land on a window's end, in the
-seconds when the mesh collects and repairs, on the heels of a new query or of another fault, or on a
-relay that has acknowledged a frame and not yet passed it on.
+seconds when the mesh collects and repairs, or on the heels of a new query or of another fault. Others
+strike one node in the millisecond in which it has most to lose, which a rehearsal of the run has shown.
 """
 
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from enum import Enum, auto
 from random import Random
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import BASE
+from meshjoin.deployment import BASE, Settings
+from meshjoin.emulator.virtual import Simulation
+from meshjoin.lab.listener import listen
 from meshjoin.scenario.generate.faults import draw_fault, draw_kind
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.verify.question import understand
 from meshjoin.verify.record import EVERYONE, Frames
+from meshjoin.wire import messages as m
+from meshjoin.wire.frame import Frame
 
 ROUND_MS = 60_000  # the mesh collects and repairs after each multiple of this
 COLLECTING_MS = 15_000
@@ -25,9 +30,20 @@ AFTERMATH_MS = 20_000  # for a plan to spread, or a node that has returned to st
 FORWARDING_US = 3_000_000  # a frame sent this soon after one was received is taken to carry it on
 
 
-class Handover(NamedTuple):
-    """At `at_ms`, `node` has acknowledged a frame, and has yet to send its next."""
+class Target(Enum):
+    """What a node is doing when it is struck."""
 
+    HANDOVER = auto()  # it has acknowledged a frame, and has yet to send its next
+    HOLDING = auto()  # it has just been sent a child's wave, whose tuples and totals it alone now holds
+    NEW_PARENT = auto()  # it is being moved in the tree, while the others may not yet have been
+    NEW_ORDER = auto()  # it is being given a band, or told to wake or sleep
+    DOWNLOAD = auto()  # it is fetching the query plan, or serving it
+
+
+TARGETS = (*Target, Target.HOLDING, Target.HOLDING)
+
+
+class Moment(NamedTuple):
     at_ms: int
     node: int
 
@@ -80,16 +96,42 @@ def with_aimed_faults(scenario: Scenario, count: int, dice: Random) -> Scenario:
     return scenario
 
 
-def with_fault_at_handover(scenario: Scenario, handover: Handover, dice: Random) -> Scenario:
+def with_fault_at(scenario: Scenario, moment: Moment, dice: Random) -> Scenario:
     kind = dice.choice(("crash", "crash", "wipe", "rollback", "pause", "sleep", "partition"))
-    return _with(scenario, draw_fault(scenario.deployment, kind, handover.at_ms, dice, handover.node))
+    return _with(scenario, draw_fault(scenario.deployment, kind, moment.at_ms, dice, moment.node))
 
 
 def _with(scenario: Scenario, fault: Fault) -> Scenario:
     return replace(scenario, faults=tuple(sorted([*scenario.faults, fault], key=lambda f: f.start_ms)))
 
 
-def handovers(scenario: Scenario, frames: Frames) -> list[Handover]:
+def watch(simulation: Simulation, settings: Settings) -> dict[Target, list[Moment]]:
+    """Lists that fill as the simulation runs. Handovers are found afterwards, in the log of frames."""
+    seen: dict[Target, list[Moment]] = {target: [] for target in Target}
+
+    def on_message(frame: Frame, message: m.Message) -> None:
+        at_ms = simulation.now_ms + 1
+        match message:
+            case m.Wave() if frame.dst != BASE and at_ms >= settings.warmup_ms:
+                seen[Target.HOLDING].append(Moment(at_ms, frame.dst))
+            case m.Dispatch(branch=m.Branch(order=m.Order() as order)):
+                if order.parent is not None:
+                    seen[Target.NEW_PARENT] += [Moment(at_ms, frame.dst), Moment(at_ms, frame.src)]
+                elif order.band is not None or order.awake is not None:
+                    seen[Target.NEW_ORDER] += [Moment(at_ms, frame.dst), Moment(at_ms, frame.src)]
+            case m.Chunk() if frame.src in fetchers:
+                seen[Target.DOWNLOAD] += [Moment(at_ms, frame.src), Moment(at_ms, fetchers[frame.src])]
+            case m.Beacon() if message.tail:  # a small change, which travels in the advertisement
+                seen[Target.DOWNLOAD].append(Moment(at_ms, frame.src))
+            case m.Fetch():
+                fetchers[frame.dst] = frame.src
+
+    fetchers: dict[int, int] = {}  # the latest, by the node that serves it
+    listen(simulation, settings, on_message)
+    return seen
+
+
+def handovers(scenario: Scenario, frames: Frames) -> list[Moment]:
     """The moments after warm-up when a relay holds a frame that its sender believes delivered."""
     unicasts = np.flatnonzero(frames.dst != EVERYONE)
     by_sender = unicasts[np.argsort(frames.src[unicasts], kind="stable")]
@@ -107,4 +149,4 @@ def handovers(scenario: Scenario, frames: Frames) -> list[Handover]:
     )
     stations = scenario.deployment.stations
     moments = zip(at_ms[chosen].tolist(), frames.src[ack[chosen]].tolist(), strict=True)
-    return sorted(Handover(time_ms, stations[index].node) for time_ms, index in moments)
+    return sorted(Moment(time_ms, stations[index].node) for time_ms, index in moments)

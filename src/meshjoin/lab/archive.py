@@ -9,7 +9,7 @@ import io
 import json
 import lzma
 import tarfile
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, fields
 from pathlib import Path, PurePosixPath
 
 import pyarrow as pa
@@ -33,7 +33,6 @@ class Notes:
     summary: str
     full_size: bool
     rehearsal_draws: int | None = None
-    bursts_announced: bool = False
 
 
 def pack(scenario_folder: Path, notes: Notes) -> bytes:
@@ -81,4 +80,5 @@ def unpack(path: Path, scenario_folder: Path) -> Notes:
                     (scenario_folder / name).write_bytes(content.read())
     except (tarfile.TarError, lzma.LZMAError, EOFError):
         raise ScenarioError.at(path, None, "is not a trial that the swarm has saved") from None
-    return Notes(**json.loads((scenario_folder / _NOTES).read_text()))
+    saved = json.loads((scenario_folder / _NOTES).read_text())
+    return Notes(**{field.name: saved[field.name] for field in fields(Notes) if field.name in saved})

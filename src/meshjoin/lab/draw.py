@@ -2,7 +2,10 @@
 
 Every draw is within what the engine promises to handle, so any violation is a bug. In particular the
 load stays inside what the air can carry: a small mesh can ship all that it measures, and a full-size
-one gets only the operators' queries and rain that covers part of it.
+one gets only the operators' listings or a few flags and totals, and rain that covers part of it.
+
+On top of that come surprises, of which no node and no base is told: links and air that are not as the map
+and the data sheet say, failures of many nodes at once, late joiners, and the loss of the base's store.
 """
 
 from dataclasses import dataclass, replace
@@ -10,13 +13,19 @@ from random import Random
 
 from meshjoin.deployment import Hardware, Radio
 from meshjoin.scenario.generate.recipe import Past, Recipe, Shape, Weather, Workload
+from meshjoin.scenario.model import Air
 
 FULL_SIZE_NODES = 900
 FULL_SIZE_WARMUP_S = 600
 LEAST_WARMUP_S = 240
 AUTO_SHARE = 0.7
-FIXED_STRATEGIES = ("ship-all", "filter-only", "path", "centroid", "region")
+FIXED_STRATEGIES = ("ship-all", "filter-only", "at-base", "path", "centroid", "region")
 NODES_PER_KM_OF_ROAD = 24  # enough for a road's relays to leave most nodes as sensors
+NEIGHBOURS_SHARE, EVERYDAY_SHARE = 0.5, 0.25  # of trials; the others have only listings of pairs
+FULL_SIZE_SHAPED_QUERIES = 5  # at most, since one of them may need every reading of a table
+SHORTEST_GALE_MS, LONGEST_GALE_MS = 120_000, 1_200_000
+SMALL_RAM_BYTES = 8_192
+SMALL_RAM_QUERIES = 5  # at most, so that admission has no cause to refuse one
 
 
 @dataclass(frozen=True)
@@ -33,10 +42,13 @@ def draw_trial(seed: int, full_size: bool = False) -> Trial:
     # A trial is a quarter of an hour of storms and faults. No battery could last a season of nothing else.
     recipe = Recipe(name=f"swarm-{seed}", seed=seed, must_last_season=False)
     recipe = _with_rough_sensors(_with_radio(recipe, dice), dice)
+    surprises = Random(f"surprises {seed}")
     if full_size:
-        return Trial(_full_size(recipe, dice), "auto", aimed_faults=dice.randint(4, 12))
+        recipe = _with_surprises(_with_shaped_queries(_full_size(recipe, dice)), surprises, worst_loss=0.22)
+        return Trial(recipe, "auto", aimed_faults=dice.randint(4, 12))
     strategy = "auto" if dice.random() < AUTO_SHARE else dice.choice(FIXED_STRATEGIES)
-    return Trial(_small(recipe, dice), strategy, aimed_faults=dice.choice((0, 2, 3, 5, 8)))
+    recipe = _with_surprises(_with_shaped_queries(_small(recipe, dice)), surprises, worst_loss=0.3)
+    return Trial(recipe, strategy, aimed_faults=dice.choice((0, 2, 3, 5, 8)))
 
 
 def _sometimes(dice: Random, share: float, *values: float) -> float:
@@ -47,9 +59,9 @@ def _with_radio(recipe: Recipe, dice: Random) -> Recipe:
     radio = Radio(
         loss=dice.choice((0, 0.05, 0.15, 0.15, 0.15, 0.15, 0.25, 0.3)),
         hop_latency_ms=dice.choice((10, 50, 50, 50, 80)),
-        loss_burst_ms=int(_sometimes(dice, 0.15, 100, 300, 1000)),
     )
-    return replace(recipe, radio=radio, patchy=dice.random() < 0.2)
+    air = Air(burst_ms=int(_sometimes(dice, 0.15, 100, 300, 1000)))
+    return replace(recipe, radio=radio, air=air, patchy=dice.random() < 0.2)
 
 
 def _with_rough_sensors(recipe: Recipe, dice: Random) -> Recipe:
@@ -100,4 +112,51 @@ def _full_size(recipe: Recipe, dice: Random) -> Recipe:
         burst=10,
         queries=dice.choice((5, 15, 40)),
         faults=dice.randint(10, 40),
+    )
+
+
+def _with_shaped_queries(recipe: Recipe) -> Recipe:
+    """Flags and totals over neighbours come most often, because they are what the mesh itself joins."""
+    luck, is_full_size = Random(f"workload {recipe.seed}").random(), recipe.nodes == FULL_SIZE_NODES
+    if luck < NEIGHBOURS_SHARE:
+        queries = min(recipe.queries, FULL_SIZE_SHAPED_QUERIES) if is_full_size else recipe.queries
+        return replace(recipe, workload=Workload.NEIGHBOURS, queries=queries)
+    if luck < NEIGHBOURS_SHARE + EVERYDAY_SHARE and not is_full_size:
+        return replace(recipe, workload=Workload.EVERYDAY)
+    return recipe
+
+
+def _with_surprises(recipe: Recipe, dice: Random, worst_loss: float) -> Recipe:
+    """Each is drawn on its own, so some trials have none, and some have several at once."""
+    recipe = replace(
+        recipe,
+        air=_surprising_air(recipe, dice, worst_loss),
+        misleading_share=_sometimes(dice, 0.2, 0.1, 0.3, 0.6),
+        mast=dice.random() < 0.12,
+        mass_failures=int(_sometimes(dice, 0.2, 1, 1, 3)),
+        late_share=_sometimes(dice, 0.2, 0.02, 0.1),
+        base_disk_faults=int(_sometimes(dice, 0.15, 1, 1, 2)),
+    )
+    return _with_small_ram_and_bursting_sensors(recipe) if dice.random() < 0.12 else recipe
+
+
+def _surprising_air(recipe: Recipe, dice: Random, worst_loss: float) -> Air:
+    """The loss may be better than the data sheet's, too. A gale is a stretch of the run with bad spells."""
+    air = recipe.air
+    if dice.random() < 0.25:
+        air = replace(air, loss=dice.choice((0.02, 0.1, worst_loss, worst_loss)))
+    if dice.random() < 0.15:
+        from_ms = dice.randint(0, 1000 * recipe.duration_s - SHORTEST_GALE_MS)
+        until_ms = from_ms + dice.randint(SHORTEST_GALE_MS, LONGEST_GALE_MS)
+        air = Air(air.loss, dice.choice((100, 500, 1000)), from_ms, until_ms)
+    return air
+
+
+def _with_small_ram_and_bursting_sensors(recipe: Recipe) -> Recipe:
+    return replace(
+        recipe,
+        hardware=replace(recipe.hardware, ram_bytes=SMALL_RAM_BYTES),
+        weather=Weather.CLOUDBURST,
+        burst=20,
+        queries=min(recipe.queries, SMALL_RAM_QUERIES),
     )

@@ -127,5 +127,5 @@ def _weigh(simulation: Simulation) -> Weighing:
         node_ram_bytes=max(node.memory.used_bytes for node in nodes),
         node_objects_bytes=max(map(objects_bytes, nodes)),
         base_objects_bytes=objects_bytes(simulation.base),
-        open_windows=simulation.base.reporter.incomplete_windows,
+        open_windows=simulation.base.windows.incomplete_windows,
     )

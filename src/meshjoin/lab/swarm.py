@@ -13,8 +13,9 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
+from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import Simulation, simulate
-from meshjoin.lab.aim import ROUND_MS, handovers, with_aimed_faults, with_fault_at_handover
+from meshjoin.lab.aim import ROUND_MS, TARGETS, Target, handovers, watch, with_aimed_faults, with_fault_at
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.spread import Mapper
@@ -25,7 +26,7 @@ from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.record import read_frames
 from meshjoin.verify.verdict import verify
 
-REHEARSED_SHARE = 0.5  # of trials with aimed faults; a rehearsal makes a trial about half as long again
+REHEARSED_SHARE = 0.8  # of trials with aimed faults; a rehearsal makes a trial about half as long again
 
 
 @dataclass(frozen=True)
@@ -82,20 +83,12 @@ def run_saved(archive: Path, keep: Path | None = None) -> Outcome:
         folder = keep or Path(scratch)
         notes = unpack(archive, Path(scratch, "saved"))
         scenario = replace(read_scenario(Path(scratch, "saved")), folder=folder / "scenario")
-        scenario = _with_bursts_announced(scenario) if notes.bursts_announced else scenario
         dice = None
         if notes.rehearsal_draws is not None:
             dice = _aiming_dice(scenario.seed)
             dice.getrandbits(32 * notes.rehearsal_draws)
         prepare = partial(_write_rehearsed, scenario, notes.strategy, Path(scratch, "rehearsal"), dice)
         return _judge(scenario.seed, notes, prepare, folder / "run")
-
-
-def _with_bursts_announced(scenario: Scenario) -> Scenario:
-    """For as long as the protocol has to be told how long a link's bad spells are."""
-    settings = scenario.deployment.settings
-    settings = replace(settings, radio=replace(settings.radio, loss_burst_ms=scenario.air.burst_ms))
-    return replace(scenario, deployment=replace(scenario.deployment, settings=settings))
 
 
 def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> Outcome:
@@ -122,41 +115,55 @@ def _write_trial(trial: Trial, folder: Path, rehearsal: Path) -> Path:
     dice = _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
     is_rehearsed = trial.aimed_faults and dice.random() < REHEARSED_SHARE
-    return _write_rehearsed(scenario, trial.strategy, rehearsal, dice if is_rehearsed else None)
+    target = Random(f"target {trial.recipe.seed}").choice(TARGETS)
+    return _write_rehearsed(scenario, trial.strategy, rehearsal, dice if is_rehearsed else None, target)
 
 
-def _write_rehearsed(scenario: Scenario, strategy: str, rehearsal: Path, dice: Random | None) -> Path:
+def _write_rehearsed(
+    scenario: Scenario, strategy: str, rehearsal: Path, dice: Random | None, target: Target = Target.HANDOVER
+) -> Path:
     """With no `dice` there is no rehearsal. If the rehearsal dies, the scenario that killed it is written."""
     try:
         if dice:
-            scenario = _with_rehearsed_fault(scenario, strategy, rehearsal, dice)
+            scenario = _with_rehearsed_fault(scenario, strategy, rehearsal, dice, target)
     finally:
         write_scenario(scenario)
     return scenario.folder
 
 
-def _with_rehearsed_fault(scenario: Scenario, strategy: str, folder: Path, dice: Random) -> Scenario:
-    """Runs the scenario part of the way, and adds a fault at a handover seen in its last round.
+def _with_rehearsed_fault(
+    scenario: Scenario, strategy: str, folder: Path, dice: Random, target: Target
+) -> Scenario:
+    """Runs the scenario part of the way, and adds a fault at one of the last such moments that were seen.
 
     The rehearsal has all the other faults. Simulation is deterministic, so the real run is the same up
-    to the new fault, which therefore finds the relay just as it was.
+    to the new fault, which therefore finds the node just as it was.
     """
     settings = scenario.deployment.settings
     until_ms = dice.randint(settings.warmup_ms + ROUND_MS, settings.duration_ms)
     simulation = Simulation(scenario, folder, strategy, scenario.seed)
+    watched = watch(simulation, settings)
     simulation.run_until(until_ms)
     simulation.finish()
-    seen = handovers(scenario, read_frames(folder, scenario.deployment))
-    recent = [handover for handover in seen if handover.at_ms >= until_ms - ROUND_MS] or seen
-    return with_fault_at_handover(scenario, dice.choice(recent), dice) if recent else scenario
+    seen = watched[target] or handovers(scenario, read_frames(folder, scenario.deployment))
+    recent = [moment for moment in seen if moment.at_ms >= until_ms - ROUND_MS] or seen
+    return with_fault_at(scenario, dice.choice(recent), dice) if recent else scenario
 
 
 def _summary(trial: Trial) -> str:
-    recipe = trial.recipe
-    links = "patchy links" if recipe.patchy else f"{recipe.radio.loss:.0%} loss"
-    bursts = f" in {recipe.radio.loss_burst_ms} ms bursts" if recipe.radio.loss_burst_ms else ""
-    return (
-        f"{recipe.nodes} nodes, {recipe.shape}, {recipe.weather}, {links}{bursts}, "
-        f"{recipe.queries} {recipe.workload} queries, "
-        f"{recipe.faults} random and {trial.aimed_faults} aimed faults, {trial.strategy}"
-    )
+    recipe, air = trial.recipe, trial.recipe.air
+    features = {
+        "patchy links" if recipe.patchy else f"{recipe.radio.loss:.0%} loss": True,
+        f"really {air.loss or 0:.0%}": air.loss is not None and not recipe.patchy,
+        f"{air.burst_ms} ms bursts": air.burst_ms,
+        f"{recipe.misleading_share:.0%} misleading links": recipe.misleading_share,
+        "a mast": recipe.mast,
+        f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
+        f"{recipe.queries} {recipe.workload} queries": True,
+        f"{recipe.faults} random and {trial.aimed_faults} aimed faults": True,
+        f"{recipe.mass_failures} mass failures": recipe.mass_failures,
+        f"{recipe.late_share:.0%} late joiners": recipe.late_share,
+        f"{recipe.base_disk_faults} faults of the base's disk": recipe.base_disk_faults,
+    }
+    drawn = [feature for feature, is_drawn in features.items() if is_drawn]
+    return ", ".join([f"{recipe.nodes} nodes", recipe.shape, recipe.weather, *drawn, trial.strategy])

@@ -13,7 +13,8 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from meshjoin.deployment import Table, Values
-from meshjoin.node.ports import Flash
+from meshjoin.net.dissemination import plan_area_bytes
+from meshjoin.net.ports import Flash
 from meshjoin.wire.series import Reading
 
 _BOOT, _BLANK, _READING = 1, 2, 3
@@ -43,25 +44,28 @@ class _Ring:
         self._body = struct.Struct(f">HI{len(table.columns)}h")
         self._size = record_bytes(table)
         self._erased = bytes(self._size)
-        self.capacity = flash_bytes // self._size
+        self._start = plan_area_bytes(flash_bytes)
+        self.capacity = (flash_bytes - self._start) // self._size
 
     def write(self, position: int, record: _Record) -> None:
         body = self._body.pack(*divmod(record.ts << 2 | record.kind, 1 << 32), *record.values)
-        self._flash.write(position * self._size, body + zlib.crc32(body).to_bytes(_CHECK_BYTES))
+        self._flash.write(self._start + position * self._size, body + zlib.crc32(body).to_bytes(_CHECK_BYTES))
         self._flash.sync()
 
-    def read(self, position: int, count: int) -> list[_Record | None]:
-        """None stands for a record that is erased, torn or corrupt."""
-        data, size = self._flash.read(position * self._size, count * self._size), self._size
-        if data.count(0) == len(data):
-            return [None] * count
-        return [self._parse(data[offset : offset + size]) for offset in range(0, count * size, size)]
+    def read_back(self, first: int, stop: int) -> Iterator[tuple[_Record | None, int]]:
+        """Records and their positions, last first. None stands for some that are erased, torn or corrupt."""
+        size = self._size
+        data = self._flash.read(self._start + first * size, (stop - first) * size)
+        if data == bytes(len(data)):
+            yield None, first
+            return
+        for at in reversed(range(stop - first)):
+            yield self._parse(data[at * size : (at + 1) * size]), first + at
 
     def intact(self) -> Iterator[tuple[_Record, int]]:
         for first in range(0, self.capacity, 1_024):
-            page = self.read(first, min(1_024, self.capacity - first))
-            if any(page):
-                yield from ((record, first + offset) for offset, record in enumerate(page) if record)
+            page = self.read_back(first, min(first + 1_024, self.capacity))
+            yield from ((record, position) for record, position in page if record)
 
     def _parse(self, data: bytes) -> _Record | None:
         body = data[:-_CHECK_BYTES]
@@ -111,6 +115,16 @@ class Log:
         finish()
         return stretches[::-1]
 
+    def hole_at(self, time_ms: int, now_ms: int) -> tuple[int, int, bool]:
+        """The whole of the hole that includes this moment, and whether flash may have been lost in it."""
+        until_ms, rebooted = now_ms, False
+        for record in self._newest_first():
+            if record and record.ts <= until_ms:
+                if record.ts < time_ms:
+                    return record.ts + 1, until_ms, rebooted
+                until_ms, rebooted = record.ts, record.kind == _BOOT
+        return 0, until_ms, True
+
     def _append(self, record: _Record) -> None:
         self._ring.write(self._head, record)
         self._head = (self._head + 1) % self._ring.capacity
@@ -119,8 +133,8 @@ class Log:
         for stop, floor in ((self._head, 0), (self._ring.capacity, self._head)):
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
-                page = self._ring.read(first, stop - first)
-                yield from reversed(page) if any(page) else (None,)
+                for record, _ in self._ring.read_back(first, stop):
+                    yield record
                 stop = first
 
 
@@ -130,7 +144,7 @@ def record_bytes(table: Table) -> int:
 
 def horizon_ms(table: Table, flash_bytes: int) -> int:
     """How long a reading stays in the log, at the table's usual rate."""
-    return flash_bytes // record_bytes(table) * table.period_ms
+    return (flash_bytes - plan_area_bytes(flash_bytes)) // record_bytes(table) * table.period_ms
 
 
 def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:

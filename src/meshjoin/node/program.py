@@ -1,88 +1,78 @@
 """The node: events in, frames out.
 
-It hands each event to the part that it concerns, and itself keeps only its standing in the mesh: its
-place, the hellos that ask for one, its enrolment with a parent, and news of its battery.
+It hands each event to the part that it concerns. What it keeps itself is its standing in the mesh: asking for
+a parent, answering a roll call, passing on an alert, and news of its health.
 """
 
 from random import Random
 
 from meshjoin.deployment import Settings, Station, Values
-from meshjoin.node.beacons import CALL_LIFE_MS, Beacons
-from meshjoin.node.cells import Cells
-from meshjoin.node.link import Link
+from meshjoin.net.discovery import Discovery
+from meshjoin.net.dissemination import NO_PLAN, Dissemination
+from meshjoin.net.link import PROBE_TRIES
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import NEVER, Flash, Outbox
+from meshjoin.net.timing import PACKET_LIFE_MS, next_multiple
+from meshjoin.net.transport import Transport
+from meshjoin.node import fragments
+from meshjoin.node.alerts import Alerts
+from meshjoin.node.collection import NOTES_WAIT_MS, POOR_ETX, Collection
+from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
-from meshjoin.node.pools import Budget, Memory
-from meshjoin.node.porter import Porter
-from meshjoin.node.ports import NEVER, Flash
-from meshjoin.node.relay import Relay
+from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
+from meshjoin.wire import codec
+from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.cadence import PACKET_LIFE_MS, Cadence
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import (
-    NO_ROUTE,
-    Alive,
-    Battery,
-    Beacon,
-    Broken,
-    Bundle,
-    Dispatch,
-    Enrol,
-    Fact,
-    Forgot,
-    Installed,
-    Lane,
-    Order,
-    Place,
-    Prod,
-)
-from meshjoin.wire.slots import is_in
 
-BATTERY_NEWS_MJ = 300
-"""A node reports its battery each time its radio has used this much, so only busy nodes do."""
-
-NEWS_MJ_PER_COST = 6  # or less, near the base, where the news is cheap and the first battery dies
-FIRST_HELLO_RETRY_MS = 20_000
-LAST_HELLO_RETRY_MS = 600_000
-ROUTE_WAIT_MS = 3_000
-RALLY_ANSWER_MS = 800  # the first neighbour to pass a rally on is seldom the best way back
-SETTLE_MS = 4_000  # before enrolling with a parent, so that the nodes around have their orders too
+HEALTH_MS = 3_300_000
+"""Every node is heard from this often, which leaves the base time to ask within the hour."""
+HEALTH_MS_PER_COST, HEALTH_AHEAD_MS = 200, 40_000
+BATTERY_NEWS_MJ = 0.8
+"""A node reports its battery when its radio has used this much times the square of its cost. So the news is
+freshest near the base, where it is cheap, and where the first battery dies."""
+SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
+FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
+COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
+ANSWER_TRIES = 8  # before a roll call is answered: the first neighbour to pass it on is seldom the best
 
 
 class Node:
     def __init__(
         self, station: Station, settings: Settings, key: bytes, flash: Flash, now_ms: int, seed: int
     ) -> None:
-        self._node = node = station.node
-        self._cadence = cadence = Cadence.of(settings)
-        self._idle_mw = settings.hardware.idle_mw
-        random = Random(f"{seed}/{node}/{now_ms}")
-        self.memory = memory = Memory(settings.hardware.ram_bytes)
-        self._beacons = Beacons(node, memory, cadence, random, now_ms)
-        self._neighbours = self._beacons.neighbours
-        self._link = Link(node, key, settings.radio, memory, now_ms, self._neighbours.is_poor)
-        self.outbox = self._link.outbox
-        self._porter = Porter(self._link, memory, cadence, now_ms)
-        self._relay = Relay(node, self._link, self._porter, self._neighbours, memory, cadence)
-        table = settings.tables.get(station.kind)
-        log = Log(flash, table, settings.hardware.flash_bytes, now_ms) if table else None
-        queue_bytes = Budget.of(settings.hardware.ram_bytes).relay_bytes
-        self._source = log and Source(log, cadence, self._neighbours.schedule, queue_bytes)
-        self._cells = Cells(node, log, self._relay, memory, cadence)
-        self._slot: int | None = None
-        # Orders may overtake each other. One issued before these times is out of date.
-        self._placed_ms = self._watched_ms = now_ms
-        self._enrolled_with: int | None = None
-        self._enrol_at_ms = self._answer_at_ms = NEVER
-        self._earlier_rally_s = self._shown_s = 0
-        self._battery_mj = 0.0
-        self._reserve_told_mj: float | None = None
-        surveying = now_ms < cadence.hellos_from_ms
-        self._hello_at_ms = (
-            cadence.hellos_from_ms + random.randrange(cadence.hello_ms) if surveying else now_ms
+        """`seed` stands for the chip's generator of random numbers."""
+        self._node, self._settings = station.node, settings
+        self.outbox = Outbox()
+        self.memory = Memory(settings.hardware.ram_bytes)
+        self._transport = transport = Transport(
+            station.node, settings, key, self.outbox, self.memory, Random(seed), now_ms
         )
-        self._hello_retry_ms = FIRST_HELLO_RETRY_MS
-        self._asked_for_route = False
+        self._plans = Dissemination(transport, flash, settings.hardware.flash_bytes)
+        self._discovery = Discovery(transport, lambda: self._plans.advertised, now_ms)
+        self._detours = Detours(transport, self._discovery)
+        self._replies = Replies(transport, self._detours)
+        table = settings.tables.get(station.kind)
+        self._source = None
+        if table:
+            log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
+            self._source = Source(log, transport, table.period_ms)
+        self.collection = Collection(transport, self._source, self._detours, now_ms)
+        self._version = NO_PLAN
+        # Orders may overtake each other.
+        self._ordered_ms = dict.fromkeys(("parent", "awake", "band"), now_ms)
+        timing = transport.timing
+        is_late = self._discovery.is_soliciting
+        self._plead_at_ms = now_ms + 20 * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
+        self._plea_gap_ms = FIRST_PLEA_MS
+        self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
+        self._answer_at_ms = NEVER
+        self._owes_hello = False
+        self._alerts = Alerts(transport)
+        self._reserve_told_mj: float | None = None
+        self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
+        self._follow_plan(now_ms)
         self.wake_at_ms = now_ms
 
     @property
@@ -91,233 +81,249 @@ class Node:
 
     @property
     def rejected_frames(self) -> int:
-        return self._link.rejected_frames
+        return self._transport.rejected_frames
 
     def on_sample(self, now_ms: int, values: Values | None) -> None:
         if self._source:
-            self._source.log.append(now_ms, values)
+            self._source.on_sample(now_ms, values)
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
-        self._battery_mj = battery_mj
+        self._tell_of_battery(now_ms, battery_mj)
         self._do_what_is_due(now_ms)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        for data in self._link.on_frame(now_ms, frame):
-            if self.wake_at_ms <= now_ms:
-                self._do_what_is_due(now_ms)
-            self._on_packet(now_ms, frame.src, data)
+        data = self._transport.on_frame(now_ms, frame)
+        if data is None:
+            return
+        if self.wake_at_ms <= now_ms or self._transport.longest_spell_ms:
+            self._do_what_is_due(now_ms)
+        try:
+            if data:
+                self._on_message(now_ms, frame, codec.decode(data, now_ms, self._transport.shape))
+            else:
+                self.collection.children.on_progress(now_ms, frame.src)
+        except Malformed:
+            self._transport.rejected_frames += 1
+        self._rearm()
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
-        if acked:
-            self._neighbours.on_acknowledged(dst, self._link.tries(dst))
-        given_up = self._link.on_sent(now_ms, dst, acked)
-        self.wake_at_ms = min(self.wake_at_ms, self._link.wake_at_ms)
-        if not given_up:
-            return
-        self._neighbours.block(now_ms, dst)
-        messages = self._porter.given_up(now_ms, dst, given_up)
-        if any(isinstance(message, Dispatch) for message in messages):
-            self._relay.add_reply(now_ms, dst, [Broken(self._node, dst, downward=True)], 0, last=True)
-        if any(isinstance(message, Prod) for message in messages):
-            self._relay.post(now_ms, Lane.TREE, [Broken(self._node, dst, downward=False)])
-            self._relay.enrol(now_ms, dst, None)
-        self._relay.on_undeliverable(now_ms, dst, [m for m in messages if isinstance(m, Bundle)])
+        for message, tries in self._transport.on_sent(now_ms, dst, acked):
+            self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
+        if acked and self._discovery.on_acknowledged(dst):
+            self._detours.post(now_ms, [self._discovery.hello()])
+        if dst == BROADCAST:
+            self._plans.serve(now_ms)
+        elif not self._transport.is_busy(dst):
+            self.collection.on_idle(now_ms, dst)
+            self._detours.on_idle(now_ms, dst)
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:
-        if self._link.wake_at_ms <= now_ms:
-            self._link.on_timer(now_ms)
-        if self._beacons.wake_at_ms <= now_ms and (beacon := self._beacons.next_beacon(now_ms)):
-            self._porter.send(now_ms, BROADCAST, beacon)
-        if self._hello_at_ms <= now_ms:
-            self._say_hello(now_ms)
+        if self._transport.longest_spell_ms:
+            self._tell_of_spell(now_ms)
+        if self._plead_at_ms <= now_ms:
+            self._plead(now_ms)
         if self._answer_at_ms <= now_ms:
-            self._answer_rally(now_ms)
-        if self._enrol_at_ms <= now_ms:
-            self._enrol(now_ms)
-        if self._source and self._source.wake_at_ms <= now_ms:
-            topic, facts = self._source.end_round(now_ms, self._slot or 0)
-            if facts:
-                self._relay.join_wave(now_ms, Bundle(Lane.ROUND, facts + self._battery_news(now_ms), topic))
-        if self._cells.wake_at_ms <= now_ms:
-            self._cells.on_timer(now_ms, self._slot or 0)
-        if self._relay.wake_at_ms <= now_ms:
-            self._relay.on_timer(now_ms)
+            self._answer_at_ms, wants_hello, self._owes_hello = NEVER, self._owes_hello, False
+            self._detours.post(now_ms, [self._discovery.hello() if wants_hello else self._health(now_ms)])
+        if self._alerts.wake_at_ms <= now_ms:
+            self._alerts.on_timer(now_ms)
+        if self.collection.health_at_ms <= now_ms:
+            self._tell_health(now_ms)
+        if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
+            self.collection.on_timer(now_ms)
+        if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
+            self._compare_plans(now_ms, server)
+        for part in (self._transport, self._discovery, self._plans, self._replies, self._detours):
+            if part.wake_at_ms <= now_ms:
+                part.on_timer(now_ms)
         self._rearm()
 
     def _rearm(self) -> None:
         self.wake_at_ms = min(
-            self._beacons.wake_at_ms,
-            self._link.wake_at_ms,
-            self._hello_at_ms,
-            self._enrol_at_ms,
-            self._answer_at_ms,
-            self._source.wake_at_ms if self._source else NEVER,
-            self._cells.wake_at_ms,
-            self._relay.wake_at_ms,
+            self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms,
+            self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
+            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
+            self._alerts.wake_at_ms, self.collection.health_at_ms,
+        )  # fmt: skip
+
+    def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
+        src, collection = frame.src, self.collection
+        match message:
+            case m.Wave():
+                collection.on_wave(now_ms, src, message)
+                if message.packed and message.packed.checksum != self._version.checksum:
+                    self._compare_plans(now_ms, src)
+            case m.Chunk():
+                if self._plans.on_chunk(now_ms, src, message):
+                    self._discovery.advertise(now_ms)
+                self._follow_plan(now_ms)
+            case m.Survey():
+                self._discovery.on_survey(src, message)
+            case m.Nack(received):
+                collection.on_nack(now_ms, src, received)
+            case m.Poll(packed):
+                collection.on_poll(now_ms, src, packed)
+            case m.Enrol(end_ms, due_ms):
+                collection.children.enrol(now_ms, src, end_ms, due_ms)
+                collection.reschedule(now_ms)
+                collection.on_timer(now_ms)
+            case m.Upward() if src == collection.parent:  # each takes the other for its parent
+                self._detours.post(now_ms, [*message.facts, m.Unplaced(self._node)])
+            case m.Upward():
+                collection.on_upward(now_ms, message)
+            case m.Detour():
+                self._detours.on_detour(now_ms, src, message)
+            case m.Reply():
+                self._replies.add(now_ms, src, message)
+            case m.Dispatch():
+                self._on_dispatch(now_ms, src, message)
+            case m.Beacon():
+                self._on_beacon(now_ms, frame, message)
+            case m.Alert():
+                self._on_alert(now_ms, message)
+            case m.Wake() if self._source:
+                self._source.wake(now_ms)
+                collection.reschedule(now_ms)
+            case m.Solicit():
+                self._discovery.on_solicit(now_ms, src)
+                collection.on_reboot(now_ms, src)
+            case m.Fetch():
+                self._plans.on_fetch(now_ms, message)
+
+    def _on_undelivered(self, now_ms: int, dst: int, message: object, broken: m.Broken) -> None:
+        match message:
+            case m.Dispatch(issued_ms):
+                self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
+            case m.Detour(_, climbs, facts):
+                self._detours.post(now_ms, facts, climbs + 1)
+            case m.Reply(facts=facts) | m.Upward(facts=facts):
+                self._detours.post(now_ms, facts)
+            case m.Poll() if self.collection.children.give_up(dst):
+                self._on_alert(now_ms, m.Alert(dst))
+                self._detours.post(now_ms, [broken])
+            case m.Poll():
+                self.collection.note(now_ms, [broken])
+        if dst == self.collection.parent and isinstance(message, m.Wave | m.Enrol | m.Upward):
+            self._detours.post(now_ms, [broken])
+            self.collection.on_parent_failure(now_ms)
+        self.collection.on_timer(now_ms)
+
+    def _on_alert(self, now_ms: int, alert: m.Alert) -> None:
+        if self._alerts.on_alert(now_ms, alert.node) and alert.node == self.collection.parent:
+            self.collection.check_parent(now_ms)
+
+    def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
+        transport, is_answer = self._transport, frame.dst != BROADCAST
+        is_recent = beacon.flood.calls_roll and now_ms - 1000 * beacon.flood.stamp_s < PACKET_LIFE_MS
+        if self._discovery.on_beacon(now_ms, frame.src, beacon, is_answer) and is_recent:
+            self._owes_hello |= beacon.flood.hellos_over_s > 0
+            spread_ms = transport.random.randrange(1000 * beacon.flood.hellos_over_s + 1)
+            self._answer_at_ms = now_ms + ANSWER_TRIES * transport.timing.try_ms + spread_ms
+            self.collection.check_parent(now_ms)
+        self._detours.on_route(now_ms)
+        if self._plans.on_version(now_ms, frame.src, beacon.version, beacon.tail):
+            self._discovery.pass_on(now_ms, self._plans.tail)
+        elif frame.wants_ack and beacon.version.stamp_s < self._plans.held.stamp_s:
+            self._compare_plans(now_ms, frame.src)
+        self._follow_plan(now_ms)
+
+    def _compare_plans(self, now_ms: int, neighbour: int) -> None:
+        """Whichever of the two has the older one will fetch the other's."""
+        self._transport.deliver(
+            now_ms, neighbour, self._discovery.beacon(now_ms)._replace(tail=self._plans.tail)
         )
 
-    def _say_hello(self, now_ms: int) -> None:
-        """Until it has a place, and ever more rarely. A node that the base needs is also sought out."""
-        self._asked_for_route = self._neighbours.cost == NO_ROUTE and not self._asked_for_route
-        if self._asked_for_route:
-            self._beacons.announce(now_ms)
-            self._hello_at_ms = now_ms + ROUTE_WAIT_MS
+    def _follow_plan(self, now_ms: int) -> None:
+        held, before = self._plans.held, self._version
+        self._version = held
+        if held[1:] != before[1:]:
+            try:
+                plan = fragments.load(self._plans.read(), self._settings)
+            except Malformed:
+                plan = None
+            self.collection.follow(now_ms, plan)
+            if self._source:
+                self._source.follow(plan)
+            self.collection.reschedule(now_ms)
+
+    def _on_dispatch(self, now_ms: int, src: int, dispatch: m.Dispatch) -> None:
+        if now_ms - dispatch.issued_ms > PACKET_LIFE_MS:
             return
-        self._hello_at_ms = NEVER
-        if self._neighbours.cost != NO_ROUTE and self._slot is None:
-            is_first = self._hello_retry_ms == FIRST_HELLO_RETRY_MS
-            hello = self._neighbours.hello(placed=False) if is_first else self._brief_hello()
-            self._relay.post(now_ms, Lane.DETOUR, [hello])
-        if self._neighbours.cost == NO_ROUTE or self._slot is None:
-            places_due_ms = self._cadence.hellos_until_ms + self._cadence.hello_ms
-            self._hello_at_ms = max(now_ms, places_due_ms) + self._hello_retry_ms
-            self._hello_retry_ms = min(2 * self._hello_retry_ms, LAST_HELLO_RETRY_MS)
+        order = dispatch.branch.order
+        self._replies.pass_on(
+            now_ms, src, dispatch, self._obey(now_ms, dispatch.issued_ms, order) if order else []
+        )
+        if (
+            dispatch.plan_check != self._version.checksum % (1 << codec.PLAN_CHECK_BITS)
+            and self._plans.wake_at_ms == NEVER
+        ):
+            self._compare_plans(now_ms, src)
 
-    def _enrol(self, now_ms: int) -> None:
-        """Tells the old and the new parent, if that has changed, whether to wait for this node."""
-        roll, self._enrol_at_ms = self._relay.roll, NEVER
-        speaks = not roll.is_empty or (self._source and self._source.wake_at_ms != NEVER)
-        parent = self._relay.parent if speaks else None
-        if parent != self._enrolled_with:
-            for dst, height in ((self._enrolled_with, None), (parent, roll.height)):
-                if dst is not None and not self._neighbours.is_blocked(now_ms, dst):
-                    self._porter.send(now_ms, dst, Enrol(height))
-            if self._enrolled_with is not None:
-                self._relay.trust.withdraw()
-            self._enrolled_with = parent
+    def _obey(self, now_ms: int, issued_ms: int, order: m.Order) -> list[m.Fact]:
+        source, fresh = self._source, set()
+        for part, ordered_ms in self._ordered_ms.items():
+            if getattr(order, part) is not None and issued_ms >= ordered_ms:
+                self._ordered_ms[part] = issued_ms
+                fresh.add(part)
+        if "parent" in fresh:
+            self.collection.parent, self._plea_gap_ms, self._plead_at_ms = order.parent, FIRST_PLEA_MS, NEVER
+        if source and "awake" in fresh:
+            source.wake(now_ms) if order.awake else source.sleep(now_ms)
+        if source and "band" in fresh:
+            source.take_band(issued_ms, order.band or ())
+        if fresh:
+            self.collection.reschedule(now_ms)
+        facts = source.answer(now_ms, order.request) if source and order.request else []
+        facts += [self._discovery.hello()] if order.introduce else []
+        return facts or ([self._health(now_ms)] if order.wants_reply else [])
 
-    def _battery_news(self, now_ms: int) -> list[Fact]:
-        reserve_mj = self._battery_mj + self._idle_mw * now_ms / 1000  # falls only by radio use
+    def _plead(self, now_ms: int) -> None:
+        """Until it has a parent, and ever more rarely."""
+        self._detours.post(now_ms, [m.Unplaced(self._node)])
+        self._plead_at_ms = now_ms + self._plea_gap_ms
+        self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
+
+    def _tell_health(self, now_ms: int) -> None:
+        """All nodes do so together, the farthest first, so a dormant branch sends one packet on each link."""
+        hour_ms = next_multiple(now_ms + HEALTH_AHEAD_MS, HEALTH_MS) - HEALTH_MS
+        turn_ms = hour_ms - min(
+            HEALTH_MS_PER_COST * self._transport.neighbours.best(now_ms)[0], HEALTH_AHEAD_MS
+        )
+        if now_ms < turn_ms:
+            self.collection.health_at_ms = turn_ms
+            return
+        speaks = self._source and self._source.next_end_ms(now_ms) < now_ms + NOTES_WAIT_MS
+        self.collection.tell_health(
+            now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS
+        )
+
+    def _tell_of_spell(self, now_ms: int) -> None:
+        spell, self._transport.longest_spell_ms = m.Spell(self._node, self._transport.longest_spell_ms), 0
+        if now_ms < self._spell_news_ms:
+            return
+        self._spell_news_ms = now_ms + SPELL_NEWS_MS
+        if self._transport.harshness:
+            self.collection.note(now_ms, [spell])
+        else:  # the base may not know
+            self._detours.post(now_ms, [spell])
+
+    def _health(self, now_ms: int) -> m.Fact:
+        return (self._source and self._source.status(now_ms)) or m.Alive(self._node)
+
+    def _tell_of_battery(self, now_ms: int, battery_mj: float) -> None:
+        """And of a link to the parent that has become poor. Both are looked at as a round ends."""
+        parent, neighbours = self.collection.parent, self._transport.neighbours
+        if parent is None or now_ms % 1000:
+            return
+        reserve_mj = battery_mj + self._settings.hardware.idle_mw * now_ms / 1000  # falls only by radio use
         if self._reserve_told_mj is None:
             self._reserve_told_mj = reserve_mj
-        if self._reserve_told_mj - reserve_mj < min(
-            BATTERY_NEWS_MJ, NEWS_MJ_PER_COST * self._neighbours.cost
-        ):
-            return []
-        self._reserve_told_mj = reserve_mj
-        return [Battery(self._node, int(self._battery_mj))]
-
-    def _on_packet(self, now_ms: int, src: int, data: bytes) -> None:
-        try:
-            message = self._porter.read(now_ms, src, data)
-            if isinstance(message, Beacon):
-                self._on_beacon(now_ms, src, message)
-            elif isinstance(message, Enrol):
-                self._relay.enrol(now_ms, src, message.height)
-                self._enrol_at_ms = min(self._enrol_at_ms, now_ms)
-            elif isinstance(message, Forgot):
-                self._relay.trust.withdraw()
-            elif isinstance(message, Prod):
-                self._on_prod(now_ms, src, message)
-            elif isinstance(message, Bundle):
-                self._on_bundle(now_ms, src, message)
-            elif isinstance(message, Dispatch):
-                self._on_dispatch(now_ms, src, message)
-        except Malformed:
-            self._link.rejected_frames += 1
-        self._rearm()
-
-    def _on_prod(self, now_ms: int, src: int, prod: Prod) -> None:
-        self._relay.trust.on_prod(now_ms, src, prod)
-        if prod.insists and src != self._enrolled_with:
-            self._porter.send(now_ms, src, Enrol(None))
-            self._relay.trust.withdraw()
-
-    def _on_beacon(self, now_ms: int, src: int, beacon: Beacon) -> None:
-        rally_s = self._beacons.rally_s
-        if self._beacons.on_beacon(now_ms, src, beacon):
-            self._relay.on_new_route(now_ms)
-        if self._beacons.rally_s == rally_s:
-            return
-        if self._source:
-            self._source.reschedule(now_ms)
-        self._answer_at_ms, self._earlier_rally_s = now_ms + RALLY_ANSWER_MS, rally_s
-
-    def _answer_rally(self, now_ms: int) -> None:
-        call, slot, self._answer_at_ms = self._beacons.call, self._slot, NEVER
-        facts: list[Fact] = []
-        if call and slot is not None and self._source and is_in(slot, call.slots or ()):
-            facts, self._shown_s = self._source.answer(now_ms, slot, call.ask), self._beacons.rally_s
-        elif call and (self._earlier_rally_s < call.since_s or call.slots is None):
-            facts = self._sign_of_life(now_ms)
-        if facts:
-            self._relay.post(now_ms, Lane.DETOUR, facts)
-
-    def _sign_of_life(self, now_ms: int) -> list[Fact]:
-        """Once in a rally. Those that carry its answers give one too, so that the base knows a way down."""
-        rally_s = self._beacons.rally_s
-        if self._shown_s == rally_s or now_ms > rally_s * 1000 + CALL_LIFE_MS:
-            return []
-        self._shown_s = rally_s
-        return [Alive(self._node)]
-
-    def _on_bundle(self, now_ms: int, src: int, bundle: Bundle) -> None:
-        if bundle.lane == Lane.SITE:
-            self._cells.on_bundle(now_ms, src, bundle)
-        elif bundle.lane == Lane.REPLY:
-            self._relay.add_reply(now_ms, src, bundle.facts, bundle.height + 1, bundle.last)
-        elif (
-            bundle.lane != Lane.DETOUR and src == self._relay.parent
-        ):  # one of the two has missed a new place
-            self._relay.post(now_ms, Lane.DETOUR, bundle.facts)
-        elif bundle.lane != Lane.ROUND:
-            if bundle.climbs and self._neighbours.is_nearer(src):
-                self._neighbours.block(now_ms, src, is_dead_end=True)  # it has turned back
-            facts = bundle.facts + (self._sign_of_life(now_ms) if bundle.lane == Lane.DETOUR else [])
-            self._relay.post(now_ms, bundle.lane, facts, bundle.height + 1, bundle.climbs)
-        elif bundle.topic and not bundle.topic.cell:
-            facts = bundle.facts + self._battery_news(now_ms)  # a busy relay may have no round of its own
-            self._relay.join_wave(now_ms, bundle._replace(facts=facts), src)
-            self._enrol_at_ms = min(self._enrol_at_ms, NEVER if self._enrolled_with is not None else now_ms)
-
-    def _on_dispatch(self, now_ms: int, src: int, dispatch: Dispatch) -> None:
-        issued_ms, branch, hurry = dispatch
-        if now_ms - issued_ms > PACKET_LIFE_MS:
-            return
-        self._relay.way_back = src
-        self._neighbours.on_word_from_base()
-        onward = {self._neighbours.node_at(address): further for address, further in branch.onward.items()}
-        facts = self._obey(now_ms, issued_ms, branch.order) if branch.order else []
-        if None in onward:  # the base has not heard of this node's reboot, and must try again
-            facts, hurry = [*facts, self._brief_hello()], True
-        repliers = []
-        for neighbour, further in onward.items():
-            if neighbour is not None:
-                self._porter.send(now_ms, neighbour, dispatch._replace(branch=further))
-                repliers += [neighbour] if further.wants_reply else []
-        if hurry:
-            self._relay.hurry_replies(now_ms, facts)
-        elif facts or repliers:
-            self._relay.expect_replies(now_ms, repliers, branch.height, facts)
-
-    def _brief_hello(self) -> Fact:
-        """Without its neighbours: a base that lacks them asks, along with a place."""
-        return self._neighbours.hello(placed=self._slot is not None)._replace(neighbours=())
-
-    def _take_place(self, issued_ms: int, place: Place) -> list[Fact]:
-        parent = self._neighbours.node_at(place.parent)
-        if parent is None:
-            return [] if self._slot is None else [self._neighbours.hello(placed=False)]
-        self._placed_ms, self._relay.parent = issued_ms, parent
-        self._slot = self._slot if place.slot is None else place.slot
-        return [self._neighbours.hello(placed=True)] if place.introduce else []
-
-    def _obey(self, now_ms: int, issued_ms: int, order: Order) -> list[Fact]:
-        facts: list[Fact] = []
-        if order.place and issued_ms >= self._placed_ms:
-            facts += self._take_place(issued_ms, order.place)
-        if order.place or order.watch:
-            self._enrol_at_ms = now_ms + SETTLE_MS
-        if order.ping:
-            facts.append(Alive(self._node))
-        if self._slot is None:
-            return [*facts, self._brief_hello()]
-        if order.duty and self._cells.on_part(now_ms, order.duty):
-            facts.append(Installed(self._node, order.duty.version))
-        if self._source and order.watch and issued_ms >= self._watched_ms:
-            self._watched_ms = issued_ms
-            self._source.take_up(now_ms, order.watch)
-        if self._source and order.ask:
-            facts += self._source.answer(now_ms, self._slot, order.ask)
-        return facts
+        if self._reserve_told_mj - reserve_mj > BATTERY_NEWS_MJ * neighbours.best(now_ms)[0] ** 2:
+            self._reserve_told_mj = reserve_mj
+            self.collection.note(now_ms, [m.Battery(self._node, max(int(battery_mj), 0))])
+        if (etx := neighbours.etx(parent)) > 1.3 * self._etx_told:
+            self._etx_told = etx
+            self.collection.note(
+                now_ms, [m.Degraded(self._node, parent, max(round(m.QUALITY_STEPS / etx**0.5), 1))]
+            )

@@ -1,114 +1,159 @@
-"""What a sensor says about its own readings, each round and when asked.
+"""What a sensor says about its own readings: each round, to its partners, and when it is asked.
 
 Every word is read from the log at the moment it is spoken, and covers only what the log covers.
-The watch lives in RAM, so a node that has rebooted says nothing about a band until it is given
-one again.
+
+One side of a join *leads*: it speaks in every round. The other *follows*: it is dormant until a lead passes
+its own predicate. The lead then wakes the followers that are its neighbours, and tells the base, which wakes
+the others, and later sends them all back to sleep.
 """
 
+from meshjoin.deployment import Values
+from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import next_multiple
+from meshjoin.net.transport import Transport
+from meshjoin.node.fragments import Fragments
+from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log, Stretch
-from meshjoin.node.ports import NEVER
 from meshjoin.wire import band, series
-from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import Ask, Bounded, Claim, Fact, Hole, Logged, Topic, Watch
-from meshjoin.wire.schedule import Schedule
-from meshjoin.wire.upward import fact_bits
+from meshjoin.wire.batch import Batch
+from meshjoin.wire.facts import size_bytes
+from meshjoin.wire.messages import Bounded, Confirm, Fact, Hole, Logged, Request, Status, Wake
+from meshjoin.wire.plan import Mode
+from meshjoin.wire.sets import members
 
-TOO_LATE_MS = 25_000  # a node that slept through the end of a round leaves that round to be asked for
 ANSWER_BYTES = 400
-PIECE_VALUES = 128  # so that any series fits a few frames
+PIECE_VALUES = 256  # so that any series fits a packet
+WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
 
 
 class Source:
-    def __init__(self, log: Log, cadence: Cadence, schedule: Schedule, queue_bytes: int) -> None:
+    def __init__(self, log: Log, transport: Transport, period_ms: int) -> None:
         self.log = log
-        self.wake_at_ms = NEVER
-        self._cadence = cadence
-        self._schedule = schedule
-        self._answer_bits = 8 * min(ANSWER_BYTES, queue_bytes // 3)
-        self._watch = Watch(None)
-        self._unconfirmed = False
-        self._sent = (0, 0)  # the latest span that was sent in full: the next series may anchor on it
+        self._transport, self._node, self._period_ms = transport, transport.node, period_ms
+        queue_bytes = transport.memory.queue.capacity_bytes
+        self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
+        self._piece_values = min(PIECE_VALUES, transport.memory.tuples.capacity_bytes // 8)
+        self._plan: Fragments | None = None
+        self._number = 0
+        self._awake_until_ms = self._woken_ms = 0
+        self._band: band.Band | None = None
+        self._unconfirmed_ms: int | None = None  # when the band was issued, until the base has been told
+        self._woken = self._needed = (
+            0  # followers: that this node has woken, and that the base knows it needs
+        )
 
-    def take_up(self, now_ms: int, watch: Watch) -> None:
-        """The watch also applies to the round that is under way, as the log holds all of it."""
-        if watch == self._watch:
-            self._sent = (0, 0)  # the base repeats itself when it has lost track
-        self._watch, self._unconfirmed = watch, True
-        self.reschedule(now_ms)
+    def follow(self, plan: Fragments | None) -> None:
+        self._plan = plan if plan and self._node in plan.number_of else None
+        self._number = plan.number_of.get(self._node, 0) if plan else 0
+        self._woken = self._needed = 0
 
-    def reschedule(self, now_ms: int) -> None:
-        watch = self._watch
-        self.wake_at_ms = NEVER if watch.band is None else self._schedule.next_end_ms(now_ms, watch.round_ms)
+    def next_end_ms(self, after_ms: int) -> int:
+        """Of the next round in which it speaks."""
+        if not self._plan:
+            return NEVER
+        if (end_ms := next_multiple(after_ms, self._plan.round_ms)) <= self._awake_until_ms:
+            return end_ms
+        return min((next_multiple(after_ms, ms) for ms in self._plan.periods_ms(self._number)), default=NEVER)
 
-    def end_round(self, now_ms: int, slot: int) -> tuple[Topic, list[Fact]]:
-        start_ms, end_ms = self._schedule.round_at(now_ms, self._watch.round_ms)
-        topic = Topic(end_ms, end_ms - start_ms)
-        self.reschedule(now_ms)
-        return topic, self._claim(now_ms, slot, topic) if now_ms - topic.end_ms < TOO_LATE_MS else []
+    def wake(self, now_ms: int) -> None:
+        self._awake_until_ms, self._woken_ms = NEVER, now_ms
 
-    def answer(self, now_ms: int, slot: int, ask: Ask) -> list[Fact]:
-        topic = Topic(ask.end_ms, ask.end_ms - ask.start_ms)
-        is_round = topic.round_ms <= self._watch.round_ms and 0 <= now_ms - ask.end_ms < TOO_LATE_MS
-        if ask.exact or not is_round:
-            return self._recount(now_ms, slot, ask)
-        self._unconfirmed = True
-        return self._claim(now_ms, slot, topic)
+    def sleep(self, now_ms: int) -> None:
+        """After the round that it has promised, unless a lead has woken it since the base decided."""
+        round_ms = self._plan.round_ms if self._plan else 0
+        if now_ms - self._woken_ms > round_ms:
+            self._awake_until_ms = min(self._awake_until_ms, now_ms + round_ms)
 
-    def _claim(self, now_ms: int, slot: int, topic: Topic) -> list[Fact]:
-        """One claim for the round, unless the log has a hole in it or too many readings."""
-        start_ms, end_ms = topic.start_ms, topic.end_ms
-        anchor_ms = start_ms - topic.round_ms
-        from_ms = anchor_ms if self._sent[0] <= anchor_ms and start_ms <= self._sent[1] else start_ms
+    def take_band(self, issued_ms: int, new: band.Band) -> None:
+        self._band, self._unconfirmed_ms = new, issued_ms // 1000 * 1000
+
+    def on_sample(self, now_ms: int, values: Values | None) -> None:
+        self.log.append(now_ms, values)
+        if values and self._plan and (new := self._plan.followers(self._number, values) & ~self._woken):
+            self._woken |= new
+            neighbours = self._transport.neighbours.table
+            for node in (self._plan.nodes[number] for number in members(new)):
+                if node in neighbours and neighbours[node].etx < WAKING_ETX:
+                    self._transport.deliver(now_ms, node, Wake())
+
+    def end_round(self, now_ms: int, end_ms: int) -> tuple[Batch | None, list[Fact]]:
+        """No batch if the log has a hole in the round, or too many readings: then they go as they are."""
+        plan, number = self._plan, self._number
+        assert plan
+        start_ms = end_ms - plan.round_ms
+        ending = (
+            role.fragment.window_ms for role in plan.roles(number) if role.fragment.window_ms > plan.round_ms
+        )
+        from_ms = max(0, min([start_ms, *(end_ms - size_ms for size_ms in ending if end_ms % size_ms == 0)]))
         stretches = self.log.read(from_ms, end_ms, now_ms)
-        if [stretch[:2] for stretch in stretches] != [(from_ms, end_ms)]:
-            return self._recount(now_ms, slot, Ask(start_ms, end_ms, exact=True))
-        before = [reading for reading in stretches[0].readings if reading[0] < start_ms]
-        readings = stretches[0].readings[len(before) :]
-        coded = None
-        if not self._within_band(readings):
-            if len(readings) * len(readings[0][1]) > PIECE_VALUES:
-                return self._recount(now_ms, slot, Ask(start_ms, end_ms, exact=True))
-            coded = series.encode(readings, start_ms, end_ms, self._cadence, before)
-            self._sent = (start_ms, end_ms)
-        confirms, self._unconfirmed = self._watch.serial if self._unconfirmed else None, False
-        return [Claim(topic, slot, coded, confirms)]
+        readings = tuple(reading for stretch in stretches for reading in stretch.readings)
+        latest = [values for ts, values in readings if ts >= start_ms]
+        notes = self._news_of_followers(plan, latest)
+        if self._unconfirmed_ms is not None:
+            notes.append(Confirm(self._node, self._unconfirmed_ms, end_ms))
+            self._unconfirmed_ms = None
+        if [stretch[:2] for stretch in stretches] == [(from_ms, end_ms)]:
+            is_banded = self._band is not None and any(
+                role.fragment.mode == Mode.BAND for role in plan.roles(number)
+            )
+            batch = start_batch(plan, number, end_ms, readings, self._band if is_banded else None)
+            if all(
+                len(kept) * plan.shape_of(number).columns <= self._piece_values
+                for kept in batch.tuples.values()
+            ):
+                return batch, notes
+        return None, notes + self.answer(now_ms, Request(start_ms, end_ms, band.NOTHING))
 
-    def _recount(self, now_ms: int, slot: int, ask: Ask) -> list[Fact]:
+    def status(self, now_ms: int) -> Status | None:
+        """If there is more to say than that it is alive: it needs followers, or has read nothing lately."""
+        stretches = self.log.read(now_ms - 6 * self._period_ms, now_ms, now_ms)
+        readings = [values for stretch in stretches for _, values in stretch.readings]
+        if readings and self._plan:
+            self._needed = self._plan.followers(self._number, readings[-1])
+        if readings and not self._needed:
+            return None
+        return Status(self._node, readings[-1] if readings else None)
+
+    def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
         facts: list[Fact] = []
-        room_bits, until_ms = self._answer_bits, min(ask.end_ms, now_ms)
-        for stretch in reversed(self.log.read(ask.start_ms, until_ms, now_ms)):
+        room_bytes, until_ms = self._answer_bytes, min(request.end_ms, now_ms)
+        for stretch in reversed(self.log.read(request.start_ms, until_ms, now_ms)):
             if stretch.end_ms < until_ms:
-                facts.append(Hole(slot, stretch.end_ms, until_ms))
-            for piece in _pieces(stretch):
-                facts.append(self._describe(slot, piece, ask.exact))
-                room_bits -= fact_bits(facts[-1])
-                if room_bits <= 0:
-                    return facts
+                facts.append(Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms)))
             until_ms = stretch.start_ms
-        if ask.start_ms < until_ms:
-            facts.append(Hole(slot, ask.start_ms, until_ms))
-        elif ask.end_ms >= self._sent[1] and all(isinstance(fact, Logged) for fact in facts):
-            self._sent = (ask.start_ms, ask.end_ms)
+            if stretch.readings and band.contains(request.band, band.around(v for _, v in stretch.readings)):
+                facts.append(Bounded(self._node, stretch.start_ms, stretch.end_ms, request.band))
+                continue
+            for start_ms, end_ms, readings in _pieces(stretch, self._piece_values):
+                coded = series.encode(readings, start_ms, end_ms, self._transport.shape)
+                facts.append(Logged(self._node, start_ms, end_ms, coded))
+                room_bytes -= size_bytes(facts[-1])
+                if room_bytes <= 0:
+                    return facts
+        if request.start_ms < until_ms:
+            facts.append(Hole(self._node, *self.log.hole_at(request.start_ms, now_ms)))
         return facts
 
-    def _within_band(self, readings: list[series.Reading]) -> bool:
-        watched = self._watch.band
-        return watched is None or band.contains(watched, band.around(values for _, values in readings))
+    def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:
+        """When the followers that it needs have changed: a reading from which the base can work them out."""
+        if not readings:
+            return []
+        keenest = max(
+            set(readings), key=lambda values: (plan.followers(self._number, values).bit_count(), values)
+        )
+        needed = plan.followers(self._number, keenest)
+        self._woken &= needed | self._needed
+        if needed == self._needed:
+            return []
+        self._needed = needed
+        return [Status(self._node, keenest)]
 
-    def _describe(self, slot: int, piece: Stretch, exact: bool) -> Fact:
-        start_ms, end_ms, readings = piece
-        if not exact and self._within_band(readings):
-            # A mere threshold is short to say, and many sources have the same.
-            watched, tight = self._watch.band, band.around(values for _, values in readings)
-            return Bounded(slot, start_ms, end_ms, watched if watched and band.is_open(watched) else tight)
-        return Logged(slot, start_ms, end_ms, series.encode(readings, start_ms, end_ms, self._cadence))
 
-
-def _pieces(stretch: Stretch) -> list[Stretch]:
+def _pieces(stretch: Stretch, most_values: int) -> list[Stretch]:
     """Cuts a stretch into spans with few enough readings, newest first."""
     start_ms, end_ms, readings = stretch
-    most = max(1, PIECE_VALUES // len(readings[0][1])) if readings else 1
+    most = max(1, most_values // len(readings[0][1])) if readings else 1
     pieces = []
     while len(readings) > most:
         cut_ms = readings[-most][0]

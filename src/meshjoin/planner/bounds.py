@@ -127,29 +127,29 @@ def sources_of(joins: Sequence[Join], stations: int) -> np.ndarray:
     return np.logical_or.reduce([np.zeros(stations, bool), *(join.sources for join in joins)])
 
 
-def ship_all(deployment: Deployment, joins: Sequence[Join]) -> Bands:
-    return [NOTHING if is_source else None for is_source in sources_of(joins, len(deployment.stations))]
-
-
-def filter_only(deployment: Deployment, joins: Sequence[Join], typical: np.ndarray) -> Bands:
-    """The baseline: each source keeps back what fails every query's single-table predicates."""
+def failing_bands(deployment: Deployment, joins: Sequence[Join], typical: np.ndarray) -> list[Band]:
+    """For each source, a wide band in which every reading fails its own predicate in all these joins."""
     stations, tables = deployment.stations, deployment.settings.tables
-    sides = [
-        (join, side, np.bincount(members, minlength=len(stations)) > 0)
-        for join in joins
-        for side, members in enumerate((join.left, join.right))
-    ]
+    sides: dict[tuple, tuple[Join, int, np.ndarray]] = {}  # a predicate that joins share is tried once
+    for join in joins:
+        for side, members in enumerate((join.left, join.right)[: len(join.block.tables)]):
+            key = side, join.block.tables[side], join.block.own[side]
+            sides.setdefault(key, (join, side, np.zeros(len(stations), bool)))[2][members] = True
 
     def may_pass(own: Boxes) -> np.ndarray:
-        passing = (join.may_pass(side, own) & members for join, side, members in sides)
+        passing = (join.may_pass(side, own) & members for join, side, members in sides.values())
         return np.logical_or.reduce([np.zeros(len(stations), bool), *passing])
 
     sources = sources_of(joins, len(stations))
     failing = _widest(sources, typical, may_pass)
-    return [
-        box.band_of(failing, i, len(tables[station.kind].columns)) if sources[i] else None
-        for i, station in enumerate(stations)
+    columns = {name: len(table.columns) for name, table in tables.items()}
+    edges = np.stack([failing.lo, failing.hi], axis=2).tolist()
+    bands = [
+        tuple(map(tuple, own[: columns[station.kind]])) if is_source and own[0][0] <= own[0][1] else NOTHING
+        for station, own, is_source in zip(stations, edges, sources.tolist(), strict=True)
     ]
+    shared: dict[Band, Band] = {}  # most are alike, and the list is kept
+    return [shared.setdefault(band, band) for band in bands]
 
 
 def _widest(stations: np.ndarray, typical: np.ndarray, clashing: box.Clashing) -> Boxes:

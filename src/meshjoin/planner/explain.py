@@ -1,91 +1,192 @@
-"""What one query would cost in each place where it could be joined, as plain data."""
+"""What the planner does with one query, and what each strategy would have cost, as plain data.
 
-from collections.abc import Sequence
-from functools import partial
+A *path* is a stretch of the collection tree. Where branches meet, the path goes on from the one that has
+the most of the query's sources, and the others end there (a heavy-path decomposition). Tuples are counted
+for a round in which every source passes its own predicates, so the numbers show the tree's shape and not
+the weather.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
-from meshjoin.deployment import Deployment
-from meshjoin.planner.admission import season_days
-from meshjoin.planner.demand import Demand, with_bounds, without_bounds
-from meshjoin.planner.energy import full_bits, score, spread_mj, tree_mj
-from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.operands import Cell, Operands, traffic_of
-from meshjoin.planner.sites import Siter
-from meshjoin.planner.strategy import Shape, Strategy
-from meshjoin.planner.waves import crowded_mj
+from meshjoin.deployment import BASE
+from meshjoin.planner import shapes
+from meshjoin.planner.forecast import Traffic, cost_on, season_days, spread_mj, traffic_of
+from meshjoin.planner.load import Load, Observed, load_of
+from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
+from meshjoin.planner.placement import Placement, place
+from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.tree import Tree
+from meshjoin.planner.workload import Workload
+from meshjoin.query.boxes import Boxes
+from meshjoin.query.logical import Block, Query
+from meshjoin.wire.plan import NO_LEAD, Mode
 
-MOST_SOURCES_PLANNED = 150  # for more, sites are only sketched, since an operator is waiting
-
-BOUNDS = "bounds"
-"""Joined at the base, behind bands that keep most readings at their sources."""
-
-
-def price_places(
-    mesh: Mesh, demand: Demand, round_ms: int, running: Sequence[Cell] = ()
-) -> list[dict[str, Any]]:
-    """The query on its own, cheapest place first. A shape that is running is priced as it is laid out."""
-    bits = full_bits(mesh.deployment, round_ms)
-    at_base = {
-        BOUNDS: with_bounds([demand], bits),
-        Strategy.FILTER_ONLY.value: without_bounds(demand, bits, filtered=True),
-        Strategy.SHIP_ALL.value: without_bounds(demand, bits, filtered=False),
-    }
-    spent_mj = {place: spread_mj(mesh, traffic, wave_mj=crowded_mj) for place, traffic in at_base.items()}
-    if len(demand.join.left):
-        siter = Siter(Operands(mesh, [demand], round_ms), np.ones(mesh.size))
-        is_large = demand.join.sources.sum() > MOST_SOURCES_PLANNED
-        for shape in Shape:
-            if running and running[0].shape == shape:
-                side = running[0].stored_sides[running[0].joins.index(demand.join)]
-                layouts = [list(map(Operands(mesh, [demand], round_ms, (side,)).priced, running))]
-            else:
-                layouts = [siter.sketch(shape)] if is_large else siter.layouts(shape)
-            spent_mj[shape.value] = min((_sited_mj(mesh, cells) for cells in layouts), key=score)
-    return [
-        {
-            "place": place,
-            "radio_j_per_hour": round(float(spent.sum()) * 3_600 / round_ms, 2),
-            "hottest_radio_mw": round(float(spent.max()) * 1_000 / round_ms, 4),
-            "days": round(float(season_days(mesh, spent, round_ms).min()), 1),
-        }
-        for place, spent in sorted(spent_mj.items(), key=lambda item: score(item[1]))
-    ]
+_JOINED = {
+    Mode.FILTER: "Joined at the base, from the readings that pass their own table's predicates.",
+    Mode.BAND: "Joined at the base, behind bands: a source stays quiet until its readings could match.",
+    Mode.MATCHES: "Joined in the mesh, on the way up. Only the readings of sources that match go on.",
+    Mode.FLAGS: "Joined in the mesh, on the way up. Only a flag for each source that matches goes on.",
+    Mode.TOTALS: "Joined in the mesh, on the way up. Only partial aggregates go on.",
+}
+_ALONE = {
+    Mode.FILTER: "Each source sends the base those of its readings that pass.",
+    Mode.FLAGS: "Each source tests its own readings, and sends only a flag.",
+    Mode.TOTALS: "Each source adds up its own readings, and the partial aggregates are merged on the way up.",
+}
 
 
-def _sited_mj(mesh: Mesh, cells: Sequence[Cell]) -> np.ndarray:
-    """A site closes at no fixed time, so its claims cannot go on trust."""
-    inside_mj, sifted = traffic_of(cells, mesh.size)
-    return spread_mj(mesh, sifted, inside_mj, partial(tree_mj, is_round=False))
-
-
-def describe_operands(deployment: Deployment, demand: Demand) -> list[dict[str, Any]]:
-    join, described = demand.join, []
-    for table, members, passes in zip(join.query.tables, (join.left, join.right), demand.passes, strict=True):
-        sources = np.unique(members)
-        shares = {"passing": passes, "matching": demand.matches, "sent": demand.sends}
+def describe_blocks(workload: Workload, placements: Sequence[Placement]) -> list[dict[str, Any]]:
+    described = []
+    for each in placements:
+        tables = each.block.tables
+        how = (_JOINED if len(tables) == 2 else _ALONE)[each.mode]
+        if each.is_unfiltered:
+            how = "Every reading of every source goes to the base."
+        if each.lead != NO_LEAD:
+            follower, lead = tables[1 - each.lead], tables[each.lead]
+            how += f" A {follower} source is dormant until a {lead} partner passes its own predicates."
         described.append(
-            {"table": table, "sources": [deployment.stations[source].node for source in sources]}
-            | {
-                name: round(float(share[sources].sum()) / max(1, len(sources)), 4)
-                for name, share in shares.items()
+            {
+                "tables": list(tables),
+                "mode": each.mode.name.lower(),
+                "in_mesh": each.mode >= Mode.MATCHES,
+                "how": how,
+                "pairs": len(workload.join(each.block).left) if len(tables) == 2 else None,
             }
         )
     return described
 
 
-def describe_cells(deployment: Deployment, cells: Sequence[Cell]) -> list[dict[str, Any]]:
-    def nodes(stations: Sequence[int]) -> list[int]:
-        return [deployment.stations[station].node for station in stations]
+def expected_operands(workload: Workload, placements: Sequence[Placement]) -> list[dict[str, Any]]:
+    """Each side of each block, in the mean round of the past season."""
+    described: list[dict[str, Any]] = []
+    for each in placements:
+        profile = workload.profile(each.block)
+        sent = np.logical_or(*profile.passes) if each.mode == Mode.FILTER else profile.sends
+        sent = (sent & (each.mode <= Mode.MATCHES)) | each.is_unfiltered
+        described += _operands(workload, each.block, profile.passes, profile.matches, sent)
+    return described
 
-    return [
-        {
-            "shape": cell.shape.value,
-            "queries": [join.query.name for join in cell.joins],
-            "site": nodes(cell.holders),
-            "stored": nodes(cell.sources[0]),
-            "routed": nodes(cell.sources[1]),
+
+def measured_operands(
+    workload: Workload, placements: Sequence[Placement], observed: Observed
+) -> list[dict[str, Any]]:
+    """The same, by the latest values that the base has. A source may be sending for another query's sake."""
+    described: list[dict[str, Any]] = []
+    latest = Boxes(observed.values, observed.values)
+    sent = observed.spoke & (observed.shipped_bits > observed.series_bits / 2)
+    for block, *_ in placements:
+        join = workload.join(block)
+        is_live = join.may_match(latest, latest) & observed.spoke[join.left] & observed.spoke[join.right]
+        matches = np.isin(np.arange(len(sent)), [join.left[is_live], join.right[is_live]])
+        described += _operands(
+            workload, block, [join.may_pass(side, latest) for side in (0, 1)], matches, sent
+        )
+    return described
+
+
+def _operands(
+    workload: Workload, block: Block, passes: Sequence[np.ndarray], matches: np.ndarray, sent: np.ndarray
+) -> Iterator[dict[str, Any]]:
+    join, stations = workload.join(block), workload.deployment.stations
+    for table, side, passing in zip(block.tables, (join.left, join.right), passes, strict=False):
+        sources, masks = np.unique(side), {"passing": passing, "matching": matches, "sent": sent}
+        yield {"table": table, "sources": [stations[source].node for source in sources]} | {
+            name: round(float(mask[..., sources].mean()), 4) if len(sources) else 0.0
+            for name, mask in masks.items()
         }
-        for cell in cells
+
+
+def price_strategies(workload: Workload, mesh: Mesh, query: Query, round_ms: int) -> list[dict[str, Any]]:
+    """The query on its own, over a season like the past one, the longest-lived first."""
+    prices = []
+    for strategy in Strategy:
+        energy_mj = season_mj(workload, mesh, {0: query}, strategy, round_ms)
+        prices.append(
+            {
+                "strategy": strategy.value,
+                "radio_j_per_hour": round(float(energy_mj.sum()) * 3_600 / round_ms, 2),
+                "hottest_radio_mw": round(float(energy_mj.max()) * 1_000 / round_ms, 4),
+                "days": round(float(season_days(mesh, energy_mj, round_ms).min()), 1),
+            }
+        )
+    return sorted(prices, key=lambda price: -price["days"])  # type: ignore[operator]
+
+
+def season_mj(
+    workload: Workload, mesh: Mesh, queries: Mapping[int, Query], strategy: Strategy, round_ms: int
+) -> np.ndarray:
+    """By station, in the mean round."""
+    placed = place(workload, queries, strategy, round_ms)
+    traffic = traffic_of(workload, queries, placed, round_ms).usual()
+    if strategy not in (Strategy.CENTROID, Strategy.REGION):
+        return spread_mj(mesh, traffic)
+    load = load_of(workload, placed, round_ms, Observed.nothing(workload))
+    parent = np.array(shapes.gathering(mesh, load, (), by_region=strategy == Strategy.REGION))
+    return cost_on(
+        mesh, parent, _held_on(parent, traffic, _partners(workload, list(placed.values())))
+    ).energy_mj
+
+
+def describe_paths(
+    workload: Workload, mesh: Mesh, parent: list[int], placements: Sequence[Placement]
+) -> list[dict[str, Any]]:
+    """Those that carry something of these blocks, the busiest first. Each lists its nodes from the far end,
+    and last the node at which it ends."""
+    size, stations = mesh.size, workload.deployment.stations
+    is_source, is_shipped = np.zeros((2, size), bool)
+    for each in placements:
+        is_source |= (sources := workload.join(each.block).sources)
+        is_shipped |= sources & (each.mode < Mode.MATCHES)
+    partners = [0 if is_shipped[s] else each for s, each in enumerate(_partners(workload, placements))]
+    # With one bit for each tuple that goes all the way, and none for the others, `bits` counts both kinds.
+    load = Load(is_source.astype(float), is_shipped.astype(float), partners, 0, 0.0, ())
+    tree = Tree(mesh, parent, load, np.zeros(size), (), size)
+    below, entering = is_source.astype(int), is_source.astype(int)
+    heaviest: dict[int, int] = {}
+    paths: dict[int, list[int]] = {}  # by the node that each has reached
+    for node in np.argsort(-depths(np.array(parent)), kind="stable").tolist():
+        if (above := parent[node]) == NO_PARENT or not below[node]:
+            continue
+        paths[node] = [*paths.pop(heaviest[node]), node] if node in heaviest else [node]
+        below[above] += below[node]
+        if above != BASE and (above not in heaviest or below[node] > below[heaviest[above]]):
+            heaviest[above] = node
+    leaving = {head: round(sum(tree.bits(head))) for head in paths}
+    for head, tuples in leaving.items():
+        entering[parent[head]] += tuples
+    described = [
+        {
+            "nodes": [stations[node].node for node in (*nodes, parent[head])],
+            "tuples_in": int(entering[nodes].sum()),
+            "tuples_out": leaving[head],
+        }
+        for head, nodes in paths.items()
     ]
+    return sorted(described, key=lambda path: -path["tuples_in"])  # type: ignore[operator]
+
+
+def _partners(workload: Workload, placements: Sequence[Placement]) -> list[int]:
+    """By station, as the bits of an integer: those that it is to meet in the mesh."""
+    size = len(workload.deployment.stations)
+    paired = np.zeros((size, size), bool)
+    for join in (workload.join(each.block) for each in placements if each.mode >= Mode.MATCHES):
+        paired[join.left, join.right] = paired[join.right, join.left] = True
+    return [int.from_bytes(row.tobytes(), "little") for row in np.packbits(paired, axis=1, bitorder="little")]
+
+
+def _held_on(parent: np.ndarray, traffic: Traffic, partners: Sequence[int]) -> Traffic:
+    """On a tree that is known, a tuple is held up to the first node that has all its partners below it."""
+    routes = [route(parent, station) for station in range(len(parent))]
+    subtrees = [0] * len(parent)
+    for station, hops in enumerate(routes):
+        for hop in hops:
+            subtrees[hop] |= 1 << station
+    held_hops = [
+        sum(bool(partners[station] & ~subtrees[hop]) for hop in hops) for station, hops in enumerate(routes)
+    ]
+    return replace(traffic, held_hops=np.array(held_hops)[:, None] * (traffic.held_hops > 0))

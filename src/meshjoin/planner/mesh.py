@@ -6,23 +6,23 @@ reported, the map stands in: such a link is a last resort, and trying it shows w
 """
 
 from collections.abc import Mapping
-from dataclasses import replace
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import dijkstra
 
 from meshjoin.deployment import BASE, Deployment
-from meshjoin.wire.cadence import frame_ms
+from meshjoin.net.discovery import MOST_LISTED
+from meshjoin.net.pools import Budget
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
-DOUBTFUL = 0.25  # the quality given to a link that only one end, or only the map, speaks for
+WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
+SOLICITED_TRUST = 0.85  # a few answers flatter a link
 CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 NO_PARENT = -1
-TRIP_FRAMES = 10
-TRIP_WAIT_MS = 100  # at each hop, for company
 
 
 class Mesh:
@@ -32,37 +32,68 @@ class Mesh:
         self.deployment = deployment
         self.size = len(quality)
         self.quality = quality
-        self.src, self.dst = np.nonzero(quality)
+        self.src, self.dst = np.divmod(np.flatnonzero(quality != 0), self.size)
         self.tries = 1 / (quality[self.src, self.dst] * quality[self.dst, self.src]).astype(float)
         self._row_starts = np.searchsorted(self.src, np.arange(self.size + 1))
+        self._usable: dict[float, list[list[int]]] = {}
+
+    @classmethod
+    def mapped(cls, deployment: Deployment) -> "Mesh":
+        """From the map and the data sheet alone, for judging queries before anything has been measured."""
+        radio = deployment.settings.radio
+        in_range = lengths_m(deployment) <= radio.range_m
+        np.fill_diagonal(in_range, False)
+        return cls(deployment, in_range * np.float32(max(1 - radio.loss, WEAK)))
 
     @classmethod
     def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
-        """`hellos` is by station index. With none, this is the map alone."""
-        radio, size = deployment.settings.radio, len(deployment.stations)
-        x, y = positions(deployment).astype(np.float32).T
-        length_m = np.hypot(x[:, None] - x, y[:, None] - y)
-        heard, counted = np.zeros((size, size), np.float32), np.zeros(size, bool)
+        """`hellos` is by station index."""
+        size, length_m = len(deployment.stations), lengths_m(deployment)
+        heard, counted, solicited = (
+            np.zeros((size, size), np.float32),
+            np.zeros(size, bool),
+            np.zeros(size, bool),
+        )
         for index, hello in hellos.items():
-            counted[index] = hello.surveyed
-            for node, count in hello.neighbours:
+            counted[index], solicited[index] = hello.surveyed, not hello.surveyed
+            for node, count in hello.heard:
                 if node in deployment.index_of:
                     heard[deployment.index_of[node], index] = count / QUALITY_STEPS
-        both_counted = counted[:, None] & counted
-        measured = both_counted & (heard > 0)
+        measured = (heard > 0) & counted
         heard[measured] = _shrink(heard[measured], length_m[measured])
-        in_range = length_m <= radio.range_m
-        # A node that missed the survey neither counted beacons nor sent them: trust whatever there is.
-        either, by_map = np.maximum(heard, heard.T), in_range * (1 - radio.loss) * (0.7 if hellos else 1)
-        hearsay = np.where((counted[:, None] | counted) & (either > 0), either, np.maximum(either, by_map))
-        quality = np.where(both_counted, heard, hearsay)
-        linked = (quality > 0) | (quality.T > 0) | in_range
+        # An answer to a solicitation has crossed the link both ways. A count says nothing of the way back.
+        answered = heard * solicited * SOLICITED_TRUST
+        quality = np.where(
+            (heard > 0) & (heard.T > 0) & counted & counted[:, None], heard, np.maximum(answered, answered.T)
+        )
+        in_range = length_m <= deployment.settings.radio.range_m
+        is_crowded = in_range.sum(axis=0) > Budget.of(deployment.settings.hardware.ram_bytes).neighbours
+        unknown = ~counted | is_crowded | ((heard > 0).sum(axis=0) >= MOST_LISTED)
+        on_map = in_range & (unknown | unknown[:, None])
+        is_unheard = (heard == 0) & ~unknown  # as a mast is, by those that only hear it
+        is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
+        linked = (heard > 0) | (heard.T > 0) | on_map
         np.fill_diagonal(linked, False)
-        return cls(deployment, np.where(linked, np.maximum(quality, DOUBTFUL), 0).astype(np.float32))
+        return cls(
+            deployment,
+            (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32),
+        )
 
-    @cached_property
-    def neighbours(self) -> list[list[int]]:
-        return [self.dst[a:b].tolist() for a, b in zip(self._row_starts, self._row_starts[1:], strict=False)]
+    def usable(self, most_etx: float) -> list[list[int]]:
+        """By station: its neighbours over links that are no worse than this."""
+        if most_etx not in self._usable:
+            kept = self.tries <= most_etx
+            starts, others = (
+                np.searchsorted(self.src[kept], np.arange(self.size + 1)),
+                self.dst[kept].tolist(),
+            )
+            self._usable[most_etx] = [others[first:last] for first, last in pairwise(starts.tolist())]
+        return self._usable[most_etx]
+
+    def link_index(self, src: int, dst: int) -> int | None:
+        """Its place in `src`, `dst` and `tries`."""
+        first, last = self._row_starts[src : src + 2]
+        return int(first + np.searchsorted(self.dst[first:last], dst)) if self.quality[src, dst] else None
 
     def tree(self, root: int, cost: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each station's distance from `root` and its next hop toward it. `cost` is by link, from
@@ -76,29 +107,19 @@ class Mesh:
         return self.tries * (price[self.src] + price[self.dst]) / 2
 
     @cached_property
+    def shortest(self) -> list[int]:
+        """By station: the next hop of its best route to the base."""
+        return self.tree(BASE, self.tries)[1].tolist()
+
+    @cached_property
     def deepest(self) -> int:
         """The most hops on any station's best route to the base."""
-        return int(depths(self.tree(BASE, self.tries)[1]).max())
+        return int(depths(np.array(self.shortest)).max())
 
-    @cached_property
-    def hop_ms(self) -> int:
-        """How long a frame takes for a hop of the slowest of those routes. The settings may flatter it."""
-        radio, parent = self.deployment.settings.radio, self.tree(BASE, self.tries)[1]
-        children, link_ms = np.flatnonzero(parent != NO_PARENT), np.zeros(self.size)
-        there, back = self.quality[children, parent[children]], self.quality[parent[children], children]
-        link_ms[children] = [frame_ms(replace(radio, loss=1 - share)) for share in np.sqrt(there * back)]
-        return max(frame_ms(radio), int(sums_to_root(parent, link_ms).max() / max(self.deepest, 1)))
 
-    @cached_property
-    def trip_ms(self) -> int:
-        """For a short question to the farthest station, and its answer."""
-        return (TRIP_FRAMES + 2 * self.deepest) * self.hop_ms + TRIP_WAIT_MS * self.deepest
-
-    @cached_property
-    def distances(self) -> np.ndarray:
-        """Expected transmissions between any two stations."""
-        graph = csr_matrix((self.tries, self.dst, self._row_starts), shape=(self.size, self.size))
-        return dijkstra(graph).astype(np.float32)
+def lengths_m(deployment: Deployment) -> np.ndarray:
+    x, y = positions(deployment).astype(np.float32).T
+    return np.hypot(x[:, None] - x, y[:, None] - y)
 
 
 def positions(deployment: Deployment) -> np.ndarray:
@@ -108,8 +129,8 @@ def positions(deployment: Deployment) -> np.ndarray:
 def route(parent: np.ndarray | list[int], station: int) -> list[int]:
     """From `station` to the root of a tree, both included."""
     hops = [station]
-    while parent[hops[-1]] != NO_PARENT:
-        hops.append(int(parent[hops[-1]]))
+    while (station := int(parent[station])) != NO_PARENT:
+        hops.append(station)
     return hops
 
 

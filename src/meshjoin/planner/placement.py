@@ -1,225 +1,165 @@
-"""Chooses where each group of queries is joined: at the base behind bands, or on sites.
+"""Where each block is joined, and which of its sides may sleep.
 
-Every place is priced with the same objective. Moving costs orders, so whatever runs now stays until
-another place is clearly better. Among sites, a joule costs more at a node that has worked harder than
-the rest, so a site wears out its welcome and moves on. A site takes time, which can halve the round
-for every query, so places are compared by the millisecond, each at the round that it allows.
+    the block                                                 runs as
+    two tables, in tumbling windows that divide the round     a join in the mesh, unless bands are cheaper
+    one table, with flags or totals over whole panes          a summary at the source, merged on the way
+    any other, or one whose readings all go to the base       a filter at the source, and a join at the base
+
+Bands are cheaper where partners lie far apart and their own predicates keep little at home: tuples would then
+be held nearly all the way to the base.
 """
 
-from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+import math
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.planner.admission import has_air_for_a_failed_site
-from meshjoin.planner.demand import Demand, with_bounds
-from meshjoin.planner.duties import fits
-from meshjoin.planner.energy import full_bits, score
-from meshjoin.planner.mesh import Mesh
-from meshjoin.planner.operands import Cell, Operands, grouped, round_mj
-from meshjoin.planner.sites import FEWEST_HOLDERS, Siter, backlog_ms, likely_score, timed
-from meshjoin.planner.strategy import Shape
-from meshjoin.query.join import Join
-from meshjoin.wire.cadence import Cadence
+from meshjoin.planner.season import share_of_time
+from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Block, Flags, Matches, Query, Totals
+from meshjoin.query.model import TRUE
+from meshjoin.wire.plan import NO_LEAD, Mode, Peak
 
-SITE_IF_CHEAPER = 0.95  # a move costs about three rounds, and should repay that within an hour
-LEAVE_IF_CHEAPER = 0.88
-UNEVEN_SPREAD = 1.2  # routes to the base are never rotated as finely as the model has it, and rounds run late
-RESITE_IF_CHEAPER = 0.85  # a new site needs a new duty at every source, and leaves a few rounds to repair
-WASTE_WORTH_A_LOOK = 2.0  # a site cannot win unless the base is sent this many times what matches
-MOST_SHARE_LEFT = 0.85  # of the objective, if a group cost nothing: with more, no site for it can pay
-POLISHED_SHARE = 0.35  # of a sketch's hottest node: about the best that planning with care can do
-WEAR_ROUNDS = 720  # a node that has been the hottest for this long costs twice as much
-LONGEST_BACKLOG_SHARE = 0.4  # of the time for sites, before running ones must be timed afresh
-TIMING_SLACK = 0.95  # measured sizes waver, and a timetable is not redrawn for that
-LONGEST_SITE_SHARE = 0.6  # of a tick
+DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long before the base
+BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
+READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
+
+BlockKey = tuple[int, int]
+"""A query's id, and the place of one of its blocks."""
 
 
-@dataclass(frozen=True)
-class Situation:
-    longest_round_ms: int
-    time_for_sites_ms: Callable[
-        [int, float], float
-    ]  # by the round's length, and the time to fetch their sources
-    forced: Shape | None = None
-    running: Sequence[Cell] = ()
-    spent_mj: np.ndarray | float = 0.0  # by station, so far
-    shunned: Collection[int] = ()
+class Placement(NamedTuple):
+    block: Block
+    mode: Mode
+    lead: int = NO_LEAD
+    window_ms: int = 0
+    by_source: bool = False  # the window has several panes, so a source's totals must be kept apart
+    is_unfiltered: bool = False
 
 
-def place(mesh: Mesh, demands: Sequence[Demand], situation: Situation) -> list[Cell]:
-    """The cells to run. A query that is in none is joined at the base."""
-    short_ms = Cadence.of(mesh.deployment.settings).short_round_ms
-    runs_short = any(cell.timing.round_ms == short_ms for cell in situation.running)
-    if situation.forced and runs_short:
-        return _Plan(mesh, demands, situation, short_ms).cells  # they have been short of time before
-    plan = _Plan(mesh, demands, situation, situation.longest_round_ms)
-    if not (plan.tries_shorter or runs_short) or situation.longest_round_ms == short_ms:
-        return plan.cells
-    shorter = _Plan(mesh, demands, situation, short_ms)
-    if situation.forced and shorter.sited != plan.sited:
-        return max(shorter, plan, key=lambda option: len(option.sited)).cells
-    return min(plan, shorter, key=_Plan.cost).cells
+def pane_ms(query: Query) -> int:
+    return math.gcd(query.size_ms, query.advance_ms)
 
 
-def _worth_moving(present: Sequence[Cell], best: Sequence[Cell]) -> float:
-    """How many times as much as the present layout a new one may cost, and still replace it."""
-    if any(cell.overflows for cell in present) and not any(cell.overflows for cell in best):
-        return np.inf
-    now, then = (max(len(cell.holders) for cell in layout) for layout in (present, best))
-    return 1 if then < now else RESITE_IF_CHEAPER
+def place(
+    workload: Workload, queries: Mapping[int, Query], strategy: Strategy, round_ms: int
+) -> dict[BlockKey, Placement]:
+    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms))
 
 
-class _Plan:
-    """The best places for one length of round, chosen a group at a time."""
-
-    def __init__(self, mesh: Mesh, demands: Sequence[Demand], situation: Situation, round_ms: int) -> None:
-        self.cells: list[Cell] = []
-        self.tries_shorter = False  # a shorter round has smaller operands, and more time after it
-        self._mesh, self._demands, self._situation, self._round_ms = mesh, demands, situation, round_ms
-        self._short_ms = Cadence.of(mesh.deployment.settings).short_round_ms
-        self._bits = full_bits(mesh.deployment, round_ms)
-        self._price = self._wear_price()
-        for group in grouped(demands, round_ms):
-            if situation.forced or (self._is_wasteful(group) and has_air_for_a_failed_site(mesh, group)):
-                self._consider(group)
-
-    @property
-    def sited(self) -> set[Join]:
-        return {join for cell in self.cells for join in cell.joins}
-
-    def cost(self, more: Sequence[Cell] = ()) -> float:
-        """The objective for each millisecond, marked up for every move between the base and a site."""
-        cells = [*self.cells, *more]
-        now, then = (
-            {(cell.joins[0], cell.timing.round_ms) for cell in layout}
-            for layout in (self._situation.running, cells)
-        )
-        inertia = SITE_IF_CHEAPER ** len(then - now) * LEAVE_IF_CHEAPER ** len(now - then)
-        return score(self._round_mj(cells)) / self._round_ms / inertia
-
-    def _round_mj(self, cells: Sequence[Cell], leaving: Sequence[Join] = ()) -> np.ndarray:
-        sited = {*leaving, *(join for cell in cells for join in cell.joins)}
-        at_base = [demand for demand in self._demands if demand.join not in sited]
-        return round_mj(self._mesh, cells, with_bounds(at_base, UNEVEN_SPREAD * self._bits))
-
-    def _wear_price(self) -> np.ndarray:
-        """Only the last WEAR_ROUNDS of difference count, or a long run would never let a site rest."""
-        deployment, situation = self._mesh.deployment, self._situation
-        battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
-        weakness = np.median(battery_j) / battery_j
-        span_mj = WEAR_ROUNDS * max((cell.inside_mj.max() for cell in situation.running), default=0)
-        if not span_mj:
-            return weakness
-        worn_mj = weakness * situation.spent_mj
-        floor_mj = max(worn_mj.min(), worn_mj.max() - span_mj)
-        return weakness * (1 + np.maximum(worn_mj - floor_mj, 0) / span_mj)
-
-    def _is_wasteful(self, group: Sequence[Demand]) -> bool:
-        bits = group[0].sizes.scaled(self._bits)
-        sent = np.maximum.reduce([demand.sends for demand in group]) @ bits
-        matched = np.maximum.reduce([demand.matches for demand in group]) @ bits
-        return bool(sent > WASTE_WORTH_A_LOOK * matched + bits.max())
-
-    def _worn_score(self, cells: list[Cell]) -> float:
-        return likely_score(self._price * self._round_mj([*self.cells, *cells]))
-
-    def _consider(self, group: Sequence[Demand]) -> None:
-        joins = tuple(demand.join for demand in group)
-        running = [cell for cell in self._situation.running if cell.joins == joins]
-        kept = Operands(self._mesh, group, self._round_ms, running[0].stored_sides if running else None)
-        best = present = self._present_layout(kept, running)
-        if not present or any(self._has_cause_to_move(kept, cell) for cell in present):
-            operands = Operands(self._mesh, group, self._round_ms) if running else kept
-            best = self._new_layout(operands) or present
-            if present and self._worn_score(best) > _worth_moving(present, best) * self._worn_score(present):
-                best = present
-        if best and (self._situation.forced or self.cost(best) < self.cost()):
-            self.cells += best
-
-    def _has_cause_to_move(self, operands: Operands, cell: Cell) -> bool:
-        needed = operands.holders_needed(cell.shape, cell.sources[0])
-        spare = len(cell.holders) - max(needed, FEWEST_HOLDERS if self._situation.forced else 1)
-        prices = self._price[[*cell.toward_site, *cell.holders]]
-        return cell.overflows or spare > 0 or prices.min() < RESITE_IF_CHEAPER * prices.max()
-
-    def _present_layout(self, operands: Operands, running: Sequence[Cell]) -> list[Cell]:
-        """The group's running cells at today's sizes, if they can go on."""
-        shunned = self._situation.shunned
-        if not running or any(
-            cell.timing.round_ms != self._round_ms
-            or not {*cell.holders, *cell.toward_site.values()}.isdisjoint(shunned)
-            for cell in running
+@lru_cache(maxsize=2)
+def _place_all(
+    workload: Workload, queries: tuple[tuple[int, Query], ...], strategy: Strategy, round_ms: int
+) -> dict[BlockKey, Placement]:
+    """Remembered, because the planner runs after every round and the queries seldom change."""
+    blocks = {(id_, at): (query, block) for id_, query in queries for at, block in enumerate(query.blocks)}
+    if strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY):
+        is_unfiltered = strategy == Strategy.SHIP_ALL
+        return {
+            key: Placement(block, Mode.FILTER, is_unfiltered=is_unfiltered)
+            for key, (_, block) in blocks.items()
+        }
+    placed = {
+        key: _place(workload, query, block, strategy, round_ms) for key, (query, block) in blocks.items()
+    }
+    shipped = np.zeros(len(workload.deployment.stations), bool)
+    in_every_round = {
+        p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER
+    }
+    for key, placement in placed.items():
+        # Readings that continue the round before take hardly more than a source's own totals, and serve every
+        # query.
+        if (
+            placement.mode == Mode.TOTALS
+            and placement.by_source
+            and placement.block.tables[0] in in_every_round
         ):
-            return []
-        cells, (latest_ms, makes_do) = [operands.priced(cell) for cell in running], self._time_for(operands)
-        for cell in cells:
-            needed_ms = min(sum(operands.needed_ms(cell, [*self.cells, *cells])), latest_ms)
-            if not TIMING_SLACK * needed_ms <= cell.timing.close_ms <= latest_ms / TIMING_SLACK:
-                return []
-        if not makes_do and backlog_ms(self._mesh, cells) > LONGEST_BACKLOG_SHARE * latest_ms:
-            return []
-        can_go_on = not any(map(operands.swamps, cells)) and fits(
-            self._mesh.deployment, [*self.cells, *cells]
-        )
-        return cells if can_go_on else []
+            placed[key] = Placement(placement.block, Mode.FILTER)
+    for block, mode, *_ in placed.values():
+        if mode == Mode.FILTER and len(block.tables) == 1 and block.own[0] == TRUE:
+            shipped |= workload.join(block).sources
+    leads = _leading_tables(workload, [block for _, block in blocks.values()], shipped)
+    for key, placement in placed.items():
+        block = placement.block
+        if shipped[workload.join(block).sources].all():
+            placed[key] = Placement(block, Mode.FILTER)
+        elif (table := leads.get(frozenset(block.tables))) and block.own[block.tables.index(table)] != TRUE:
+            placed[key] = placement._replace(lead=block.tables.index(table))
+    return placed
 
-    def _new_layout(self, operands: Operands) -> list[Cell]:
-        """The cheapest that has the time and the memory it needs, if any has. A single node is the cheapest
-        site for as long as the stored operand fits it."""
-        forced, siter = self._situation.forced, Siter(operands, self._price, self._situation.shunned)
-        if not forced and not self._spares_the_base(operands):
-            return []
-        stored = operands.partners(operands.routed)
-        is_cramped = not forced and operands.holders_needed(Shape.CENTROID, stored) > 1
-        self.tries_shorter |= is_cramped
-        if not forced and not self._is_promising(operands, siter):
-            return []
-        shapes = list(Shape) if is_cramped else [forced or Shape.CENTROID]
-        layouts = [cells for shape in shapes for cells in siter.layouts(shape, self.cells)]
-        layouts = [cells for cells in layouts if not any(map(operands.hoards, cells))]
+
+def peaks(
+    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
+) -> tuple[Peak, ...]:
+    """The tables of which every block needs only the highest reading in each window, or only the lowest."""
+    needs: dict[str, set[tuple[int, int]]] = {}
+    for (id_, _), (block, *_) in placed.items():
+        query = queries[id_]
+        is_whole = _is_whole(query, round_ms)
+        for side, table in enumerate(block.tables):
+            needs.setdefault(table, set()).add(
+                (workload.join(block).direction(side) * is_whole, query.size_ms)
+            )
+    names = list(workload.deployment.settings.tables)
+    agreed = ((names.index(table), *min(need)) for table, need in needs.items() if len(need) == 1)
+    return tuple(sorted(Peak(*peak) for peak in agreed if peak[1]))
+
+
+def _is_whole(query: Query, round_ms: int) -> bool:
+    return query.size_ms == query.advance_ms and round_ms % query.size_ms == 0
+
+
+def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, round_ms: int) -> Placement:
+    mode = {Matches: Mode.MATCHES, Flags: Mode.FLAGS, Totals: Mode.TOTALS}[type(block.result)]
+    if len(block.tables) == 1:
+        return _place_summary(workload, query, block, mode, round_ms)
+    bands_pay = mode == Mode.MATCHES and _bands_keep_much_at_home(workload, block)
+    if strategy == Strategy.AT_BASE:
+        return Placement(block, Mode.BAND if mode == Mode.MATCHES else Mode.FILTER)
+    lengths_m = workload.pair_lengths_m(block)
+    is_distant = (
+        len(lengths_m) and np.median(lengths_m) > DISTANT_RANGES * workload.deployment.settings.radio.range_m
+    )
+    if strategy == Strategy.AUTO and bands_pay and is_distant:
+        return Placement(block, Mode.BAND)
+    return (
+        Placement(block, mode, window_ms=query.size_ms)
+        if _is_whole(query, round_ms)
+        else Placement(block, Mode.FILTER)
+    )
+
+
+def _place_summary(workload: Workload, query: Query, block: Block, mode: Mode, round_ms: int) -> Placement:
+    size_ms, result = pane_ms(query), block.result
+    by_source = size_ms != query.size_ms or (isinstance(result, Totals) and "node" in result.keys)
+    readings = size_ms // workload.deployment.settings.tables[block.tables[0]].period_ms
+    is_smaller = mode == Mode.FLAGS or not by_source or readings >= READINGS_PER_SUMMARY
+    if mode == Mode.MATCHES or not is_smaller or (size_ms % round_ms and round_ms % size_ms):
+        return Placement(block, Mode.FILTER)
+    return Placement(block, mode, window_ms=size_ms, by_source=by_source)
+
+
+def _bands_keep_much_at_home(workload: Workload, block: Block) -> bool:
+    profile = workload.profile(block)
+    return block.joint != TRUE and profile.sends.sum() < BAND_SHARE * np.logical_or(*profile.passes).sum()
+
+
+def _leading_tables(
+    workload: Workload, blocks: Sequence[Block], speaking: np.ndarray
+) -> dict[frozenset[str], str]:
+    """For the blocks between each two tables, the one that leaves the fewest nodes speaking."""
+    leads = {}
+    for tables in sorted({tuple(sorted(block.tables)) for block in blocks if len(set(block.tables)) == 2}):
         options = []
-        for cells in sorted(layouts, key=self._worn_score):
-            in_time = self._timed(operands, cells)
-            self.tries_shorter |= not in_time
-            option = in_time or self._timed(operands, siter.hurried(cells, self.cells))
-            if option and fits(self._mesh.deployment, [*self.cells, *option]):
-                options.append(option)
-                if in_time:
-                    break  # the rest cost more
-        return min(options, key=self._worn_score, default=[])
-
-    def _spares_the_base(self, operands: Operands) -> bool:
-        """It does not, if other queries want the same readings."""
-        without_mj = self._round_mj(self.cells, leaving=operands.joins)
-        return score(without_mj) <= MOST_SHARE_LEFT * score(self._round_mj(self.cells))
-
-    def _is_promising(self, operands: Operands, siter: Siter) -> bool:
-        """Planning with care takes seconds on a large mesh, so a sketch comes first."""
-        now_score = score(self._round_mj(self.cells))
-        without_mj = self._round_mj(self.cells, leaving=operands.joins)
-        sketch = siter.sketch(Shape.CENTROID, self.cells)
-        if any(cell.overflows for cell in sketch):
-            sketch = siter.sketch(Shape.PATH, self.cells)
-        spent_mj = self._round_mj([*self.cells, *sketch])
-        return score(np.minimum(spent_mj, max(POLISHED_SHARE * spent_mj.max(), without_mj.max()))) < now_score
-
-    def _timed(self, operands: Operands, cells: list[Cell]) -> list[Cell]:
-        """Empty if they need more time than there is, or if an operand would come too fast for its head."""
-        if any(map(operands.swamps, cells)):
-            return []
-        latest_ms, makes_do = self._time_for(operands)
-        among = [*self.cells, *cells]
-        needs_ms = [operands.needed_ms(cell, among) for cell in cells]
-        latest_ms -= 0 if makes_do else backlog_ms(self._mesh, among)
-        if not makes_do and any(sum(needed_ms) > latest_ms for needed_ms in needs_ms):
-            return []
-        return [timed(cell, needed_ms, latest_ms) for cell, needed_ms in zip(cells, needs_ms, strict=True)]
-
-    def _time_for(self, operands: Operands) -> tuple[float, bool]:
-        """When sites must close, and whether they make do with that even if they need more. A forced shape
-        does at the shortest round, unless the deadline is so near that a failed site would miss it."""
-        situation, longest_ms = self._situation, LONGEST_SITE_SHARE * self._short_ms
-        allowed_ms = situation.time_for_sites_ms(self._round_ms, operands.fetch_ms())
-        makes_do = bool(situation.forced) and self._round_ms == self._short_ms and allowed_ms >= longest_ms
-        return min(longest_ms, allowed_ms), makes_do
+        for table in tables:
+            sided = [
+                (workload.profile(b), b.tables.index(table)) for b in blocks if set(b.tables) == set(tables)
+            ]
+            members = speaking | np.logical_or.reduce([profile.members[side] for profile, side in sided])
+            woken = share_of_time([profile.woken[1 - side] for profile, side in sided])
+            options.append((np.maximum(members, woken).sum() + members.sum() / len(members), table, members))
+        _, leads[frozenset(tables)], speaking = min(options, key=lambda option: option[:2])
+    return leads

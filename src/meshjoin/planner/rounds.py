@@ -1,81 +1,56 @@
-"""How long a round is. Frames cost more than bytes, so: as long as the deadline and the air allow."""
+"""How long a round is. Frames cost more than bytes, so: as long as the deadline allows."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
+from functools import lru_cache
 
-import numpy as np
+from meshjoin.deployment import Settings
+from meshjoin.query.logical import Query
 
-from meshjoin.deployment import Radio, Settings
-from meshjoin.node.porter import PACKET_FRAMES
-from meshjoin.planner.energy import carried_by, frame_bits, full_bits
-from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
-from meshjoin.query.model import Query
-from meshjoin.wire.cadence import MAX_ROUND_TICKS, Cadence, frame_ms
-
-COLLECT_AND_REPAIR_MS = 30_000
-WITH_SPARE = 1.5  # times what a round and its repair are expected to take
-TRAIN_FRAME_SHARE = 0.55  # of the time that a lone frame takes, for each further frame of a train
-LEFT_IN_BURSTS = 0.75  # of the deadline
-HARSH_FRAME_MS = 240
-HOPS_SHARING_AIR = 2.2  # near the base, a frame takes the same air on its last hops
+LONGEST_ROUND_MS = 300_000
+MOST_READINGS = 64  # of one source in a round, at its usual rate
+BURST_ALLOWANCE = 2  # times as many in a burst, which sets in unforeseen and must still be home in time
+USUAL_SHARE, HURRIED_SHARE = 0.5, 0.9
+"""Of the deadline, that is left for collecting and repair after the longest wait for a round to end."""
 
 
-def air_bits_per_s(radio: Radio) -> float:
-    """What the base's neighbourhood can carry."""
-    frame_s = (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) / 1e6 / (1 - radio.loss) ** 2
-    return frame_bits(radio) / frame_s / HOPS_SHARING_AIR
-
-
-def time_left_ms(settings: Settings, queries: Iterable[Query], round_ms: int) -> int:
+def time_left_ms(settings: Settings, queries: Sequence[Query], round_ms: int) -> int:
     """From the end of a round to the earliest deadline of a window that it closes."""
-    waits = [0]
-    for query in queries:
-        step_ms = math.gcd(round_ms, query.advance_ms)
-        waits.append(round_ms - (query.size_ms % step_ms or step_ms))
-    return settings.deadline_ms - max(waits)
+    return settings.deadline_ms - _longest_wait_ms(_windows(queries), round_ms)
 
 
-def collect_ms(mesh: Mesh, parent: np.ndarray, bits: np.ndarray) -> int:
-    """How long a round takes when nothing fails: its slowest branch, or the air at the base."""
-    radio = mesh.deployment.settings.radio
-    frames = np.ceil(carried_by(parent, bits) / frame_bits(radio))
-    senders = np.flatnonzero((frames > 0) & (parent != NO_PARENT))
-    tries = 1 / mesh.quality[senders, parent[senders]] / mesh.quality[parent[senders], senders]
-    hop_ms = np.zeros(mesh.size)
-    hop_ms[senders] = 1 + TRAIN_FRAME_SHARE * (np.minimum(frames[senders], PACKET_FRAMES) - 1)
-    hop_ms[senders] *= frame_ms(radio) * np.maximum(1, tries * (1 - radio.loss) ** 2)
-    branch_ms = sums_to_root(parent, hop_ms).max()
-    tail_ms = max(0, frames[senders].max(initial=0) - PACKET_FRAMES) * TRAIN_FRAME_SHARE * frame_ms(radio)
-    return int(max(branch_ms + tail_ms, bits.sum() / air_bits_per_s(radio) * 1000))
+def round_ms(settings: Settings, queries: Sequence[Query], is_hurried: bool = False) -> int:
+    """The longest that leaves enough time. In a hurry, no less than a quarter of the deadline."""
+    tables = settings.tables.values()
+    fastest_ms = min(min(t.period_ms, BURST_ALLOWANCE * t.period_ms // t.burst) for t in tables)
+    return _round_ms(settings.deadline_ms, fastest_ms, _windows(queries), is_hurried)
 
 
-def is_harsh(radio: Radio) -> bool:
-    """Whether links fail for so long at a time that no join site could keep to its timetable."""
-    return radio.loss_burst_ms > 0 and frame_ms(radio) > HARSH_FRAME_MS
-
-
-def better_not_ask(mesh: Mesh, parent: np.ndarray) -> bool:
-    """In harsh air every ask risks the deadline. If each branch can carry all its readings, it should."""
-    settings = mesh.deployment.settings
-    if not is_harsh(settings.radio):
-        return False
-    busiest_bits = carried_by(parent, full_bits(mesh.deployment, Cadence.of(settings).short_round_ms))[
-        1:
-    ].max()
-    return busiest_bits <= PACKET_FRAMES * frame_bits(settings.radio)
-
-
-def longest_round_ms(
-    settings: Settings, queries: list[Query], busy_share: float = 0, busy_ms: float = 0
+@lru_cache(maxsize=64)
+def _round_ms(
+    deadline_ms: int, fastest_ms: int, windows: tuple[tuple[int, int], ...], is_hurried: bool
 ) -> int:
-    """A round and its repair take `busy_ms` plus `busy_share` of its length. Half as much is kept spare."""
-    cadence = Cadence.of(settings)
-    tick_ms = cadence.tick_ms
-    if cadence.is_bursty:  # delays have too long a tail to spend much of the deadline on batching
-        left_ms = time_left_ms(settings, queries, cadence.short_round_ms)
-        return cadence.short_round_ms if left_ms >= LEFT_IN_BURSTS * settings.deadline_ms else tick_ms
-    for round_ms in range(MAX_ROUND_TICKS * tick_ms, tick_ms, -tick_ms):
-        needed_ms = max(min(COLLECT_AND_REPAIR_MS, tick_ms), WITH_SPARE * (busy_ms + busy_share * round_ms))
-        if time_left_ms(settings, queries, round_ms) >= needed_ms:
-            return round_ms
-    return tick_ms
+    if not windows:
+        return max(deadline_ms // 2000, 1) * 1000
+    longest_ms = max(min(LONGEST_ROUND_MS, MOST_READINGS * fastest_ms), deadline_ms // 2)
+    needed_ms = (HURRIED_SHARE if is_hurried else USUAL_SHARE) * deadline_ms
+    shortest_ms = max(deadline_ms // 4000, 1) * 1000
+    fitting = [
+        length_ms
+        for length_ms in range(longest_ms // 1000 * 1000, shortest_ms, -1000)
+        if deadline_ms - _longest_wait_ms(windows, length_ms) >= needed_ms
+    ]
+    # Only a window that a round holds whole can be joined in the mesh, which is worth a slightly shorter
+    # round.
+    near = [length_ms for length_ms in fitting if 4 * length_ms >= 3 * fitting[0]]
+    return max(near, key=lambda ms: sum(ms % size_ms == 0 for size_ms, _ in windows), default=shortest_ms)
+
+
+def _windows(queries: Sequence[Query]) -> tuple[tuple[int, int], ...]:
+    return tuple((query.size_ms, query.advance_ms) for query in queries)
+
+
+@lru_cache(maxsize=64)
+def _longest_wait_ms(windows: tuple[tuple[int, int], ...], round_ms: int) -> int:
+    steps = ((size_ms, math.gcd(round_ms, advance_ms)) for size_ms, advance_ms in set(windows))
+    return max((round_ms - (size_ms % step_ms or step_ms) for size_ms, step_ms in steps), default=0)

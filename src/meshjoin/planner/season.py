@@ -6,6 +6,7 @@ the season described by the TYPICAL_ constants, and learns the truth within a fe
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -33,10 +34,25 @@ class Profile:
     sends: np.ndarray  # comes near enough to matching that no band can keep it quiet
     woken: tuple[np.ndarray, np.ndarray]  # on the left or the right, has a partner that is not calm
 
-    @property
+    @cached_property
     def members(self) -> tuple[np.ndarray, np.ndarray]:
         size = len(self.join.sources)
         return _mask(self.join.left, size), _mask(self.join.right, size)
+
+    @cached_property
+    def passing_share(self) -> np.ndarray:
+        """Of the time, by station."""
+        return np.logical_or(*self.passes).mean(axis=0)
+
+    @cached_property
+    def sending_share(self) -> np.ndarray:
+        return self.sends.mean(axis=0)
+
+    @cached_property
+    def activity(self) -> float:
+        """The share of the time for which a source passes, on the side where that is rarer."""
+        sides = zip(self.passes, self.members, strict=True)
+        return min(passes.mean() / max(members.mean(), 1e-9) for passes, members in sides)
 
 
 class Season:
@@ -54,7 +70,7 @@ class Season:
             self.typical[self.has_typical] = np.nanmedian(self._values[:, self.has_typical], axis=0)
 
     def profile(self, join: Join) -> Profile:
-        if not len(self._values) or not set(join.query.tables) <= set(self._deployment.history):
+        if not len(self._values) or not set(join.block.tables) <= set(self._deployment.history):
             return _typical_profile(join)
         size, anything = len(self.typical), box.unbounded(self.typical.shape)
         members, rows = (_mask(join.left, size), _mask(join.right, size)), []
@@ -94,27 +110,6 @@ class Season:
             self._margin[stations] = np.ceil(MARGIN * np.subtract(*np.quantile(values, [0.99, 0.01], axis=0)))
 
 
-def choose_leads(profiles: Sequence[Profile], stations: int) -> np.ndarray:
-    """For the queries between each two tables, the side that leaves the fewest nodes speaking."""
-    groups: dict[tuple[str, ...], list[Profile]] = {}
-    for profile in profiles:
-        groups.setdefault(tuple(sorted(profile.join.query.tables)), []).append(profile)
-    leads = np.zeros(stations, bool)
-    for tables, group in sorted(groups.items(), key=lambda item: item[0][0] != item[0][1]):
-        options = []
-        for table in tables:
-            side = [profile.join.query.tables.index(table) for profile in group]
-            members = np.logical_or.reduce([p.members[s] for p, s in zip(group, side, strict=True)])
-            if tables[0] == tables[1]:
-                members = np.logical_or.reduce([profile.join.sources for profile in group])
-            woken = share_of_time([p.woken[1 - s] for p, s in zip(group, side, strict=True)])
-            options.append(
-                (np.maximum(members | leads, woken).sum() + members.sum() / stations, table, members)
-            )
-        leads |= min(options, key=lambda option: option[:2])[2]
-    return leads
-
-
 def in_any(masks: Sequence[np.ndarray]) -> np.ndarray:
     """By [snapshot, station]. Seasons of unequal length are stretched to the longest."""
     length = max(len(mask) for mask in masks)
@@ -128,7 +123,7 @@ def share_of_time(masks: Sequence[np.ndarray]) -> np.ndarray:
 def _typical_profile(join: Join) -> Profile:
     size, time = len(join.sources), np.arange(TYPICAL_SNAPSHOTS)[:, None] / TYPICAL_SNAPSHOTS
     left, right = _mask(join.left, size), _mask(join.right, size)
-    passing = [time < (1 if own == TRUE else TYPICAL_WET_SHARE) for own in join.query.own]
+    passing = [time < (1 if own == TRUE else TYPICAL_WET_SHARE) for own in join.block.own]
     matches = (time < TYPICAL_MATCH_SHARE) & join.sources
     return Profile(
         join,

@@ -1,28 +1,17 @@
-"""What an operator can force the planner to do, and the shapes that a join site can take."""
+"""What an operator can force the planner to do."""
 
 from enum import StrEnum
 
 
-class Shape(StrEnum):
-    PATH = "path"
-    CENTROID = "centroid"
-    REGION = "region"
-
-
 class Strategy(StrEnum):
     AUTO = "auto"
-    SHIP_ALL = "ship-all"
-    FILTER_ONLY = "filter-only"
-    AT_BASE = "at-base"  # as auto, but no battery node joins two sources' tuples
-    PATH = "path"
-    CENTROID = "centroid"
-    REGION = "region"
+    SHIP_ALL = "ship-all"  # every reading of every source
+    FILTER_ONLY = "filter-only"  # those that pass a single-table predicate
+    AT_BASE = "at-base"  # all that `auto` does, but no battery node joins two sources' tuples
+    PATH = "path"  # every join that can run in the mesh does, on paths that are laid through partners
+    CENTROID = "centroid"  # the same, on a tree that gathers each join's sources at their centre
+    REGION = "region"  # the same, with a centre for each region of the map
 
     @property
-    def is_baseline(self) -> bool:
-        """Everything is joined at the base, and bands take no account of a source's partners."""
-        return self in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
-
-    @property
-    def shape(self) -> Shape | None:
-        return Shape(self.value) if self.value in tuple(Shape) else None
+    def joins_in_mesh(self) -> bool:
+        return self not in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY, Strategy.AT_BASE)

@@ -87,6 +87,15 @@ class Program:
         self.run: Callable[[Row, Row], int] = _translate(self.code, int)
 
 
+def row_lengths(code: bytes) -> tuple[int, int]:
+    """The fewest fields that the left and the right row must have. Raises ValueError."""
+    fields = list(_instructions(code))
+    left, right = (
+        max((at + 1 for tag, at in fields if tag is side), default=0) for side in (Tag.LEFT, Tag.RIGHT)
+    )
+    return left, right
+
+
 class _Entry(NamedTuple):
     """What one place on the stack will hold when the code runs."""
 

@@ -9,7 +9,6 @@ each reading that passes matches itself.
 from collections.abc import Iterator
 
 import numpy as np
-import pyarrow as pa
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.algebra import conjunction
@@ -17,13 +16,14 @@ from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.folding import Accumulator
 from meshjoin.query.kernels import Rows, box_kernel, exact_kernel
 from meshjoin.query.logical import Block, Flags, Matches, Partials, Totals
-from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured, Query
+from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured
 from meshjoin.query.monotone import direction_of
 from meshjoin.query.pairs import static_pairs
-from meshjoin.query.rows import arrow_table, unique_rows
+from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.statics import statics_of
 
 CHUNK_PAIRS = 32_768  # pairs of readings tested at once, which bounds the memory that non-matches take
+MOST_PAIRS = 150_000_000  # tested for one window's answer, which takes as long as admission allows
 
 _ALL = slice(None)
 _ANY_TIME = (0, TS_LIMIT_MS)
@@ -33,11 +33,7 @@ _NONE = np.empty(0, np.int64)
 class Join:
     """`left[k]` and `right[k]` are the station indices of the k-th pair that passes the static predicate."""
 
-    def __init__(self, block: Block | Query, deployment: Deployment) -> None:
-        if isinstance(block, Query):  # from `query.parse`: only this has `query`, `project` and `to_arrow`
-            self.query = block
-            self._outputs = [exact_kernel(output.expr, statics_of(deployment)) for output in block.outputs]
-            block = Block(block.tables, block.static, block.own, block.joint, Matches())
+    def __init__(self, block: Block, deployment: Deployment) -> None:
         self.block = block
         self._statics = statics = statics_of(deployment).with_derived(block.derived)
         self._tables = [deployment.settings.tables[name] for name in block.tables]
@@ -106,20 +102,19 @@ class Join:
         if isinstance(result, Matches):
             raise ValueError("a block that needs its matches has no partials")
         totals = Accumulator(len(self.sources), [term.fold for term in self._terms])
-        for i, j in self.match_chunks(readings, readings, _ALL if pairs is None else pairs):
+        for i, j in self.window_chunks(readings, _ALL if pairs is None else pairs):
             values = [np.broadcast_to(term(readings, i, readings, j), i.shape) for term in self._term_values]
             totals.add(readings.station[j if result.side else i], values)
         return dict.fromkeys(totals.partials(), (1,)) if isinstance(result, Flags) else totals.partials()
 
-    def project(self, left: Readings, right: Readings, i: np.ndarray, j: np.ndarray) -> np.ndarray:
-        """The select list as int64 [rows, outputs], without repeats if the query is DISTINCT."""
-        columns = np.empty((len(self._outputs), len(i)), np.int64)
-        for position, output in enumerate(self._outputs):
-            columns[position] = output(left, i, right, j)
-        return np.ascontiguousarray(unique_rows(columns.T) if self.query.distinct else columns.T)
-
-    def to_arrow(self, rows: np.ndarray) -> pa.Table:
-        return arrow_table(self.query.outputs, rows)
+    def window_chunks(
+        self, readings: Readings, pairs: Rows = _ALL
+    ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """The matches within one window. Raises QueryFailed if that is too much work."""
+        for chunks, chunk in enumerate(self.match_chunks(readings, readings, pairs)):
+            if chunks * CHUNK_PAIRS > MOST_PAIRS:
+                raise QueryFailed(f"it joins more than {MOST_PAIRS:,} pairs of readings in one window")
+            yield chunk
 
     def match_chunks(
         self, left: Readings, right: Readings, pairs: Rows = _ALL

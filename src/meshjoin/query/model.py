@@ -1,4 +1,4 @@
-"""A query once it is understood: names resolved, types checked, and nothing left but integers.
+"""An expression once it is understood: names resolved, types checked, and nothing left but integers.
 
 Decimals are scaled to whole numbers and text is replaced by order-preserving codes, so an expression
 means the same on a node, in numpy and in SQL. Side 0 is the FROM table and side 1 the JOIN table.
@@ -65,53 +65,6 @@ class Derived:
 
     name: str
     values: tuple[int, ...] = field(compare=False, repr=False)
-
-
-@dataclass(frozen=True)
-class Integer:
-    pass
-
-
-@dataclass(frozen=True)
-class Decimal:
-    precision: int
-    scale: int
-
-
-@dataclass(frozen=True)
-class Text:
-    """The code `2 * i + 1` stands for `dictionary[i]`."""
-
-    dictionary: tuple[str, ...]
-
-
-@dataclass(frozen=True)
-class Output:
-    """One item of the select list."""
-
-    name: str
-    expr: Expr
-    type: Integer | Decimal | Text
-
-
-@dataclass(frozen=True)
-class Query:
-    """Two readings in one window join if `static`, both of `own`, and `joint` all hold.
-
-    `static` has the conjuncts that mention only static columns, and so defines the query's sources.
-    `own[side]` has the others that concern that side alone, and `joint` has the rest.
-    """
-
-    name: str
-    sql: str
-    tables: tuple[str, str]
-    distinct: bool
-    size_ms: int
-    advance_ms: int
-    static: Expr
-    own: tuple[Expr, Expr]
-    joint: Expr
-    outputs: tuple[Output, ...]
 
 
 class QueryError(Exception):

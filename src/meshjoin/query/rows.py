@@ -1,11 +1,8 @@
-"""Result rows: a matrix of scaled integers inside the base, and typed columns once they leave it."""
+"""Result rows: a matrix of scaled integers, and finding the distinct ones."""
 
 from math import prod
 
 import numpy as np
-import pyarrow as pa
-
-from meshjoin.query.model import Decimal, Output, Text
 
 
 def unique_rows(rows: np.ndarray) -> np.ndarray:
@@ -27,19 +24,3 @@ def unique_rows(rows: np.ndarray) -> np.ndarray:
     for position in reversed(range(len(spans))):
         keys, unique[:, position] = np.divmod(keys, spans[position])
     return unique + lows
-
-
-def arrow_table(outputs: tuple[Output, ...], rows: np.ndarray) -> pa.Table:
-    columns = np.asarray(rows, np.int64).reshape(-1, len(outputs)).T
-    return pa.table({o.name: _arrow_column(o, column) for o, column in zip(outputs, columns, strict=True)})
-
-
-def _arrow_column(output: Output, values: np.ndarray) -> pa.Array:
-    match output.type:
-        case Text(dictionary):
-            return pa.array(dictionary, pa.string()).take(values >> 1)
-        case Decimal(precision, scale):
-            words = np.column_stack((values, values >> 63))  # little-endian 128-bit two's complement
-            buffers = [None, pa.py_buffer(words)]
-            return pa.Array.from_buffers(pa.decimal128(precision, scale), len(values), buffers)
-    return pa.array(values, pa.int64())

@@ -1,36 +1,42 @@
-"""Reads a run's frame log as an eavesdropper would who had the key and heard everything.
+"""Reads frames as an eavesdropper would who had the key and heard everything.
 
-Frames go through the nodes' own `Seal`, `Assembly` and `packet.decode`, with a seal and an assembly
-for each sender and addressee. So this parses no bytes itself, and cannot drift from the wire format.
+A `Listener` turns frames into messages, and a `BatchReader` opens the batches in those, with the query plan
+that it has overheard. A `Wiretap` does the first for a run's frame log. They use the nodes' own seal, codec
+and dissemination, so they cannot drift from the wire format.
 """
 
-import math
-import re
 from collections.abc import Iterator
 from contextlib import suppress
-from enum import Enum, StrEnum
+from enum import StrEnum
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.deployment import BASE, Settings
+from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.run_folder import KEY_NAME
-from meshjoin.node.assembly import GAP_LIST, HEADER_BYTES, MAX_FRAMES, Assembly, read_gap_list
-from meshjoin.node.pools import Memory
-from meshjoin.node.rosters import Rosters
-from meshjoin.wire import packet
-from meshjoin.wire.bits import Malformed
-from meshjoin.wire.cadence import Cadence
+from meshjoin.net.dissemination import Dissemination
+from meshjoin.net.link import MAX_FRAMES, part_of
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import Outbox
+from meshjoin.net.timing import usual_shape
+from meshjoin.net.transport import Transport
+from meshjoin.node import fragments
+from meshjoin.wire import codec
+from meshjoin.wire.batch import Batch, read_batch
+from meshjoin.wire.bits import BitReader, Malformed, unwrap
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Bundle, Lane, Message
-from meshjoin.wire.seal import Seal
+from meshjoin.wire.messages import Beacon, Chunk, Detour, Message, Packed, Upward, Wave
+from meshjoin.wire.seal import COUNT_BITS, LONGEST_FRESH_MS, Seal
 from meshjoin.wire.series import Series
+from meshjoin.wire.sets import members
 
-RAM_BYTES = 1 << 20
 BATCH_FRAMES = 10_000
-REMEMBERED_FRAMES = 4 * MAX_FRAMES  # for each line: a repair may come a few packets late
+REMEMBERED_FRAMES = 4 * MAX_FRAMES  # on each link: a repeat may come a few packets late
+UNFINISHED_PACKETS = 4  # on each link
 
 
 class Role(StrEnum):
@@ -39,111 +45,201 @@ class Role(StrEnum):
     ACK = "ack"
 
 
-class GapList(NamedTuple):
-    """The link's own request for the frames of a packet that were lost."""
+class Heard(NamedTuple):
+    """Frames are known by their place in the order of hearing."""
 
-    lacking: list[int]
+    role: Role
+    original: int  # the first try that this is, repeats or acknowledges
+    message: Message | None = None  # if this frame completes one
+    carriers: tuple[int, ...] = ()  # the first tries that carried the message
 
 
 class Tapped(NamedTuple):
+    """A row of the frame log, and what was `Heard` in it."""
+
     start_us: int
     frame: Frame
     heard: list[int]
     role: Role
-    original: int  # the place in the log of the first try that this is, repeats or acknowledges
-    message: Message | GapList | None = None  # if this frame completes one
-    carriers: tuple[int, ...] = ()  # the first tries that carried the message
+    original: int
+    message: Message | None
+    carriers: tuple[int, ...]
 
 
 class _Line:
     """What one node has been saying to another."""
 
     def __init__(self, dst: int, key: bytes) -> None:
-        self.seal = Seal(BASE if dst == BROADCAST else dst, key, 0, senders=1)
-        self.assembly = Assembly(Memory(RAM_BYTES).reassembly, repair_wait_ms=0)
-        self.rosters = Rosters(Memory(RAM_BYTES).queue)
-        self.first_tries: dict[int, int] = {}  # by counter, oldest first
-        self.original = -1
-
-    def note(self, counter: int, place: int) -> None:
-        self.original = self.first_tries.setdefault(counter, place)
-        if len(self.first_tries) > REMEMBERED_FRAMES:
-            del self.first_tries[next(iter(self.first_tries))]
+        self.seal = Seal(BASE if dst == BROADCAST else dst, key, 0, senders=1, fresh_ms=LONGEST_FRESH_MS)
+        self.first_tries: dict[int, int] = {}  # places, by counter, oldest first
+        self.parts: dict[int, dict[int, tuple[int, bytes]]] = {}  # by first count, then by number
+        self.original = -1  # of the latest frame
 
 
-class Wiretap:
-    def __init__(self, run: Path, settings: Settings) -> None:
-        self._key = bytes.fromhex((run / KEY_NAME).read_text())
-        self._room_bytes = settings.radio.payload_bytes - HEADER_BYTES
-        self._cadence = Cadence.of(settings)
+class Listener:
+    def __init__(self, key: bytes, settings: Settings) -> None:
+        self._key, self._shape = key, usual_shape(settings)
         self._lines: dict[tuple[int, int], _Line] = {}
+        self._place = -1
 
-    def read(self, log: pa.Table) -> Iterator[Tapped]:
-        """`log` must be in order of time. A packet that began before it is not decoded."""
-        rows = (row for batch in log.to_batches(BATCH_FRAMES) for row in batch.to_pylist())
-        for place, row in enumerate(rows):
-            frame = Frame(row["src"], row["dst"], row["counter"], row["data"], row["tag"])
-            tapped = Tapped(row["start_us"], frame, row["heard"], Role.FIRST, place)
-            if row["ack"]:
-                yield tapped._replace(role=Role.ACK, original=self._line(frame.dst, frame.src).original)
-                continue
-            line = self._line(frame.src, frame.dst)
-            line.note(frame.counter, place)
-            if line.original == place:
-                yield self._open(line, tapped)
-            else:
-                yield tapped._replace(role=Role.RETRY, original=line.original)
+    def hear(self, now_ms: int, frame: Frame) -> Heard:
+        """A message is given once, on the first try of its last frame."""
+        self._place += 1
+        line = self._line(frame.src, frame.dst)
+        line.original = line.first_tries.setdefault(frame.counter, self._place)
+        _keep_newest(line.first_tries, REMEMBERED_FRAMES)
+        if line.original != self._place:
+            return Heard(Role.RETRY, line.original)
+        parts = self._packet(line, frame, line.seal.open(now_ms, frame))
+        with suppress(Malformed):
+            message = codec.decode(b"".join(data for _, data in parts), now_ms, self._shape)
+            return Heard(Role.FIRST, self._place, message, tuple(place for place, _ in parts))
+        return Heard(Role.FIRST, self._place)
+
+    def hear_ack(self, src: int, dst: int) -> Heard:
+        self._place += 1
+        return Heard(Role.ACK, self._line(dst, src).original)
 
     def _line(self, src: int, dst: int) -> _Line:
         if (src, dst) not in self._lines:
             self._lines[src, dst] = _Line(dst, self._key)
         return self._lines[src, dst]
 
-    def _open(self, line: _Line, tapped: Tapped) -> Tapped:
-        now_ms = tapped.start_us // 1000
-        if (opened := line.seal.open(now_ms, tapped.frame)) is None:
-            return tapped
-        if opened.payload[0] == GAP_LIST:
-            return tapped._replace(
-                message=GapList(read_gap_list(opened.payload)[1]), carriers=(tapped.original,)
-            )
-        for data in line.assembly.add(now_ms, tapped.frame, opened)[0]:
-            carriers = tuple(line.first_tries.values())[-math.ceil(len(data) / self._room_bytes) :]
-            with suppress(Malformed):
-                message = packet.decode(data, now_ms, self._cadence, line.rosters.recall(tapped.frame.src))
-                if isinstance(message, Bundle) and message.lane == Lane.ROUND:
-                    line.rosters.note(tapped.frame.src, message)
-                return tapped._replace(message=message, carriers=carriers)
-        return tapped
+    def _packet(self, line: _Line, frame: Frame, payload: bytes | None) -> list[tuple[int, bytes]]:
+        """The place and the bytes of each part of the packet that this frame completes."""
+        if payload is None or (part := part_of(payload)) is None:
+            return [(self._place, payload)] if payload else []
+        number, is_last = part
+        first_count = (frame.counter - number) % (1 << COUNT_BITS)
+        parts = line.parts.setdefault(first_count, {})
+        parts[number] = self._place, payload[1:]
+        _keep_newest(line.parts, UNFINISHED_PACKETS)
+        if not is_last or sorted(parts) != list(range(number + 1)):
+            return []
+        return [each for _, each in sorted(line.parts.pop(first_count).items())]
+
+
+class Contents(NamedTuple):
+    """A batch, with its sources named by their node ids."""
+
+    end_ms: int
+    covered: list[int]
+    held: list[int]
+    wanted: list[int]
+    flags: dict[tuple[int, int], list[int]]  # by fragment and window
+    totals: dict[tuple[int, int], dict[int, tuple[int, ...]]]  # and then by group
+
+
+class BatchReader:
+    """It must be shown every message from before the plan was spread."""
+
+    def __init__(self, settings: Settings) -> None:
+        ram_bytes, flash_bytes = settings.hardware.ram_bytes, settings.hardware.flash_bytes
+        silent = Transport(BASE, settings, bytes(16), Outbox(), Memory(ram_bytes), Random(0))
+        self._settings, self._spread = (
+            settings,
+            Dissemination(silent, Chip.in_memory(flash_bytes), flash_bytes),
+        )
+        self._plans: dict[int, fragments.Fragments] = {}  # by checksum
+        self._waves: dict[int, tuple[fragments.Fragments, Batch]] = {}  # each node's latest
+
+    def read(self, now_ms: int, src: int, message: Message) -> list[Contents]:
+        """The batches in this message, as far as they can be read."""
+        found: list[tuple[fragments.Fragments, Batch] | None] = []
+        with suppress(Malformed):
+            match message:
+                case Beacon() if self._spread.on_version(now_ms, src, message.version, message.tail):
+                    self._learn_plan()
+                case Chunk() if self._spread.on_chunk(now_ms, src, message):
+                    self._learn_plan()
+                case Upward(facts=facts) | Detour(facts=facts):
+                    found = [self._unpack(fact) for fact in facts if isinstance(fact, Packed)]
+                case Wave():
+                    found = [self._follow(now_ms, src, message)]
+        return [_contents(*each) for each in found if each]
+
+    def _learn_plan(self) -> None:
+        plan = fragments.load(self._spread.read(), self._settings)
+        self._plans[plan.checksum] = plan
+
+    def _unpack(self, packed: Packed) -> tuple[fragments.Fragments, Batch] | None:
+        if (plan := self._plans.get(packed.checksum)) is None:
+            return None
+        return plan, read_batch(BitReader.of(packed.data), packed.end_ms, plan, None)
+
+    def _follow(self, now_ms: int, src: int, wave: Wave) -> tuple[fragments.Fragments, Batch] | None:
+        latest = self._waves.pop(src, None)
+        if wave.packed:
+            latest = self._unpack(wave.packed)
+        elif latest and wave.relative:
+            (plan, before), (number, bits, length) = latest, wave.relative
+            end_ms = unwrap(number, codec.ROUND_BITS, now_ms // plan.round_ms) * plan.round_ms
+            if end_ms > before.end_ms + plan.round_ms:  # the wave that it rests on never reached the air
+                return None
+            if end_ms > before.end_ms:  # or else it is the answer to a poll, and has been read
+                latest = plan, read_batch(BitReader(bits, length), end_ms, plan, before.as_context())
+        if latest:
+            self._waves[src] = latest
+        return latest
+
+
+class Wiretap:
+    def __init__(self, run: Path, settings: Settings) -> None:
+        self._listener = Listener(bytes.fromhex((run / KEY_NAME).read_text()), settings)
+
+    def read(self, log: pa.Table) -> Iterator[Tapped]:
+        """`log` must be in order of time. A packet that began before it is not decoded."""
+        for row in (row for batch in log.to_batches(BATCH_FRAMES) for row in batch.to_pylist()):
+            frame = Frame(row["src"], row["dst"], row["counter"], row["data"], row["tag"])
+            if row["ack"]:
+                heard = self._listener.hear_ack(frame.src, frame.dst)
+            else:
+                heard = self._listener.hear(row["start_us"] // 1000, frame)
+            yield Tapped(row["start_us"], frame, row["heard"], *heard)
 
 
 def frame_log(run: Path, to_us: int | None = None) -> pa.Table:
-    """Always from the start, as each round's sources are named by the round before."""
+    """Always from the start, as a batch can be read only with the plan and the batch before."""
     span = None if to_us is None else [("start_us", "<", to_us)]
     return pq.read_table(run / "frames.parquet", filters=span).sort_by("start_us")
 
 
-def kind_of(message: Message | GapList) -> str:
-    kind = re.sub(r"\B(?=[A-Z])", " ", type(message).__name__).lower()
-    return f"{message.lane.name.lower()} {kind}" if isinstance(message, Bundle) else kind
+def kind_of(message: Message) -> str:
+    return type(message).__name__.lower()
 
 
-def in_words(part: object, topic: object = None) -> str:
-    """Like `repr`, but without the fields that say nothing, or only repeat their bundle's topic."""
+def in_words(part: object) -> str:
+    """Like `repr`, but with sizes in place of coded bits, and without the fields that say nothing."""
     if isinstance(part, Series):
         return f"<readings in {part.length} bits>"
-    if isinstance(part, Enum):
-        return part.name
+    if isinstance(part, bytes):
+        return f"<{len(part)} bytes>"
     if isinstance(part, dict):
         return "{" + ", ".join(f"{key}: {in_words(value)}" for key, value in part.items()) + "}"
     if isinstance(part, list):
-        return "[" + ", ".join(in_words(each, topic) for each in part) + "]"
+        return "[" + ", ".join(map(in_words, part)) + "]"
+    if isinstance(part, Wave) and part.relative:
+        part = part._replace(relative=bytes(part.relative[2] // 8))  # type: ignore[arg-type]
     if isinstance(part, tuple) and hasattr(part, "_fields"):
-        implied = getattr(part, "_field_defaults", {}) | {"topic": topic}
-        topic = getattr(part, "topic", topic)
+        implied = getattr(part, "_field_defaults", {})
         fields = zip(part._fields, part, strict=True)
-        told = (
-            f"{name}={in_words(v, topic)}" for name, v in fields if v not in (None, {}, implied.get(name))
-        )
+        told = (f"{name}={in_words(v)}" for name, v in fields if v not in (None, {}, [], implied.get(name)))
         return f"{type(part).__name__}({', '.join(told)})"
     return repr(part)
+
+
+def _contents(plan: fragments.Fragments, batch: Batch) -> Contents:
+    def nodes(sources: int) -> list[int]:
+        return sorted(plan.nodes[source] for source in members(sources))
+
+    flags = {output: nodes(sources) for output, sources in batch.flags.items()}
+    totals = {
+        output: {plan.nodes[group]: row for group, row in groups.items()}
+        for output, groups in batch.totals.items()
+    }
+    return Contents(batch.end_ms, nodes(batch.covered), nodes(batch.held), nodes(batch.wanted), flags, totals)
+
+
+def _keep_newest(table: dict, most: int) -> None:
+    if len(table) > most:
+        del table[next(iter(table))]

@@ -56,7 +56,6 @@ class _Radio(_Section):
     wake_ms: NonNegative = Radio.wake_ms
     tx_mw: NonNegative = Radio.tx_mw
     rx_mw: NonNegative = Radio.rx_mw
-    loss_burst_ms: int = Field(default=Radio.loss_burst_ms, ge=0)
 
 
 class _Air(_Section):
@@ -222,9 +221,7 @@ def manifest_text(scenario: Scenario) -> str:
         top["text_columns"] = text_columns
     sections: dict[str, Mapping[str, object]] = {
         "node": asdict(settings.hardware),
-        "radio": {
-            key: value for key, value in asdict(settings.radio).items() if value or key != "loss_burst_ms"
-        },
+        "radio": asdict(settings.radio),
     }
     if (air := scenario.air) != Air():
         sections["air"] = _Air(

@@ -19,7 +19,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import emulator, mesh, queries, reports, tables
+from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 
@@ -45,7 +45,7 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
-    for subject in (queries, tables, reports, mesh, emulator):
+    for subject in (queries, tables, reports, past, mesh, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.add_api_route("/", lambda: FileResponse(CONSOLE / "index.html"), include_in_schema=False)

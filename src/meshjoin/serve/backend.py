@@ -27,8 +27,8 @@ T = TypeVar("T")
 FOLLOW_EVERY_S = 0.1
 STATUS_KEPT_S = 1.0
 PLAN_KEPT_S = 10.0
-PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of the interpreter
-STALLED_AFTER_S = 30.0  # the base's clock also stands still while it plans, but never this long
+PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of a core
+STALLED_AFTER_S = 30.0
 
 
 class Recent:
@@ -99,11 +99,12 @@ class Backend:
 
     def explain(self, query: schemas.Query) -> schemas.Explanation:
         return self._plans.get(
-            query.query_id, lambda: self._work_out(lambda base, _: base.desk.begin_explaining(query.name))
+            query.query_id,
+            lambda: self._work_out(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name)),
         )
 
     def preview(self, sql: str) -> schemas.Explanation:
-        """One at a time, like explanations, to leave the loop its share of the interpreter."""
+        """One at a time, like explanations, which take a core for a second or two."""
         with self._previewing:
             return self._work_out(lambda base, now_ms: base.desk.begin_preview(now_ms, sql))
 
@@ -163,7 +164,7 @@ def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     status, store = base.desk.status(now_ms), base.store
     stopped = [f"{store.failure}. Nothing is published until it can be"] if store.failure else []
     return status | {
-        "incomplete_windows": base.reporter.incomplete_windows,
+        "incomplete_windows": base.windows.incomplete_windows,
         "rejected_frames": base.rejected_frames,
         "warnings": [*stopped, *status["warnings"]],
         "notices": [notice._asdict() for notice in store.notices()],

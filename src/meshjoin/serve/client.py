@@ -18,6 +18,7 @@ from pydantic import TypeAdapter
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
+from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 
 T = TypeVar("T")
 
@@ -132,6 +133,31 @@ class Client:
 
     def download(self, report: int, format: schemas.Format, scope: schemas.Scope = "window") -> bytes:
         return self._request("GET", f"/reports/{report}/download", params={"format": format, "scope": scope})
+
+    def preview_question(self, asking: Asking) -> QuestionPreview:
+        return self._send(
+            QuestionPreview, "POST", "/preview/question", **asking.model_dump(exclude_defaults=True)
+        )
+
+    def ask(self, asking: Asking) -> Question:
+        """About the past. Follow it with `question` until it has ended."""
+        return self._send(Question, "POST", "/questions", **asking.model_dump(exclude_defaults=True))
+
+    def questions(self) -> list[Question]:
+        return self._get(list[Question], "/questions")
+
+    def question(self, question_id: int) -> Question:
+        return self._get(Question, f"/questions/{question_id}")
+
+    def cancel(self, question_id: int) -> Question:
+        return self._send(Question, "POST", f"/questions/{question_id}/cancel")
+
+    def answer(self, question_id: int) -> Iterator[dict[str, schemas.Value]]:
+        offset: int | None = 0
+        while offset is not None:
+            page = self._get(Answer, f"/questions/{question_id}/rows", offset=offset, limit=10_000)
+            yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
+            offset = page.next_offset
 
     def emulated(self) -> schemas.Emulated:
         return self._get(schemas.Emulated, "/emulator")

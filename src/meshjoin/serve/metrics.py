@@ -16,7 +16,7 @@ from prometheus_client.registry import Collector
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.mqtt import Publisher
 
-NODE_STATES = ("dormant", "quiet", "sending", "joining", "doubted", "unreachable")
+NODE_STATES = ("dormant", "quiet", "sending", "doubted", "unreachable")
 SENSOR_STATES = ("ok", "no readings", "unknown")
 
 

@@ -75,20 +75,10 @@ class Deployment(BaseModel):
     stations: list[Station]
 
 
-class Cell(BaseModel):
-    """Sources that are joined together inside the mesh, and the nodes of the site where they meet."""
-
-    shape: str
-    queries: list[str]
-    site: list[int]
-    stored: list[int]
-    routed: list[int]
-
-
 class Node(BaseModel):
     node: int
     parent: int | None
-    state: str = Field(description="dormant, quiet, sending, joining (at a site), doubted or unreachable.")
+    state: str = Field(description="dormant, quiet, sending, doubted or unreachable.")
     heard_ms: int | None
     sensor: Literal["ok", "no readings", "unknown"] | None = Field(description="Null for a relay.")
     last_reading_ms: int | None = Field(description="The newest that the base knows it to have taken.")
@@ -126,7 +116,6 @@ class Status(BaseModel):
     incomplete_windows: int = Field(description="Those that are still waiting for a source.")
     rejected_frames: int
     delay: Delay | None
-    cells: list[Cell]
     nodes: list[Node]
 
 
@@ -257,31 +246,51 @@ class Operand(BaseModel):
     sent: float
 
 
-class Price(BaseModel):
-    """What the query would cost on its own, if it were joined in this place."""
+class Measured(BaseModel):
+    operands: list[Operand]
 
-    place: str
+
+class Block(BaseModel):
+    """One or two of the query's sensor tables, and where their readings are worked on."""
+
+    tables: list[str]
+    mode: Literal["filter", "band", "matches", "flags", "totals"]
+    in_mesh: bool
+    how: str
+    pairs: int | None = Field(description="Of sources that could match. Null for one table.")
+
+
+class Price(BaseModel):
+    """What the query would cost on its own under this strategy, over a season like the past one."""
+
+    strategy: str
     radio_j_per_hour: float
     hottest_radio_mw: float
     days: Days
 
 
-class Costs(BaseModel):
-    operands: list[Operand]
-    places: list[Price]
+class Path(BaseModel):
+    """A stretch of the collection tree. Tuples are counted for a round in which every source has one."""
+
+    nodes: list[int] = Field(description="From its far end. The last is on another path, or is the base.")
+    tuples_in: int = Field(description="From its own sources, and from the paths that end on it.")
+    tuples_out: int = Field(description="Those that go on unjoined. Of the others, only results do.")
 
 
-class Plan(Costs):
+class Plan(BaseModel):
     sql: str
-    place: str
-    cells: list[Cell]
-    pairs: int
+    strategy: str
+    place: Literal["mesh", "base", "both"]
     round_ms: int
+    notes: list[str] = Field(description="What was pushed down into the mesh, what was not, and why.")
+    blocks: list[Block]
+    operands: list[Operand]
+    measured: Measured | None = Field(description="In the latest round, for a query that is running.")
+    prices: list[Price]
+    paths: list[Path]
+    paths_are_laid: bool = Field(description="False before the survey: they are then a sketch on the map.")
     season_days_without: Days
-    season_days_with: Days = Field(
-        description="Both suppose every query behind bands, whatever the strategy."
-    )
-    measured: Costs | None = Field(None, description="From the rounds that have run, once there are some.")
+    season_days_with: Days
 
 
 class Explanation(Decision):

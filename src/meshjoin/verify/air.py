@@ -130,7 +130,7 @@ class AirCheck:
     def _luck(self, pdr: np.ndarray) -> float:
         """Under bursty loss the frames of one bad spell share their fate, which widens the spread."""
         radio = self._deployment.settings.radio
-        frames_per_spell = 1 + 2 * (self._burst_ms or radio.loss_burst_ms) / max(radio.hop_latency_ms, 10)
+        frames_per_spell = 1 + 2 * self._burst_ms / max(radio.hop_latency_ms, 10)
         return LUCK_SIGMAS * float(np.sqrt(frames_per_spell * (pdr * (1 - pdr)).sum()))
 
 

@@ -126,10 +126,19 @@ class Outages:
         """A node cannot tell how much it has lost, so it may doubt any window up to its return."""
         return any(
             spell.kind in LOSES_LOG
-            and window_start_ms - self._longest_period_ms - self.slack_ms <= spell.end_ms
+            and window_start_ms - self._longest_period_ms - self.slack_ms <= self._return_ms(node, spell)
             and spell.start_ms <= by_ms + self.slack_ms
             for spell in self._spells.get(node, ())
         )
+
+    def _return_ms(self, node: int, spell: Spell) -> int:
+        """When the node first runs after the spell. If another fault holds it past the end, it boots to
+        the same flash as a node that went on sampling unheard, and lost its log at the last moment."""
+        at_ms = spell.end_ms
+        for other in self._spells[node]:  # in the order of their starts
+            if other.kind in NOT_SAMPLING and other.start_ms <= at_ms:
+                at_ms = max(at_ms, other.end_ms)
+        return at_ms
 
     def log_losses(self) -> Iterator[tuple[int, int, int]]:
         """(node, from_ms, at_ms): at `at_ms` the node may lose the readings that it took since `from_ms`."""

@@ -4,7 +4,7 @@ Small numbers get short codes (Exp-Golomb), so no field needs a width that depen
 the mesh. A reader that runs out of bits, or meets an absurd number, raises `Malformed`.
 """
 
-MAX_GOLOMB_ZEROS = 48
+MAX_GOLOMB_ZEROS = 128  # room for a sum of 64-bit products
 
 
 class Malformed(ValueError):
@@ -22,6 +22,11 @@ def unzigzag(code: int) -> int:
 
 def golomb_bits(number: int, order: int) -> int:
     return 2 * (number + (1 << order)).bit_length() - 1 - order
+
+
+def unwrap(residue: int, bits: int, latest: int) -> int:
+    """The largest number up to `latest` whose low `bits` are `residue`."""
+    return latest - (latest - residue) % (1 << bits)
 
 
 class BitWriter:

@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 BROADCAST = -1
 TAG_BYTES = 4
+CLOCK_SKEW_MS = 2_000
+"""How far a sender's clock may be ahead of its receiver's."""
 
 
 class Frame(NamedTuple):

@@ -1,145 +1,86 @@
-"""Everything that is said over the air.
+"""Everything that crosses the air, as values. `codec` turns them into bytes.
 
-Upward, nodes state *facts*. A fact is true by itself, whichever route it takes and however often
-it arrives, so relays may merge, repeat and reorder facts freely, and losing one only loses time.
-Downward, the base gives *orders*. An order decides what is said and which way it travels.
+Nodes state *facts*, each true whichever way it travels and however often it arrives. A fact names its
+node by id and its span by time, so it needs no plan to be understood. The base gives *orders*.
 """
 
-from enum import IntEnum
 from typing import NamedTuple
 
+from meshjoin.deployment import Values
 from meshjoin.wire.band import Band
 from meshjoin.wire.series import Series
 
-NO_ROUTE = 4_095
-STORED, ROUTED = 0, 1  # the two operands of a join site
 QUALITY_STEPS = 16
-WATCH_SERIALS = 8
-
-
-class Ask(NamedTuple):
-    """Answer from your log. Unless `exact`, a claim or bounds will do for readings within your band."""
-
-    start_ms: int
-    end_ms: int
-    exact: bool
-
-
-Runs = tuple[tuple[int, int], ...]
-"""A set of slots: the first of each run and the one after its last, in order."""
-
-
-class Call(NamedTuple):
-    """What a rally wants of those who hear it. It needs no route down, and makes its own way back."""
-
-    ask: Ask
-    slots: Runs | None  # these sources are to answer it. To spare the air, not in every beacon
-    since_s: int  # any other node that has heard no rally since this time is to say that it is alive
-
-
-class Beacon(NamedTuple):
-    """`cost` is the sender's distance from the base. NO_ROUTE outside the survey asks for beacons."""
-
-    survey: bool
-    cost: int
-    rally_s: int = 0  # when the base last had all costs found afresh
-    call: Call | None = None
-
-
-class Enrol(NamedTuple):
-    """To a parent: wait for me in the next round, with this many hops below me. With None: do not."""
-
-    height: int | None
-
-
-class Prod(NamedTuple):
-    """To a child: your share of this round was promised, and has not come."""
-
-    insists: bool  # send it, whenever that is, until it is acknowledged
-
-
-class Forgot(NamedTuple):
-    """To a child: I do not have the roster of your latest round, so name your sources in full."""
-
-
-class Leg(IntEnum):
-    """Where a cell's readings are on their way through its site."""
-
-    INBOUND = 0  # from the sources to the first node of the site
-    ALONG = 1  # from one node of the site to another
-    MARKED = 2  # from a member of a region back to its hub
-    SIFTED = 3  # from the site to the base: only those that matched
-
-
-class Topic(NamedTuple):
-    """Which round some claims are about. Cell 0 is the base itself."""
-
-    end_ms: int
-    round_ms: int
-    cell: int = 0
-    side: int = STORED
-    leg: Leg = Leg.INBOUND
-
-    @property
-    def start_ms(self) -> int:
-        return self.end_ms - self.round_ms
-
-
-class Claim(NamedTuple):
-    """One source's word on one round. Sources go by their `slot`, which neighbours nearly share.
-
-    To the base: `series` is all its readings, or None if all lay within the band of its watch.
-    In a cell: `series` is its readings that can still match, or None if there are none.
-    """
-
-    topic: Topic
-    slot: int
-    series: Series | None = None
-    confirms: int | None = None  # the serial of a watch that the source has just taken up
-    marks: int = 0  # on the way through a site: bit i is set once reading i has matched
+"""A link's quality is sent as the number of frames in so many that it delivers."""
+COST_STEPS = 4
+"""A route's cost is sent in such fractions of an expected transmission."""
+NO_ROUTE = 1_023
+DUE_STEP_MS = 40
+STAMP_STEP_MS = 10
 
 
 class Logged(NamedTuple):
-    """These are all of a source's readings in the span."""
+    """These are all the source's readings in the span."""
 
-    slot: int
+    node: int
     start_ms: int
     end_ms: int
     series: Series
 
 
 class Bounded(NamedTuple):
-    """All of a source's readings in the span lie within the band."""
+    """All its readings in the span lie within the band."""
 
-    slot: int
+    node: int
     start_ms: int
     end_ms: int
     band: Band
 
 
 class Hole(NamedTuple):
-    """A source's log does not cover the span, and never will."""
+    """Its log has nothing from one record to the next. Unless it `rebooted`, it was only frozen."""
 
-    slot: int
+    node: int
     start_ms: int
     end_ms: int
+    rebooted: bool
 
 
 class Hello(NamedTuple):
-    """Whom a node hears, and how many of QUALITY_STEPS frames from each."""
+    """Whom it hears, and how well. Counts from the `surveyed` start-up say nothing of the other direction."""
 
     node: int
-    placed: bool  # False: it holds no orders
-    surveyed: bool  # False: it missed the survey, so the qualities are rough
-    neighbours: tuple[tuple[int, int], ...]
+    surveyed: bool
+    heard: tuple[tuple[int, int], ...]
+
+
+class Unplaced(NamedTuple):
+    """It has no parent: it has just booted, or its route leads in a circle."""
+
+    node: int
 
 
 class Broken(NamedTuple):
-    """A neighbour acknowledged none of many tries."""
+    """The neighbour does not acknowledge. A `probed` one was tried for several times as long."""
 
     node: int
     neighbour: int
-    downward: bool
+    probed: bool = False
+
+
+class Degraded(NamedTuple):
+    """The link to its parent now delivers only this many frames of QUALITY_STEPS."""
+
+    node: int
+    neighbour: int
+    quality: int
+
+
+class Spell(NamedTuple):
+    """One of its links has come back after being silent for this long."""
+
+    node: int
+    length_ms: int
 
 
 class Battery(NamedTuple):
@@ -147,84 +88,186 @@ class Battery(NamedTuple):
     level_mj: int
 
 
-class Installed(NamedTuple):
-    node: int
-    version: int
-
-
 class Alive(NamedTuple):
+    """It is running, and so is its sensor, if it has one. It needs no follower."""
+
     node: int
 
 
-Note = Logged | Bounded | Hole | Hello | Broken | Battery | Installed | Alive
-Fact = Claim | Note
+class Status(NamedTuple):
+    """What its sensor has lately measured, or None if it has stopped."""
+
+    node: int
+    values: Values | None
 
 
-class Lane(IntEnum):
-    """How a bundle finds its way."""
+class Confirm(NamedTuple):
+    """From the round that ends at `end_ms` on, it uses the band that was issued in that second."""
 
-    ROUND = 0  # up the planned tree, gathering a round's claims
-    TREE = 1  # up the planned tree, without waiting for anyone
-    REPLY = 2  # back the way that the latest orders came
-    DETOUR = 3  # toward whichever neighbour is nearest the base
-    SITE = 4  # toward a cell's site, or within it
+    node: int
+    issued_ms: int
+    end_ms: int
 
 
-class Bundle(NamedTuple):
-    lane: Lane
-    facts: list[Fact]
-    topic: Topic | None = None  # the wave that it belongs to, in the ROUND and SITE lanes
-    last: bool = True  # the sender has nothing more for this wave
-    height: int = 0  # hops behind it, at most
-    climbs: int = 0  # how often a detour has had to turn away from the base
-    promises: bool = False  # the sender's share of the next round will come on trust, or it will say why not
+class Packed(NamedTuple):
+    """A batch that needs no other to be read, in a plan with this checksum. Its `node` coded it."""
 
-
-Address = int
-"""A neighbour's node id, or if negative, ~i for the i-th neighbour in this node's hello from the survey."""
-
-
-class Place(NamedTuple):
-    parent: Address
-    slot: int | None = None  # left out for a node that only moves
-    introduce: bool = False  # with a slot: the base lacks this node's Hello
-
-
-class Watch(NamedTuple):
-    """Each round, send your readings unless all lie within `band`; then only say so.
-
-    With no band, stay silent.
-    """
-
-    band: Band | None
-    round_ms: int = 0
-    serial: int = 0
-
-
-class DutyPart(NamedTuple):
-    version: int
-    number: int
-    total: int
+    node: int
+    end_ms: int
+    checksum: int
     data: bytes
 
 
+Fact = (
+    Logged
+    | Bounded
+    | Hole
+    | Hello
+    | Unplaced
+    | Broken
+    | Degraded
+    | Battery
+    | Alive
+    | Status
+    | Spell
+    | Confirm
+    | Packed
+)
+
+
+class Wave(NamedTuple):
+    """A node's share of a round, for its parent, which it promises again after so many rounds (or 0).
+
+    It is either `packed`, or `relative` to the batch before. Then it names its round by the low bits of its
+    number, and `promise` is None if neither the step nor the due time has changed.
+    """
+
+    promise: tuple[int, int] | None  # rounds, and how long after the round's end it is due
+    notes: list[Fact]
+    packed: Packed | None
+    relative: tuple[int, int, int] | None = None  # round's number, and the batch's bits and their count
+
+
+class Enrol(NamedTuple):
+    """Expect this child in the round that ends then, so long after its end. With None, stop expecting it."""
+
+    end_ms: int | None
+    due_ms: int = 0
+
+
+class Nack(NamedTuple):
+    """The child's wave is overdue. These frames of it have come."""
+
+    received: int
+
+
+class Poll(NamedTuple):
+    """Send the wave with acknowledgements. If `packed`, the parent lacks the batch before."""
+
+    packed: bool
+
+
+class Upward(NamedTuple):
+    """Facts for the parent outside a wave: a batch that is late or too large, or a dormant node's notes."""
+
+    hops: int
+    facts: list[Fact]
+
+
+class Detour(NamedTuple):
+    """Facts on any way toward the base, from a node with this cost, after so many steps away from it."""
+
+    cost: int
+    climbs: int
+    facts: list[Fact]
+
+
+class Alert(NamedTuple):
+    """This relay has failed: its children should look to their rounds."""
+
+    node: int
+
+
+class Wake(NamedTuple):
+    """A partner has passed its predicate: speak in every round from now on."""
+
+
+class Survey(NamedTuple):
+    """One of the beacons that are counted at start-up. The last few say whom the sender has heard."""
+
+    heard: tuple[tuple[int, int], ...] | None
+    is_cut_short: bool = False
+
+
+class Solicit(NamedTuple):
+    """A node that knows no route asks its neighbours for a beacon each."""
+
+
+class Version(NamedTuple):
+    """Of the query plan. The later stamp wins."""
+
+    stamp_s: int
+    size_bytes: int
+    checksum: int
+
+
+class Flood(NamedTuple):
+    """The base's roll call. If `hellos_over_s` is set, nodes answer with a hello, at some time within it."""
+
+    stamp_s: int
+    hellos_over_s: int
+    harshness: int = 0  # of the air, from now on
+    calls_roll: bool = True  # or it only brings that news
+
+
+class Beacon(NamedTuple):
+    cost: int
+    flood: Flood
+    version: Version
+    tail: bytes = b""  # of the plan, if that is all that has just been added to it
+
+
+class Fetch(NamedTuple):
+    """Broadcast these chunks of the plan: a bit for each, from the `first` on."""
+
+    first: int
+    chunks: int
+
+
+class Chunk(NamedTuple):
+    stamp_s: int  # its low bits
+    number: int
+    data: bytes
+
+
+class Request(NamedTuple):
+    """Send the readings of the span, unless they all lie within the band."""
+
+    start_ms: int
+    end_ms: int
+    band: Band
+
+
 class Order(NamedTuple):
-    place: Place | None = None
-    watch: Watch | None = None
-    ask: Ask | None = None
-    duty: DutyPart | None = None
+    """Each part states a whole value, so an order may be repeated. None leaves a thing as it is."""
+
+    parent: int | None = None
+    awake: bool | None = None
+    band: Band | None = None
+    request: Request | None = None
     ping: bool = False
+    introduce: bool = False
 
     @property
     def wants_reply(self) -> bool:
-        return bool(self.ask or self.ping)
+        return bool(self.request or self.ping or self.introduce)
 
 
 class Branch(NamedTuple):
-    """A node's own order, and the orders that it must pass on to each of some neighbours."""
+    """A source route in the shape of a tree: this node's order, and the branches by their first node."""
 
     order: Order | None
-    onward: dict[Address, "Branch"]
+    onward: dict[int, "Branch"]
 
     @property
     def wants_reply(self) -> bool:
@@ -236,11 +279,23 @@ class Branch(NamedTuple):
 
 
 class Dispatch(NamedTuple):
-    issued_ms: int  # a multiple of ISSUE_STEP_MS
+    """`issued_ms` names it. In a `probe`, the last hop of each route is tried for longer."""
+
+    issued_ms: int
+    plan_check: int  # the low bits of the plan's checksum
+    probe: bool
     branch: Branch
-    hurry: bool = False  # answers are not to wait for each other on the way back
 
 
-ISSUE_STEP_MS = 100
+class Reply(NamedTuple):
+    """Facts on their way back along a dispatch's route."""
 
-Message = Beacon | Enrol | Prod | Forgot | Bundle | Dispatch
+    issued_ms: int
+    last: bool
+    facts: list[Fact]
+
+
+Message = (
+    Wave | Enrol | Nack | Poll | Upward | Detour | Alert | Wake | Survey | Solicit | Beacon | Fetch | Chunk
+    | Dispatch | Reply
+)  # fmt: skip

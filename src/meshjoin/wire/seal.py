@@ -1,80 +1,104 @@
 """Encrypts and authenticates frames with AES-CCM, and turns replays away.
 
-The frame counter is read off the synchronised clock, so nothing has to be remembered for a nonce
-to be new: a reboot, a wipe or a rollback cannot take the clock back. Only its low 32 bits are
-sent. The receiver supplies the rest from its own clock, so an old frame fails its tag or its age.
+A frame's counter starts from a random number at every boot, so a nonce is new whatever has happened to the
+clock or the flash. The clock only bounds a frame's age: its epoch, the second in which it was sealed, is
+part of the nonce, and its low bits are sent. While a frame is fresh, a sliding window for each sender
+catches repeats. A receiver that has lost a window, to a reboot or a full table, accepts nothing from the
+epochs before that.
 """
 
-from typing import NamedTuple
+from functools import lru_cache
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from meshjoin.deployment import MAX_NODE_ID
-from meshjoin.wire.cadence import unwrap
-from meshjoin.wire.downward import CLOCK_SKEW_MS
-from meshjoin.wire.frame import BROADCAST, TAG_BYTES, Frame
+from meshjoin.wire.bits import unwrap
+from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
 
-COUNTS_PER_MS = 64
-FRESH_MS = 20_000
-
-
-class Opened(NamedTuple):
-    counter: int
-    payload: bytes
-    behind: int  # how far it is behind its sender's latest. A lost acknowledgement causes a 0
-
-    @property
-    def is_new(self) -> bool:
-        return self.behind < 0
+COUNT_BITS = 26
+EPOCH_MS = 1_000
+FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, and be retried
+WINDOW_FRAMES = 64
+REBOOT_JUMP = 1 << 16  # a count this far from the sender's latest is from another of its lives
+_COUNTS, _EPOCH_BITS = 1 << COUNT_BITS, 32 - COUNT_BITS
 
 
 class Seal:
-    def __init__(self, node: int, key: bytes, now_ms: int, senders: int) -> None:
+    def __init__(
+        self,
+        node: int,
+        key: bytes,
+        first_count: int,
+        senders: int,
+        booted_ms: int = 0,
+        fresh_ms: int = FRESH_MS,
+    ) -> None:
+        self._fresh_ms = min(max(fresh_ms, FRESH_MS), LONGEST_FRESH_MS)
         self._node = node
-        self._cipher = AESCCM(key, TAG_BYTES)
-        self._next_counter = 0
+        self._cipher = _cipher(key)
+        self._count = first_count % _COUNTS
         self._senders = senders
-        self._latest: dict[tuple[int, bool], int] = {}  # oldest first
-        self._floor = now_ms * COUNTS_PER_MS - 1  # stands for every sender that is not remembered
+        # By sender, oldest first: latest count, counts seen, latest epoch, and first epoch accepted.
+        self._windows: dict[int, tuple[int, int, int, int]] = {}
+        self._forgotten_before = booted_ms // EPOCH_MS
 
-    def reserve(self, now_ms: int, frames: int) -> int:
-        """The first of so many consecutive counters that have never been used."""
-        first = max(self._next_counter, now_ms * COUNTS_PER_MS)
-        self._next_counter = first + frames
-        return first
+    def close(self, now_ms: int, dst: int, payload: bytes, wants_ack: bool) -> Frame:
+        """Frames that are closed one after another have consecutive counts."""
+        epoch, count = now_ms // EPOCH_MS, self._count
+        self._count = (count + 1) % _COUNTS
+        sealed = self._cipher.encrypt(_nonce(self._node, dst, epoch, count), payload, None)
+        counter = epoch % (1 << _EPOCH_BITS) << COUNT_BITS | count
+        return Frame(self._node, dst, counter, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack)
 
-    def close(self, dst: int, counter: int, payload: bytes, wants_ack: bool = True) -> Frame:
-        """A counter may be used again only for the same payload."""
-        sealed = self._cipher.encrypt(_nonce(self._node, dst, counter), payload, None)
-        return Frame(
-            self._node, dst, counter & 0xFFFF_FFFF, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack
-        )
-
-    def open(self, now_ms: int, frame: Frame) -> Opened | None:
+    def open(self, now_ms: int, frame: Frame) -> bytes | None:
         """None unless the frame is genuine, recent, and meant for this node."""
-        counter = unwrap(frame.counter, 32, (now_ms + CLOCK_SKEW_MS) * COUNTS_PER_MS)
+        epoch = _epoch_of(now_ms, frame)
         if (
             frame.dst not in (self._node, BROADCAST)
             or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
-            or counter < max(0, now_ms - FRESH_MS) * COUNTS_PER_MS
+            or epoch < max(0, (now_ms - self._fresh_ms) // EPOCH_MS)
         ):
             return None
-        try:
-            payload = self._cipher.decrypt(
-                _nonce(frame.src, frame.dst, counter), frame.payload + frame.tag, None
-            )
-        except InvalidTag:
-            return None
-        sender = (frame.src, frame.dst == BROADCAST)
-        latest = self._latest.get(sender, self._floor)
-        if counter > latest:
-            self._latest.pop(sender, None)
-            self._latest[sender] = counter
-            if len(self._latest) > self._senders:
-                self._floor = max(self._floor, self._latest.pop(next(iter(self._latest))))
-        return Opened(counter, payload, latest - counter)
+        return _decrypt(self._cipher, epoch, frame)
+
+    def is_new(self, now_ms: int, frame: Frame) -> bool:
+        """Whether this genuine frame comes for the first time. Notes that it has come."""
+        count, epoch, windows = frame.counter % _COUNTS, _epoch_of(now_ms, frame), self._windows
+        latest, seen, newest, since = windows.get(frame.src) or (count, 0, epoch, self._forgotten_before)
+        behind = (latest - count + _COUNTS // 2) % _COUNTS - _COUNTS // 2
+        if abs(behind) > REBOOT_JUMP or (behind >= 0 and epoch > newest):  # it is from another life
+            latest, seen, behind, since = count, 0, 0, max(epoch, newest)
+        elif behind < 0:
+            latest, seen, behind = count, (seen << min(-behind, WINDOW_FRAMES)) % (1 << WINDOW_FRAMES), 0
+        if epoch < since or behind >= WINDOW_FRAMES or seen >> behind & 1:
+            return False
+        windows.pop(frame.src, None)
+        windows[frame.src] = latest, seen | 1 << behind, max(epoch, newest), since
+        if len(windows) > self._senders:
+            forgotten = windows.pop(next(iter(windows)))[2]
+            self._forgotten_before = max(self._forgotten_before, min(forgotten + 1, now_ms // EPOCH_MS))
+        return True
 
 
-def _nonce(src: int, dst: int, counter: int) -> bytes:
-    return (src << 80 | (dst & 0xFFFF) << 64 | counter).to_bytes(12)
+@lru_cache(maxsize=4)
+def _cipher(key: bytes) -> AESCCM:
+    return AESCCM(key, TAG_BYTES)
+
+
+@lru_cache(maxsize=1)
+def _decrypt(cipher: AESCCM, epoch: int, frame: Frame) -> bytes | None:
+    """Remembered, because in a simulation all who hear a broadcast open it, one after another."""
+    nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
+    try:
+        return cipher.decrypt(nonce, frame.payload + frame.tag, None)
+    except InvalidTag:
+        return None
+
+
+def _epoch_of(now_ms: int, frame: Frame) -> int:
+    return unwrap(frame.counter >> COUNT_BITS, _EPOCH_BITS, (now_ms + CLOCK_SKEW_MS) // EPOCH_MS)
+
+
+def _nonce(src: int, dst: int, epoch: int, count: int) -> bytes:
+    return (src << 80 | (dst & 0xFFFF) << 64 | epoch << COUNT_BITS | count).to_bytes(12)

@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 from meshjoin.deployment import Values
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unzigzag, zigzag
-from meshjoin.wire.cadence import Cadence
 from meshjoin.wire.predictor import residuals_of, restore
 
 MAX_READINGS = 4_096
@@ -23,6 +22,16 @@ Reading = tuple[int, Values]
 # How a list of residuals is coded. Two bits give a Rice code's order, or _RARE and one of the rest.
 _RARE = 3
 _ALL_ZERO, _SPARSE, _WIDE_RICE = 0, 1, 2  # then Rice codes of order _RARE, _RARE + 1, ...
+# An anchored series of the usual shape has no heading, and begins with the code of its first residuals.
+_FRESH, _GENERAL = 0b1101, 0b1100  # the others' headings, which no such code begins with
+FIRST_VALUE_ORDER = 9
+
+
+class Shape(NamedTuple):
+    """The series that has the shortest code: one reading in each period, of so many columns."""
+
+    period_ms: int
+    columns: int
 
 
 class Series(NamedTuple):
@@ -31,7 +40,8 @@ class Series(NamedTuple):
 
     @property
     def anchored(self) -> bool:
-        return self.bits >> (self.length - 2) != 0
+        heading = self.bits << 5 >> self.length
+        return heading >> 2 != _GENERAL >> 1 or heading == _GENERAL << 1 | 1
 
 
 class _Parts(NamedTuple):
@@ -42,7 +52,7 @@ class _Parts(NamedTuple):
 
 
 def encode(
-    readings: Sequence[Reading], start_ms: int, end_ms: int, cadence: Cadence, before: Sequence[Reading] = ()
+    readings: Sequence[Reading], start_ms: int, end_ms: int, shape: Shape, before: Sequence[Reading] = ()
 ) -> Series:
     """Codes the readings of [start_ms, end_ms), anchored on `before` if there are any."""
     out = BitWriter()
@@ -51,33 +61,39 @@ def encode(
     times = [ts for ts, _ in (*known[-1:], *fresh)]
     gaps = [later - earlier for earlier, later in pairwise(times)]
     columns = len(readings[0][1]) if readings else 0
-    if not out.flag(anchored and (gaps, columns) == _usual(end_ms - start_ms, cadence)):
+    usual_gaps, usual_columns = _usual(end_ms - start_ms, shape)
+    is_usual = columns == usual_columns and gaps == usual_gaps[not anchored :] and bool(gaps)
+    if is_usual and not anchored and readings[0][0] - start_ms < shape.period_ms:
+        out.put(_FRESH, 4)
+        out.put(readings[0][0] - start_ms, shape.period_ms.bit_length())
+    elif not (is_usual and anchored):
+        out.put(_GENERAL, 4)
         out.flag(anchored)
         out.golomb(len(readings), 2)
         if readings:
             out.golomb(columns - 1)
             if not anchored:
                 out.golomb(readings[0][0] - start_ms, 13)
-            _write_gaps(out, gaps, cadence)
+            _write_gaps(out, gaps, shape)
     for column in range(columns):
         past = [values[column] for _, values in known]
         if not anchored:
-            out.signed(past[0], 8)
+            out.signed(past[0], FIRST_VALUE_ORDER)
         _write_residuals(out, residuals_of(past, [values[column] for _, values in fresh]))
     return Series(out.bits, out.length)
 
 
-def read(source: BitReader, span_ms: int, cadence: Cadence) -> Series:
+def read(source: BitReader, span_ms: int, shape: Shape) -> Series:
     """Lifts one series out of a message."""
     bits, left = source.bits, source.left
-    _read_parts(source, span_ms, cadence)
+    _read_parts(source, span_ms, shape)
     return Series(bits >> source.left, left - source.left)
 
 
 def decode(
-    series: Series, start_ms: int, end_ms: int, cadence: Cadence, before: Sequence[Reading] = ()
+    series: Series, start_ms: int, end_ms: int, shape: Shape, before: Sequence[Reading] = ()
 ) -> list[Reading]:
-    parts = _read_parts(BitReader(*series), end_ms - start_ms, cadence)
+    parts = _read_parts(BitReader(*series), end_ms - start_ms, shape)
     if not parts.residuals:
         return []
     if parts.first_offset_ms is None:
@@ -97,45 +113,51 @@ def decode(
     return readings
 
 
-def _usual(span_ms: int, cadence: Cadence) -> tuple[list[int], int]:
-    return [cadence.period_ms] * min(span_ms // cadence.period_ms, MAX_READINGS), cadence.columns
+def _usual(span_ms: int, shape: Shape) -> tuple[list[int], int]:
+    return [shape.period_ms] * min(span_ms // shape.period_ms, MAX_READINGS), shape.columns
 
 
-def _read_parts(source: BitReader, span_ms: int, cadence: Cadence) -> _Parts:
+def _read_parts(source: BitReader, span_ms: int, shape: Shape) -> _Parts:
     first_offset_ms = None
-    if source.flag():
-        gaps, columns = _usual(span_ms, cadence)
-    else:
+    gaps, columns = _usual(span_ms, shape)
+    heading = source.bits << 4 >> source.left
+    if heading == _FRESH:
+        source.take(4)
+        first_offset_ms, gaps = source.take(shape.period_ms.bit_length()), gaps[1:]
+    elif heading != _GENERAL and not gaps:
+        raise Malformed("a series of the usual shape in a span that is too short")
+    elif heading == _GENERAL:
+        source.take(4)
         anchored, count = source.flag(), source.count(2, MAX_READINGS)
         if not count:
             return _Parts(None, [], [], [])
         columns = source.count(0, MAX_COLUMNS) + 1
         if not anchored:
             first_offset_ms = source.golomb(13)
-        gaps = _read_gaps(source, count if anchored else count - 1, cadence)
+        gaps = _read_gaps(source, count if anchored else count - 1, shape)
     firsts, residuals = [], []
     for _ in range(columns):
         if first_offset_ms is not None:
-            firsts.append(source.signed(8))
+            firsts.append(source.signed(FIRST_VALUE_ORDER))
         residuals.append(_read_residuals(source, len(gaps)))
     return _Parts(first_offset_ms, gaps, firsts, residuals)
 
 
-def _write_gaps(out: BitWriter, gaps_ms: list[int], cadence: Cadence) -> None:
-    if not gaps_ms or out.flag(gaps_ms.count(cadence.period_ms) == len(gaps_ms)):
+def _write_gaps(out: BitWriter, gaps_ms: list[int], shape: Shape) -> None:
+    if not gaps_ms or out.flag(gaps_ms.count(shape.period_ms) == len(gaps_ms)):
         return
     step_ms = sorted(gaps_ms)[len(gaps_ms) // 2]
-    if not out.flag(abs(step_ms - cadence.period_ms) < cadence.period_ms // 8):
+    if not out.flag(abs(step_ms - shape.period_ms) < shape.period_ms // 8):
         out.golomb(step_ms, 9)
     else:
-        step_ms = cadence.period_ms
+        step_ms = shape.period_ms
     _write_residuals(out, [gap - step_ms for gap in gaps_ms])
 
 
-def _read_gaps(source: BitReader, count: int, cadence: Cadence) -> list[int]:
+def _read_gaps(source: BitReader, count: int, shape: Shape) -> list[int]:
     if not count or source.flag():
-        return [cadence.period_ms] * count
-    step_ms = cadence.period_ms if source.flag() else source.golomb(9)
+        return [shape.period_ms] * count
+    step_ms = shape.period_ms if source.flag() else source.golomb(9)
     return [step_ms + residual for residual in _read_residuals(source, count)]
 
 
@@ -152,7 +174,7 @@ def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
         for order in range(max(0, guess - 2), guess + 1)
     )
     runs = _zero_runs(codes)
-    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 5 < rice_bits:
+    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 6 < rice_bits:
         _write_rare(out, _SPARSE)
         out.golomb(len(runs) - 1)
         for run, code in runs:
@@ -165,7 +187,7 @@ def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
 
 
 def _write_rare(out: BitWriter, mode: int) -> None:
-    out.put(_RARE, 2)
+    out.put(_RARE << 1 | 1, 3)
     out.golomb(mode, 2)
 
 
@@ -184,6 +206,8 @@ def _read_residuals(source: BitReader, count: int) -> list[int]:
     if not count:
         return residuals
     order = source.take(2)
+    if order == _RARE and not source.flag():
+        raise Malformed("a heading in place of residuals")
     mode = source.count(2, 44) if order == _RARE else _WIDE_RICE
     if mode == _SPARSE:
         index = -1

@@ -39,7 +39,9 @@ def test_a_join_of_282_million_pairs_for_1600_rows_is_refused(submit):
     ("select", "budget"),
     [
         ("SELECT a.ts, b.ts, a.node, b.node FROM soil a, soil b", "memory"),
-        ("SELECT median(a.mm * b.mm * c.mm) FROM rain a, rain b, rain c", "time"),
+        ("SELECT sum(a.mm * b.mm * c.mm) FROM rain a, rain b, rain c", "time"),
+        ("SELECT median(a.mm * b.mm) FROM rain a, rain b", "memory"),
+        ("SELECT sum(sqrt(a.mm * b.mm)) FROM rain a, rain b", None),
         ("SELECT node FROM soil a WHERE NOT EXISTS (FROM soil b WHERE b.saturation > a.saturation)", "time"),
         ("SELECT a.node, count(b.ts) FROM soil a LEFT JOIN soil b ON a.ts < b.ts GROUP BY 1", "time"),
         ("SELECT node, median(saturation) FROM soil GROUP BY node", None),
@@ -48,8 +50,26 @@ def test_a_join_of_282_million_pairs_for_1600_rows_is_refused(submit):
     ],
 )
 def test_every_kind_of_join_is_counted(submit, select, budget):
-    decision = submit(select, "TUMBLING (SIZE 15 MINUTES)")
+    decision = submit(select, "TUMBLING (SIZE 70 MINUTES)")
     assert (decision.reason and decision.reason.partition(":")[0]) == budget
+
+
+def test_three_tables_on_a_small_map_are_admitted_as_they_take_under_a_second(submit):
+    select = """SELECT DISTINCT w.node, p.node FROM rain g JOIN soil p ON ST_DWithin(g.pos, p.pos, 200)
+        JOIN rain w ON ST_DWithin(p.pos, w.pos, 300) WHERE w.mm > g.mm"""
+    assert submit(select, "HOPPING (SIZE 5 MINUTES, ADVANCE BY 1 MINUTE)").admitted
+
+
+def test_a_distance_costs_what_it_tries_and_not_only_what_it_keeps(submit):
+    """A probe is near only itself, but on a road from south to north it is tried with all the others."""
+    select = "SELECT median(b.saturation) FROM soil a JOIN soil b ON ST_DWithin(a.pos, b.pos, 50)"
+
+    def on_a_road(east_m, north_m):
+        probes = (Station(node, "soil", east_m * node, north_m * node) for node in range(1, 41))
+        return replace(CREEK, stations=(STATIONS[0], *probes))
+
+    assert "282,240,000" in submit(select, "TUMBLING (SIZE 70 MINUTES)", deployment=on_a_road(0, 99)).reason
+    assert submit(select, "TUMBLING (SIZE 70 MINUTES)", deployment=on_a_road(99, 0)).admitted
 
 
 def test_filters_count_for_what_they_let_through_on_the_wettest_day(submit):

@@ -7,6 +7,7 @@ import pytest
 from meshjoin.base.errors import StoreError
 from meshjoin.base.results.publisher import Evidence, Statement
 from meshjoin.deployment import Lookup
+from tests.base.results.publishing import published
 from tests.base.results.test_answers import TOTALS, Base
 from tests.query.sandbox.basin import readings
 
@@ -31,7 +32,7 @@ def owed(base, start_ms):
 def publish(base, entry, start_ms, tenths, previous=None):
     held = readings(*((1, start_ms + 1_000 * n, value) for n, value in enumerate(tenths)))
     statement = Statement(entry, start_ms, previous, {3: "late"}, (), (), False, held)
-    return base.publisher.publish(start_ms + 40_000, [statement], Evidence(held, (), 0))[0]
+    return published(base.publisher, start_ms + 40_000, [statement], Evidence(held, (), 0))[0]
 
 
 def test_a_change_applies_from_the_stated_window_and_never_to_an_earlier_one(base):

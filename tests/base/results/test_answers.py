@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from decimal import Decimal
+from functools import partial
 
 import pyarrow.parquet as pq
 import pytest
@@ -10,6 +11,7 @@ from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.base.store import Store
+from tests.base.results.publishing import published
 from tests.query.sandbox.basin import BASIN, readings
 
 START_MS = 120_000
@@ -42,10 +44,12 @@ class Base:
             causes, previous = dict.fromkeys(missing, "unreachable"), self.archive.newest(entry.record.id)
             statement = Statement(entry, START_MS, previous, causes, tuple(missing), (), False, held)
             if from_partials:
-                statement = replace(statement, readings=readings(), partials=entry.joins[0].partials(held))
+                statement = replace(
+                    statement, readings=readings(), partials=partial(entry.joins[0].partials, held)
+                )
             statements.append(replace(statement, **more))
-        return self.publisher.publish(
-            160_000, statements, Evidence(readings() if from_partials else held, (), 0)
+        return published(
+            self.publisher, 160_000, statements, Evidence(readings() if from_partials else held, (), 0)
         )
 
     def rows(self, report, **how):

@@ -1,12 +1,6 @@
 """Rows are written out long after their report was published, from the readings that it was made from."""
 
-from contextlib import closing
-
-import pytest
-
-from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Store
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, deployment_of, query
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, query
 
 GAUGES_AT_RISK = query("at_risk", select="DISTINCT r.node AS gauge")
 PAIRS_AT_RISK = query("pairs", select="DISTINCT r.node AS gauge, s.node AS probe")
@@ -31,11 +25,3 @@ def test_each_revision_adds_its_own_rows_and_distinct_ones_only_once():
     assert added("at_risk", "gauge") == [[2], [], []]
     assert all(report.rows == len(mesh.archive.rows(report)) for report in mesh.reports())
     assert all(mesh.archive.rows(mesh.archive.report(number)) == rows for number, rows in at_the_time.items())
-
-
-@pytest.mark.parametrize(("counts", "share"), [(None, None), ([0, 0], None), ([3, 12], 0.25)])
-def test_the_share_that_was_joined_in_the_mesh_is_read_from_the_store(tmp_path, counts, share):
-    with closing(Store(tmp_path / "base.sqlite", durable=False, now_ms=0)) as store:
-        if counts:
-            store.put_state("joined_in_mesh", counts)
-    assert Archive(tmp_path / "base.sqlite", deployment_of("base")).joined_in_mesh() == share

@@ -1,6 +1,7 @@
 """The publisher with no mesh: statements and evidence in, reports out."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.base.store import Store
 from meshjoin.query.boxes import Readings
+from tests.base.results.publishing import published
 from tests.stories.mesh import FLASH_FLOOD, deployment_of
 
 DEPLOYMENT = deployment_of("base", "rain soil soil")
@@ -47,17 +49,17 @@ def test_a_failed_publication_changes_nothing_and_can_be_made_again(store, first
     call = 280_000, [first], evidence(RAIN, SOIL, records=((270_000, b"proof"),))
     disk.fill()
     with pytest.raises(StoreError):
-        publisher(store).publish(*call)
+        published(publisher(store), *call)
     assert (first.entry.next_start_ms, store.last_chunk, list(store.evidence_since(0))) == (240_000, 0, [])
     disk.make_room()
-    [report] = publisher(store).publish(*call)
+    [report] = published(publisher(store), *call)
     assert (report.report, report.rows, first.entry.next_start_ms) == (1, 1, 270_000)
     assert (store.open_reports(0), list(store.evidence_since(0))) == ([report], [b"proof"])
 
 
 @pytest.mark.parametrize("news", [{"final": True}, {"missing": {2: "late"}}, {"no_reading": (2,)}])
 def test_a_revision_is_published_only_if_it_says_something_new(store, first, news):
-    publish = publisher(store).publish
+    publish = partial(published, publisher(store))
     [report] = publish(280_000, [first], evidence(RAIN, SOIL))
     again = replace(first, previous=report)
     assert publish(290_000, [again], evidence()) == [None]
@@ -65,7 +67,7 @@ def test_a_revision_is_published_only_if_it_says_something_new(store, first, new
 
 
 def test_a_reading_that_is_saved_twice_makes_no_row_twice(store, first, tmp_path):
-    publish, archive = publisher(store).publish, Archive(tmp_path / "base.sqlite", DEPLOYMENT)
+    publish, archive = partial(published, publisher(store)), Archive(tmp_path / "base.sqlite", DEPLOYMENT)
     [report] = publish(280_000, [first], evidence(RAIN, SOIL))
     whole = replace(first, previous=report, missing={}, readings=readings(RAIN, SOIL, LATE_SOIL))
     [revision] = publish(290_000, [whole], evidence(RAIN, SOIL, LATE_SOIL))
@@ -74,6 +76,6 @@ def test_a_reading_that_is_saved_twice_makes_no_row_twice(store, first, tmp_path
 
 
 def test_evidence_is_kept_in_order_until_it_falls_below_the_floor(store):
-    publisher(store).publish(0, [], evidence(records=((30, b"c"), (10, b"a"), (20, b"b"))))
-    publisher(store).publish(0, [], evidence(floor_ms=20))
+    publisher(store).submit(0, [], evidence(records=((30, b"c"), (10, b"a"), (20, b"b"))))
+    publisher(store).submit(0, [], evidence(floor_ms=20))
     assert list(store.evidence_since(0)) == [b"c", b"b"]

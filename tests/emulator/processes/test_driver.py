@@ -167,7 +167,7 @@ def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
     live = LiveRun(scenario, run, replace(FAST, service=service))
 
     def stop_after_a_stormy_reading(now_ms):
-        if '["drop"' in (store := (run / "base.sqlite").read_text()) and store.endswith("125]\n"):
+        if '["drop"' in (store := live.world.folder.archive().text()) and store.endswith("125]\n"):
             live.stop()
 
     live.run(stop_after_a_stormy_reading)

@@ -6,7 +6,7 @@ from random import Random
 
 from meshjoin.emulator.processes.switchboard import Event, Line, Switchboard
 from meshjoin.emulator.processes.worker import Rendezvous, serve
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 
 
 def bad_network(wire, medium_address):

@@ -1,43 +1,59 @@
+import subprocess
+import sys
 from dataclasses import dataclass
 
 import pytest
 
-from meshjoin.cli.bench import SuiteName
-from meshjoin.lab.bench import runner
-from meshjoin.lab.bench.case import worst_hour_delays_s
+from meshjoin.lab.bench import strategies
+from meshjoin.lab.bench.cases import CASES, sized
 from meshjoin.lab.bench.retries import HOPS, Line
-from meshjoin.lab.bench.runner import REPORT_NAME, SUITES, Bench
-from meshjoin.lab.bench.suite import Options, Suite
-from meshjoin.verify.record import Report
+from meshjoin.lab.bench.runner import Bench
+from meshjoin.lab.bench.suite import Options, Suite, Table
+from meshjoin.planner.strategy import Strategy
 
 
-def test_the_command_offers_every_suite():
-    assert list(SuiteName) == list(SUITES)
+def test_the_command_writes_the_chosen_strategies_beside_the_bound(tmp_path):
+    command = [sys.executable, "-m", "meshjoin.cli.main", "bench", "flags", "retries", "--quick"]
+    command += ["--strategy", "auto", "--strategy", "at-base", "--workers", "2", "--out", tmp_path / "out.md"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    report = (tmp_path / "out.md").read_text()
+    assert "| case | lower bound | auto | at-base | matches" in report and "\n| flags (" in report
+    assert "| 15% |" in report and "Unfinished" not in report
 
 
-def test_a_quick_suite_leaves_its_tables_and_plots(tmp_path):
-    bench = Bench(["retries", "speed"], Options(quick=True))
-    assert len(list(bench.run())) == len(bench.jobs)
-    bench.write(tmp_path)
-    report = (tmp_path / REPORT_NAME).read_text()
-    assert not bench.problems and "| 15% |" in report and "peak memory" in report
-    assert (tmp_path / "retries.png").read_bytes().startswith(b"\x89PNG")
+def test_every_strategy_is_compared_on_the_same_scenario():
+    jobs = strategies.jobs(Options(("sums",), seeds=range(4, 6)))
+    assert {key[1:] for key in jobs} == {(who, n) for who in [*Strategy, strategies.BOUND] for n in (4, 5)}
+    assert {job.recipe for key, job in jobs.items() if key[1] in list(Strategy) and key[2] == 5} == {
+        jobs["sums", strategies.BOUND, 5].case.recipe
+    }
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_every_case_can_be_shrunk(name):
+    assert len(sized(name, 1, Options(nodes=20, minutes=3)).scenario().deployment.stations) == 21
 
 
 @dataclass(frozen=True)
-class Doomed:
+class Fated:
+    dies: bool
     effort: float = 1
+    problems: tuple[str, ...] = ()
 
     def run(self):
-        raise ValueError("no such weather")
+        if self.dies:
+            raise ValueError("no such weather")
+        return self
 
 
-def test_a_job_that_two_suites_need_runs_once_and_its_death_is_reported_for_both(monkeypatch, tmp_path):
-    suite = Suite(lambda options: {"only": Doomed()}, lambda outcomes: [])
-    monkeypatch.setattr(runner, "SUITES", {"one": suite, "other": suite})
-    bench = Bench(["one", "other"], Options())
-    assert list(bench.run()) == [Doomed()]
-    assert bench.problems == [(name, "only", 1, "ValueError: no such weather") for name in ("one", "other")]
+def test_a_job_that_dies_is_reported_and_the_others_are_still_shown():
+    jobs = {"doomed": Fated(True), "sound": Fated(False)}
+    bench = Bench([Suite(lambda _: jobs, lambda done: [Table("", ["job"], [list(done)])])], Options())
+    assert bench.markdown().startswith("Unfinished: 2 of 2")
+    assert len(list(bench.run())) == 2
+    assert bench.problems == [("doomed", 1, "ValueError: no such weather")]
+    assert "\n| sound |\n" in bench.markdown()
 
 
 def test_both_retry_schemes_cost_what_the_arithmetic_says():
@@ -45,12 +61,3 @@ def test_both_retry_schemes_cost_what_the_arithmetic_says():
     assert by_hop.each(by_hop.frames) == pytest.approx(HOPS * 1.85 / 0.85**2, rel=0.05)
     both_ways = 0.85 ** (2 * HOPS)
     assert by_ends.each(by_ends.frames) == pytest.approx((1 - both_ways) / 0.15 / both_ways, rel=0.2)
-
-
-def test_the_worst_hour_is_found_among_calm_ones():
-    delay_ms = {
-        end_ms: 50_000 if 2 <= end_ms / 3_600_000 <= 3 else 1_000
-        for end_ms in range(0, 5 * 3_600_000, 60_000)
-    }
-    reports = [Report(0, "q", 0, end_ms, end_ms + ms, 0, "complete", []) for end_ms, ms in delay_ms.items()]
-    assert worst_hour_delays_s(reports) == (50, 50)

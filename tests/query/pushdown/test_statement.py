@@ -86,6 +86,12 @@ def test_listings_and_summaries(select, is_summary):
         (HEAD + "\nWHERE mm > 1^)" + WINDOW, "closes nothing"),
         (HEAD + "\nWHERE name = ^'Farm" + WINDOW, "not closed"),
         (HEAD + "\nWHERE mm > 1 ^b" + WINDOW, "syntax error"),
+        (HEAD + "\nWHERE mm BETWEEN 1 ^2" + WINDOW, "syntax error"),
+        (HEAD + "\nWHERE mm > 1^," + WINDOW, "syntax error"),
+        (HEAD + " JOIN ^soil" + WINDOW, "syntax error"),
+        (HEAD + " r\nWHERE ^r.mmm > 1" + WINDOW, "no column mmm in r; did you mean mm?"),
+        (HEAD + "\nWHERE ^c.mm > 1" + WINDOW, '"c" not found'),
+        ("CREATE QUERY q AS SELECT ^node FROM rain a, soil b" + WINDOW, "'a.node' or 'b.node'"),
         (HEAD + "\nWHERE ts > INTERVAL 1 HOUR AND ^random() > 0" + WINDOW, "random"),
         ("CREATE QUERY q AS SELECT 1 FROM ^rian" + WINDOW, "did you mean rain?"),
         ("CREATE QUERY q AS ^DELETE FROM rain" + WINDOW, "expected SELECT"),
@@ -139,6 +145,14 @@ def test_a_mangled_query_is_refused_or_keeps_the_promise():
         assert_refused_or_runnable(mangled(random))
 
 
+def test_binary_junk_is_refused():
+    random = Random(0)
+    for _ in range(100):
+        junk = random.randbytes(random.randrange(12)).decode(errors="surrogateescape")
+        assert_refused_or_runnable(junk)
+        assert_refused_or_runnable(f"{HEAD} WHERE {junk}{WINDOW}")
+
+
 @pytest.mark.parametrize("repeats", [19, 70, 20_000])
 @pytest.mark.parametrize(
     ("opening", "closing"),
@@ -148,7 +162,13 @@ def test_a_mangled_query_is_refused_or_keeps_the_promise():
         ("- ", ""),
         ("mm + ", ""),
         ("0.1 * ", ""),
+        ("(", ")"),
+        ("mm = 1 OR (x = 2 AND ", ")"),
+        ("99999999999999999999 * ", ""),
         ("CASE ", ""),
+        ("IF ", ""),
+        ("INTERVAL ", ""),
+        ("array<", ">"),
         ("(SELECT ", ")"),
     ],
 )

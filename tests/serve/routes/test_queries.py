@@ -48,7 +48,7 @@ def test_a_dropped_query_cannot_be_brought_back_by_pausing_it(client):
 def test_a_preview_gives_the_plan_or_the_place_of_the_error_and_changes_nothing(client):
     good, bad = client.preview(flood("other")), client.preview(flood("other").replace("r.mm >", "r.inches >"))
     assert good.admitted
-    assert {"path", "filter-only", good.plan.place} <= {price.place for price in good.plan.places}
+    assert {"path", "filter-only", good.plan.strategy} <= {price.strategy for price in good.plan.prices}
     assert (bad.admitted, bad.plan, bad.error.line, bad.error.column) == (False, None, 4, 7)
     assert len(client.queries()) == 1
 

@@ -1,8 +1,8 @@
 """The base's own budgets of memory and time, which no operator can override.
 
-The base answers its windows one after another, on the loop that also serves the radio. So one window
-must be quick, and all the queries together must leave most of the time free. Each budget is well below
-the limit at which a running query is suspended, since a cost is only an estimate.
+One window's answer must take a small part of the time to its deadline, and all the queries together must
+leave most of the time free, so that the base can catch up after an outage. A cost is only an estimate, so
+the sandbox lets a window take three times its budget before the query is suspended.
 """
 
 from collections.abc import Sequence
@@ -13,7 +13,7 @@ from meshjoin.base.catalog.queries import Entry
 MEMORY, TIME = "the base's memory", "the base's time"
 
 WINDOW_BYTES = 256_000_000
-WINDOW_S = 1.0
+WINDOW_S = 5.0
 BUSY_SHARE = 0.25
 
 _ADVICE = "Shorten the window, join only nearby nodes, or filter each table by itself"

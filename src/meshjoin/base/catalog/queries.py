@@ -16,7 +16,6 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query, plan_query
-from meshjoin.query.parse import parse
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""
@@ -44,11 +43,6 @@ class Entry:
     def joins(self) -> tuple[Join, ...]:
         """One for each of the query's blocks."""
         return self.answerer.joins
-
-    @cached_property
-    def join(self) -> Join:
-        """For the mesh, which runs only listings over two tables. Raises QueryError for any other query."""
-        return Join(parse(self.query.sql, self.deployment), self.deployment)
 
 
 class Catalog:

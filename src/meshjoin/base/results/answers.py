@@ -79,8 +79,10 @@ def unpacked(stored: bytes | None) -> pa.Table:
 
 
 def _packed(rows: pa.Table) -> bytes | None:
-    if not len(rows):
-        return None
+    return packed(rows) if len(rows) else None
+
+
+def packed(rows: pa.Table) -> bytes:
     sink, options = pa.BufferOutputStream(), pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
     with pa.ipc.new_stream(sink, rows.schema, options=options) as writer:
         writer.write_table(rows)

@@ -11,6 +11,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,7 @@ import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
+from meshjoin.base.results.batches import JoinedBatch, count_pairs, unpack_batches
 from meshjoin.base.store import (
     Notice,
     QueryRecord,
@@ -39,6 +41,7 @@ from meshjoin.query.logical import plan_query
 
 PAGE_REPORTS = 1_000
 GROUP_ROWS = 250_000
+SAMPLED_WINDOWS, SAMPLED_MATCHES = 400, 20_000_000  # for `joined_in_mesh`: it stops at whichever comes first
 
 REPORT_COLUMNS = pa.schema(
     [
@@ -67,6 +70,11 @@ class Archive:
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
         self._window = lru_cache(maxsize=16)(self._load_window)
+
+    def answer_to(self, question_id: int) -> pa.Table:
+        """Of a question about the past that has been answered."""
+        [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
+        return unpacked(stored)
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
@@ -110,11 +118,37 @@ class Archive:
         totals = map(Total._make, self._select("SELECT * FROM totals", []))
         return [total._replace(revised=bool(total.revised)) for total in totals]
 
-    def joined_in_mesh(self) -> float | None:
-        """Of the pairs of sources that matched in a window, the share whose match a battery node found."""
-        counts = self._select("SELECT data FROM state WHERE key = 'joined_in_mesh'", [])
-        found, matching = json.loads(counts[0][0]) if counts else (0, 0)
-        return found / matching if matching else None
+    def joined_batches(self, start_ms: int, end_ms: int) -> list[JoinedBatch]:
+        """Those whose rounds hold the whole of this span."""
+        sql = "SELECT data FROM batches WHERE last_ms >= ? AND first_ms <= ?"
+        found = (batch for (data,) in self._select(sql, [end_ms, start_ms]) for batch in unpack_batches(data))
+        return [batch for batch in found if batch.start_ms <= start_ms and end_ms <= batch.end_ms]
+
+    def joining_in_mesh(self) -> set[int]:
+        """The ids of the queries that the mesh joined in the latest round in which it joined any."""
+        newest = self._select("SELECT data FROM batches ORDER BY rowid DESC LIMIT 1", [])
+        return {id_ for (data,) in newest for batch in unpack_batches(data) for id_, _ in batch.blocks}
+
+    def joined_in_mesh(self, saved: Readings) -> float | None:
+        """Of the pairs of sources that matched in a window, the share whose match a battery node found.
+
+        It is over all the windows reported, or a fixed random sample of them if there are many."""
+        sql = "SELECT query_id, window_start, window_end FROM reports WHERE revision = 0 ORDER BY report"
+        windows, counts = self._select(sql, []), np.zeros(3, int)
+        by_time = np.argsort(saved.ts, kind="stable")
+        times_ms = saved.ts[by_time]
+        for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
+            inside = np.sort(by_time[slice(*times_ms.searchsorted([start_ms, end_ms]))])
+            readings, came = (
+                Readings(*(column[inside] for column in saved)),
+                self.joined_batches(start_ms, end_ms),
+            )
+            for at, join in enumerate(self.answerer(query_id).joins):
+                if len(join.block.tables) == 2:
+                    counts += count_pairs(join, readings, [b for b in came if (query_id, at) in b.blocks])
+            if counts[2] > SAMPLED_MATCHES:
+                break
+        return round(float(counts[1] / counts[0]), 4) if counts[0] else None
 
     def size_bytes(self) -> int:
         sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"

@@ -1,28 +1,34 @@
-"""Turns what is known of windows into reports, and commits them with the evidence that they rest on.
+"""Turns what is known of windows into reports, and commits each once its answer has been worked out.
 
-A report names the last chunk of readings that the store held, and the archive may work its rows out from
-the chunks. So every reading of a statement must be in its `Evidence` or in an earlier one, and both go
-into one transaction: no report rests on anything that a crash could take back.
+The evidence is committed first, when the statements are submitted, so no report rests on anything that a
+crash could take back. A report names the last chunk of readings that the store held at that moment, and the
+archive may work its rows out from the chunks. So every reading of a statement must be in its `Evidence` or
+in an earlier one, and what arrives while the answer is worked out belongs to a later revision.
+
+A statement that has no report yet is only in memory. After a crash it is made again, from the evidence.
 
 A query that cannot be answered is suspended, and the others are published as if it had never been there.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future, wait
 from dataclasses import dataclass
 
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.errors import StoreError
 from meshjoin.base.results.answers import Answer, listing, summary
+from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.base.store import Report, Store
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
 
+LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 
-@dataclass(frozen=True)
+
+@dataclass(frozen=True, eq=False)
 class Statement:
     """What is known of one window now. Nodes are named by id."""
 
@@ -34,68 +40,118 @@ class Statement:
     no_reading: tuple[int, ...]  # the sources that are known to have taken none
     final: bool  # nothing more can be learnt
     readings: Readings  # all that the base holds of the window
-    partials: Partials | None = None  # if given, the answer comes from them. They leave out the excluded
+    partials: Callable[[], Partials] | None = None  # if given, the answer's source, less the excluded
 
     @property
     def end_ms(self) -> int:
         return self.start_ms + self.entry.query.size_ms
 
+    @property
+    def lane(self) -> tuple[int, bool]:
+        """A query's first reports keep their order, and do not wait for its revisions."""
+        return self.entry.record.id, self.previous is None
+
 
 @dataclass(frozen=True)
 class Evidence:
-    """What has been learnt since the last `publish` that succeeded."""
+    """What has been learnt since the last `submit` that succeeded."""
 
     readings: Readings  # in any order. They are kept for good: see `Store.readings_since`
     records: tuple[tuple[int, bytes], ...]  # (last_ms, whatever a restart needs): see `Store.evidence_since`
     floor_ms: int  # records whose `last_ms` is below this are let go
 
 
+@dataclass
+class _Job:
+    answer: Future[Answer | None]
+    submitted_ms: int
+    upto_chunk: int
+
+
 class Publisher:
-    def __init__(self, store: Store, catalog: Catalog) -> None:
+    def __init__(self, store: Store, catalog: Catalog, workers: Workers | None = None) -> None:
         self._store = store
         self._catalog = catalog
-        self._failures: dict[int, str] = {}  # by query id, until the store has room for the suspension
+        self._workers = workers or AtOnce()
+        self._jobs: dict[Statement, _Job] = {}  # oldest first
+        self._failures: dict[int, str] = {}  # by query id: why it is to be suspended, or has been
+        self._took_ms: dict[int, int] = {}  # by query id: from its latest first statement to the report
 
-    def publish(
-        self, now_ms: int, statements: Sequence[Statement], evidence: Evidence
-    ) -> list[Report | None]:
-        """A report for each statement, in order, or None where there is nothing new to say or the query
-        has been suspended. A first report moves its entry's `next_start_ms` on.
+    def lead_ms(self, entry: Entry) -> int:
+        """How long before a deadline the query's statement must be submitted."""
+        return 0 if self._workers.is_instant else LEAST_LEAD_MS + 2 * self._took_ms.get(entry.record.id, 0)
 
-        All or nothing: after a StoreError nothing has been published, and the same call can be made again."""
-        store, reports = self._store, []
-        answers = [self._answer(statement) for statement in statements]
-        for query_id, reason in list(self._failures.items()):
-            self._catalog.suspend(now_ms, query_id, reason)
-            del self._failures[query_id]
-        with store.transaction(now_ms):
+    def submit(self, now_ms: int, statements: Sequence[Statement], evidence: Evidence) -> None:
+        """Commits the evidence and sets about the answers, or raises StoreError and does neither.
+
+        A window must have no other statement that is still waiting to be published."""
+        store = self._store
+        with store.transaction():
             if len(evidence.readings.ts):
                 store.add_readings(np.column_stack(evidence.readings).astype(np.int64))
             store.add_evidence(evidence.records, evidence.floor_ms)
-            for statement, answer in zip(statements, answers, strict=True):
-                reports.append(report := self._report(now_ms, statement, answer) if answer else None)
+        upto_chunk = store.last_chunk
+        self._jobs |= {each: _Job(self._start(each), now_ms, upto_chunk) for each in statements}
+
+    def publish(self, now_ms: int) -> dict[Statement, Report | None]:
+        """The statements that have been answered since the last call, each with its report. That is None
+        where there is nothing new to say, or the query has been suspended. A first report moves its entry's
+        `next_start_ms` on.
+
+        All or nothing: after a StoreError nothing has been published, and the call can be made again."""
+        if not (answers := self._answered()):
+            return {}
+        for query_id in {statement.entry.record.id for statement in answers} & set(self._failures):
+            self._catalog.suspend(now_ms, query_id, self._failures[query_id])
+        reports: dict[Statement, Report | None] = {}
+        with self._store.transaction(now_ms):
+            for statement, answer in answers.items():
+                reports[statement] = report = self._report(now_ms, statement, answer) if answer else None
                 if answer and report:
-                    store.add_report(report, answer.stored)
-        for statement, report in zip(statements, reports, strict=True):
+                    self._store.add_report(report, answer.stored)
+        for statement, report in reports.items():
+            job, entry = self._jobs.pop(statement), statement.entry
             if report and not statement.previous:
-                statement.entry.next_start_ms = statement.start_ms + statement.entry.query.advance_ms
+                entry.next_start_ms = statement.start_ms + entry.query.advance_ms
+                self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
 
-    def _answer(self, statement: Statement) -> Answer | None:
+    def wait_for(self, statements: Sequence[Statement], at_most_ms: int) -> None:
+        """Until these have their answers. The limit is in real time."""
+        wait([self._jobs[statement].answer for statement in statements], at_most_ms / 1000)
+
+    def _answered(self) -> dict[Statement, Answer | None]:
+        """Those that wait for no earlier statement of their lane."""
+        answers, waiting = {}, set()
+        for statement, job in self._jobs.items():
+            if statement.lane in waiting or not job.answer.done():
+                waiting.add(statement.lane)
+            elif isinstance(job.answer.exception(), OSError):
+                # The SQL engine could not start. No query is at fault, and there may be room again later.
+                job.answer = self._start(statement)
+                waiting.add(statement.lane)
+            else:
+                answers[statement] = job.answer.result()
+        return answers
+
+    def _start(self, statement: Statement) -> Future[Answer | None]:
+        stored = self._store.answer(statement.previous.report) if statement.previous else None
+        return self._workers.start(statement.lane, lambda: self._answer(statement, stored))
+
+    def _answer(self, statement: Statement, stored: bytes | None) -> Answer | None:
+        """On any thread. A failure is noted here, so that the query's other windows are not even tried."""
         entry, before, readings = statement.entry, statement.previous, statement.readings
         if entry.record.suspended or entry.record.id in self._failures or (before and before.final):
             return None
-        stored = self._store.answer(before.report) if before else None
         try:
+            partials = statement.partials() if statement.partials else None
             if entry.query.is_summary:
-                return summary(entry.answerer, readings, statement.partials, statement.excluded, stored)
-            return listing(entry.answerer, readings, statement.partials, stored)
+                return summary(entry.answerer, readings, partials, statement.excluded, stored)
+            return listing(entry.answerer, readings, partials, stored)
         except (QueryFailed, QueryError) as failure:
             window = f"{statement.start_ms // 1000:,} s to {statement.end_ms // 1000:,} s"
             self._failures[entry.record.id] = f"the window from {window} could not be answered: {failure}"
             return None
-        except OSError as error:  # no query is at fault, and the machine may have room again later
-            raise StoreError(f"the base cannot run its SQL engine: {error}") from error
 
     def _report(self, now_ms: int, statement: Statement, answer: Answer) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
@@ -115,7 +171,7 @@ class Publisher:
             rows=total_rows - (before.total_rows if before and not is_summary else 0),
             total_rows=total_rows,
             after_chunk=before.upto_chunk if before else 0,
-            upto_chunk=self._store.last_chunk,
+            upto_chunk=self._jobs[statement].upto_chunk,
             final=statement.final or not missing,
             excluded=tuple(sorted(statement.excluded)) if is_summary else (),
             no_reading=tuple(sorted(statement.no_reading)),

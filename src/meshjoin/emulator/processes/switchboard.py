@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, Protocol
 
 from meshjoin.emulator.processes.datagrams import DATAGRAM_BYTES, Address, Datagram, Seal, Streams
 from meshjoin.emulator.processes.worker import Answer, Rendezvous
-from meshjoin.node.ports import NEVER
+from meshjoin.net.ports import NEVER
 
 # The whole mesh waits for a lost datagram, so the first repeat comes soon. Later ones back off.
 FIRST_RESEND_S = 0.01

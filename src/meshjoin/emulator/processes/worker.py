@@ -16,7 +16,7 @@ from typing import Any
 
 from meshjoin.emulator.board import Board, Usage
 from meshjoin.emulator.processes.datagrams import DATAGRAM_BYTES, Address, Seal, Streams
-from meshjoin.node.ports import Program
+from meshjoin.net.ports import Program
 from meshjoin.wire.frame import Frame
 
 HELLO_EVERY_S = 0.5

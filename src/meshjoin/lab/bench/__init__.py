@@ -1,1 +1,1 @@
-"""`meshjoin bench`: suites of generated scenarios, each run verified, shown as tables and plots."""
+"""`meshjoin bench`: generated scenarios, each run verified, shown as Markdown tables."""

@@ -4,41 +4,49 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from meshjoin.scenario.generate.queries import Draft
+from meshjoin.scenario.generate.queries import READINGS, window_clause
 from meshjoin.scenario.measurements import gathered
 from meshjoin.scenario.model import Scenario, ScheduledQuery, Trace
 from meshjoin.scenario.read import as_history
 
 NOISE_VALUES = 30_000  # in tenths: about all that a column can hold
 SNAPSHOTS = 60
-NEAR = "ST_DWithin(g.pos, p.pos, 200)"
-ANYWHERE = "g.node <> p.node"
+WINDOW_S = 30
+
+
+@dataclass(frozen=True)
+class Asking:
+    """These SELECTs, over tumbling windows, take the place of the scenario's queries."""
+
+    selects: tuple[str, ...]
+
+    def __call__(self, scenario: Scenario) -> Scenario:
+        window = window_clause(WINDOW_S, WINDOW_S)
+        queries = (
+            ScheduledQuery(f"q{number}", f"CREATE QUERY q{number} AS {select} {window}")
+            for number, select in enumerate(self.selects, start=1)
+        )
+        return replace(scenario, queries=tuple(queries))
 
 
 @dataclass(frozen=True)
 class Coincidences:
-    """Every reading is a fresh random number, and the one query asks which are nearly equal.
+    """Every reading is a fresh random number, and the one query asks which, anywhere, are nearly equal.
 
     No filter and no band can keep such a reading at its source, and the selectivity is exact.
     """
 
-    on: str
     selectivity: float  # of pairs of readings
-    times_faster: int = 1
-    window_s: int = 30
 
     def __call__(self, scenario: Scenario) -> Scenario:
-        scenario = Faster(self.times_faster)(scenario)
         rng = np.random.default_rng(scenario.seed)
         readings = {
             node: Trace(trace.ts, rng.integers(NOISE_VALUES, size=trace.values.shape, dtype=np.int16))
             for node, trace in scenario.readings.items()
         }
         tolerance = round((self.selectivity * NOISE_VALUES - 1) / 2) / 10
-        where = f"abs(g.mm - p.saturation) <= {tolerance:g}"
-        draft = Draft(self.on, where, size_s=self.window_s, advance_s=self.window_s)
-        queries = (ScheduledQuery("coincidence", draft.sql("coincidence")),)
-        return with_own_history(replace(scenario, readings=readings, queries=queries))
+        select = f"SELECT {READINGS} FROM rain g JOIN soil p ON abs(g.mm - p.saturation) <= {tolerance:g}"
+        return with_own_history(Asking((select,))(replace(scenario, readings=readings)))
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,9 @@
 """Admission against what really happens, over small cases drawn near each budget's limit.
 
-Every case is run with all its queries, whatever admission would say, and its history is a sample of its
-own weather. A case *fits* if every promise holds and the first battery lasts the season. It fits *with
+Every case is run with no season to last, so that a lack of energy or air time only warns. A lack of memory
+refuses even then, so such a refusal is never found needless. History is a sample of the case's own weather.
+
+A case *fits* if every promise holds and the first battery lasts the season. It fits *with
 a fifth to spare* if it also does so on four fifths of the battery, the RAM or the radio's bit rate.
 """
 
@@ -10,16 +12,13 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
-from unittest.mock import patch
 
-from meshjoin.base import explanation
 from meshjoin.base.program import Base
 from meshjoin.deployment import Hardware, Radio, Settings
-from meshjoin.lab.bench.case import Case, Figures
+from meshjoin.lab.bench.case import Case
 from meshjoin.lab.bench.edits import Faster, with_own_history
-from meshjoin.lab.bench.exhibits import Exhibit, Table
-from meshjoin.lab.bench.suite import Options
-from meshjoin.node.pools import SMALLEST_RAM_BYTES
+from meshjoin.lab.bench.suite import Options, Table
+from meshjoin.net.pools import SMALLEST_RAM_BYTES
 from meshjoin.scenario.generate.recipe import Recipe, Shape, Weather, Workload
 
 CASES = {"energy": 120, "air time": 50, "memory": 50}
@@ -86,7 +85,7 @@ class NearLimit:
 
     def run(self) -> Judged:
         case = self.case()
-        figures = unhindered(case)
+        figures = case.run()
         fits = not figures.problems
         if self.budget == "energy":
             times_needed = Random(self.seed).uniform(*BATTERY_RANGE)
@@ -95,7 +94,7 @@ class NearLimit:
             detail = f"{times_needed * Settings.season_days:.0f} days"
             return Judged(admitted, fits and times_needed >= 1, fits and SPARE * times_needed >= 1, detail)
         admitted = not refusals(_with_hardware(case, battery_j=1e9))
-        spare = fits and not admitted and not unhindered(self._tighter(case)).problems
+        spare = fits and not admitted and not self._tighter(case).run().problems
         return Judged(admitted, fits, spare, "".join(figures.problems[:1]))
 
     def _tighter(self, case: Case) -> Case:
@@ -106,15 +105,9 @@ class NearLimit:
         return replace(case, recipe=replace(case.recipe, radio=slower))
 
 
-def unhindered(case: Case) -> Figures:
-    """The engine has no switch that turns admission off, and should have none."""
-    with patch.object(explanation, "objections", return_value=[]):
-        return case.run()
-
-
 def refusals(case: Case) -> list[str]:
     """What a base that must last the season says to the case's queries."""
-    scenario = replace(case, must_last_season=True).scenario()
+    scenario = case.scenario(must_last_season=True)
     with tempfile.TemporaryDirectory(prefix="meshjoin-bench-") as scratch:
         base = Base(scenario.deployment, bytes(16), Path(scratch, "base.sqlite"), "auto", 0, 0, durable=False)
         decisions = [base.submit(0, query.sql) for query in scenario.queries]
@@ -130,14 +123,14 @@ def _with_hardware(case: Case, **changes: float) -> Case:
 def jobs(options: Options) -> dict[NearLimit, NearLimit]:
     """Admission's constants were fitted to other seeds than these: see journal/admission.md."""
     cases = (
-        NearLimit(budget, 1_000 * options.first_seed + number)
+        NearLimit(budget, 1_000 * options.seeds[0] + number)
         for budget, count in CASES.items()
         for number in range(count // QUICK_SHRINK if options.quick else count)
     )
     return {case: case for case in cases}
 
 
-def exhibits(outcomes: Mapping[NearLimit, Judged]) -> Iterator[Exhibit]:
+def tables(outcomes: Mapping[NearLimit, Judged]) -> Iterator[Table]:
     groups = {budget: [j for case, j in outcomes.items() if case.budget == budget] for budget in CASES}
     rows = []
     for budget, judged in (groups | {"all": list(outcomes.values())}).items():

@@ -14,9 +14,8 @@ from typing import Any
 from meshjoin.deployment import BASE, Deployment, Radio, Settings, Station
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.lab.bench.exhibits import Chart, Exhibit, Panel, Table
-from meshjoin.lab.bench.suite import Options
-from meshjoin.node.ports import NEVER
+from meshjoin.lab.bench.suite import Options, Table
+from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import Scenario
 from meshjoin.wire.frame import Frame
 
@@ -133,18 +132,16 @@ class Line:
 
 def jobs(options: Options) -> dict[tuple[str, float], Line]:
     return {
-        (scheme, loss): Line(scheme, loss, 10 if options.quick else MESSAGES, options.first_seed)
+        (scheme, loss): Line(scheme, loss, 10 if options.quick else MESSAGES, options.seeds[0])
         for scheme in SCHEMES
         for loss in (LOSSES[:4:3] if options.quick else LOSSES)
     }
 
 
-def exhibits(outcomes: Mapping[tuple[str, float], Cost]) -> Iterator[Exhibit]:
-    losses = list(dict.fromkeys(loss for _, loss in outcomes))
+def tables(outcomes: Mapping[tuple[str, float], Cost]) -> Iterator[Table]:
+    losses = [loss for loss in LOSSES if all((scheme, loss) in outcomes for scheme in SCHEMES)]
     runs = {scheme: [outcomes[scheme, loss] for loss in losses] for scheme in SCHEMES}
-    series = {scheme: [cost.each(cost.radio_mj) for cost in costs] for scheme, costs in runs.items()}
     labels = [f"{loss:.0%}" for loss in losses]
-    yield Chart("retries", [Panel("loss on each link", "mJ for each message", labels, series, log_y=True)])
     yield Table(
         f"One full frame over {HOPS} hops",
         ["loss", *(f"{scheme}: {what}" for scheme in SCHEMES for what in ("frames", "mJ", "delivered"))],

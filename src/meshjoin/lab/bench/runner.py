@@ -1,29 +1,16 @@
-"""Runs the jobs of the chosen suites together, through any mapper, and writes what they show."""
+"""Runs the jobs of the chosen suites together, through any mapper, and gathers their tables."""
 
 import traceback
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
-from meshjoin.lab.bench import family, futile, growth, limits, retries, sensitivity, weather
-from meshjoin.lab.bench.exhibits import Chart, Exhibit, Table
-from meshjoin.lab.bench.suite import Job, Options, Outcome, Suite
+from meshjoin.lab.bench import limits, retries, strategies
+from meshjoin.lab.bench.suite import Job, Options, Outcome, Suite, Table
+from meshjoin.lab.spread import Mapper
 
-SUITES = {
-    "weather": Suite(weather.jobs, weather.exhibits),
-    "family": Suite(family.jobs, family.exhibits),
-    "futile": Suite(futile.jobs, futile.exhibits),
-    "retries": Suite(retries.jobs, retries.exhibits),
-    "sensitivity": Suite(sensitivity.jobs, sensitivity.exhibits),
-    "growth": Suite(growth.growth_jobs, growth.growth_exhibits),
-    "speed": Suite(growth.speed_jobs, growth.speed_exhibits),
-    "admission": Suite(limits.jobs, limits.exhibits),
-}
-REPORT_NAME = "results.md"
-
-Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
-"""Applies a picklable function to every item, anywhere and in any order. The built-in `map` is one."""
+STRATEGIES = Suite(strategies.jobs, strategies.tables)
+STUDIES = {"retries": Suite(retries.jobs, retries.tables), "admission": Suite(limits.jobs, limits.tables)}
 
 
 @dataclass(frozen=True)
@@ -41,43 +28,39 @@ def run_job(job: Job) -> tuple[Job, Outcome]:
 
 
 class Bench:
-    def __init__(self, names: Sequence[str], options: Options) -> None:
-        self._jobs: dict[str, Mapping[Any, Job]] = {name: SUITES[name].jobs(options) for name in names}
-        distinct = dict.fromkeys(job for jobs in self._jobs.values() for job in jobs.values())
-        self.jobs = sorted(distinct, key=lambda job: -job.effort)
-        self.outcomes: dict[Job, Outcome] = {}
+    def __init__(self, suites: Sequence[Suite], options: Options) -> None:
+        self._jobs: dict[Suite, Mapping[Any, Job]] = {suite: suite.jobs(options) for suite in suites}
+        self.jobs = sorted(
+            (j for jobs in self._jobs.values() for j in jobs.values()), key=lambda j: -j.effort
+        )
+        self._outcomes: dict[Job, Outcome] = {}
 
     def run(self, mapper: Mapper = map) -> Iterator[Job]:
         """Yields each job as it ends."""
         for job, outcome in mapper(run_job, self.jobs):
-            self.outcomes[job] = outcome
+            self._outcomes[job] = outcome
             yield job
 
     @property
-    def problems(self) -> list[tuple[str, str, int, str]]:
-        """For each job that had any: its suite, its key, how many, and the first."""
+    def problems(self) -> list[tuple[str, int, str]]:
+        """For each job that had any: its key, how many, and the first."""
         return [
-            (name, str(key), len(found), found[0].strip().splitlines()[-1])
-            for name, jobs in self._jobs.items()
+            (str(key), len(found), found[0].strip().splitlines()[-1])
+            for jobs in self._jobs.values()
             for key, job in jobs.items()
-            if (found := self.outcomes[job].problems)
+            if job in self._outcomes and (found := self._outcomes[job].problems)
         ]
 
-    def exhibits(self) -> Iterator[Exhibit]:
-        """A suite in which a job died shows nothing, and the job is listed among the problems."""
-        for name, jobs in self._jobs.items():
-            outcomes = {key: self.outcomes[job] for key, job in jobs.items()}
-            if not any(isinstance(outcome, Died) for outcome in outcomes.values()):
-                yield from SUITES[name].exhibits(outcomes)
+    def tables(self) -> Iterator[Table]:
+        """Of the jobs that have ended so far."""
+        for suite, jobs in self._jobs.items():
+            ended = {key: self._outcomes[job] for key, job in jobs.items() if job in self._outcomes}
+            if outcomes := {key: each for key, each in ended.items() if not isinstance(each, Died)}:
+                yield from suite.tables(outcomes)
         if problems := self.problems:
-            yield Table(
-                "Runs that broke a promise, or died", ["suite", "run", "problems", "the first"], problems
-            )
+            yield Table("Runs that broke a promise, or died", ["run", "problems", "the first"], problems)
 
-    def write(self, folder: Path) -> list[Exhibit]:
-        exhibits = list(self.exhibits())
-        (folder / REPORT_NAME).write_text("\n".join(exhibit.markdown() for exhibit in exhibits))
-        for exhibit in exhibits:
-            if isinstance(exhibit, Chart):
-                exhibit.save(folder)
-        return exhibits
+    def markdown(self) -> str:
+        left = len(self.jobs) - len(self._outcomes)
+        unfinished = [f"Unfinished: {left} of {len(self.jobs)} jobs are not in these tables.\n"] * bool(left)
+        return "\n".join([*unfinished, *(table.markdown() for table in self.tables())])

@@ -1,22 +1,39 @@
-"""A suite names the jobs that it needs, and turns their outcomes into exhibits.
+"""A suite names the jobs that it needs, and turns their outcomes into tables.
 
-Jobs are values that can be pickled and hashed. So any mapper can run them anywhere, and a job that
-several suites need is run once.
+Jobs are values that can be pickled and hashed, so any mapper can run them anywhere.
 """
 
-from collections.abc import Callable, Hashable, Iterable, Mapping
+import math
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
-from meshjoin.lab.bench.exhibits import Exhibit
+from meshjoin.planner.strategy import Strategy
 
 
 @dataclass(frozen=True)
 class Options:
-    quick: bool = False  # small meshes and few points: shows that the suites work, and measures little
-    against: Path | None = None  # a checkout of an earlier version, to compare with
-    first_seed: int = 1
+    cases: tuple[str, ...] = ()
+    strategies: tuple[Strategy, ...] = tuple(Strategy)
+    seeds: range = range(1, 2)
+    nodes: int | None = None  # at most
+    minutes: int | None = None  # at most, after the warm-up
+    quick: bool = False  # shows that the suites work, and measures little
+
+
+@dataclass(frozen=True)
+class Table:
+    title: str
+    header: Sequence[str]
+    rows: Sequence[Sequence[object]]
+
+    @property
+    def cells(self) -> list[list[str]]:
+        return [[_shown(value) for value in row] for row in self.rows]
+
+    def markdown(self) -> str:
+        lines = [self.header, ["---"] * len(self.header), *self.cells]
+        return f"**{self.title}**\n\n" + "".join(f"| {' | '.join(line)} |\n" for line in lines)
 
 
 class Outcome(Protocol):
@@ -34,7 +51,13 @@ class Job(Hashable, Protocol):
 
 
 class Suite(NamedTuple):
-    """Jobs and outcomes go by the same keys, which say what each job is in the suite's own words."""
+    """Jobs and outcomes go by the same keys. The outcomes lack the jobs that died."""
 
     jobs: Callable[[Options], Mapping[Any, Job]]
-    exhibits: Callable[[Mapping[Any, Any]], Iterable[Exhibit]]
+    tables: Callable[[Mapping[Any, Any]], Iterable[Table]]
+
+
+def _shown(value: object) -> str:
+    if isinstance(value, float):
+        return "-" if math.isnan(value) else f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+    return f"{value:,}" if isinstance(value, int) else str(value)

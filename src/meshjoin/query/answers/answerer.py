@@ -25,6 +25,9 @@ from meshjoin.query.sandbox.tables import partials_table
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import read_statement
 
+ANSWER_LIMIT_S = 15.0
+"""Of the sandbox's processor time, for one window. Admission aims at a third of this."""
+
 
 class Answerer:
     def __init__(self, query: Query, deployment: Deployment) -> None:
@@ -46,9 +49,10 @@ class Answerer:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
-                answer = self.sandbox.run(self._prepared, readings)
+                answer = self.sandbox.run(self._prepared, readings, None, ANSWER_LIMIT_S)
             else:
-                answer = self.sandbox.run(self._over_partials, readings, self._as_tables(partials))
+                tables = self._as_tables(partials)
+                answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S)
             return answer.cast(self.schema)
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None

@@ -15,16 +15,13 @@ import pyarrow as pa
 from sqlglot import exp
 
 from meshjoin.query.boxes import Readings
-from meshjoin.query.join import CHUNK_PAIRS, Join
+from meshjoin.query.join import Join
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.pushdown.inner_joins import inner_joins
 from meshjoin.query.rows import unique_rows
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.tables import decimal_column
 from meshjoin.query.sql.scope import Reference, Role, Scope, has_only
-
-MOST_PAIRS = 150_000_000
-"""Of readings, tested in one window. That is about as long as the sandbox lets a query run."""
 
 MOST_ROWS = 4_000_000
 """In one window. A download holds them all in memory, at about 100 bytes each."""
@@ -90,7 +87,9 @@ class PairListing:
     def count(self, readings: Readings) -> int:
         """Of a window's rows. Raises QueryFailed if there are too many to publish."""
         rows = (
-            len(self.rows(readings)) if self._is_distinct else sum(len(i) for i, _ in self._pairs(readings))
+            len(self.rows(readings))
+            if self._is_distinct
+            else sum(len(i) for i, _ in self._join.window_chunks(readings))
         )
         _check_size(rows)
         return rows
@@ -98,7 +97,9 @@ class PairListing:
     def rows(self, readings: Readings, is_new: np.ndarray | None = None) -> np.ndarray:
         """With a mask over the readings, only the rows that the others alone would not have given."""
         if is_new is None or is_new.all():
-            return self._gathered(self._projected(readings, i, j) for i, j in self._pairs(readings))
+            return self._gathered(
+                self._projected(readings, i, j) for i, j in self._join.window_chunks(readings)
+            )
         if self._is_distinct:
             rows, earlier = (
                 self.rows(readings),
@@ -106,7 +107,7 @@ class PairListing:
             )
             known = set(map(tuple, earlier.tolist()))
             return rows[np.array([tuple(row) not in known for row in rows.tolist()], bool)]
-        masked = ((i, j, is_new[i] | is_new[j]) for i, j in self._pairs(readings))
+        masked = ((i, j, is_new[i] | is_new[j]) for i, j in self._join.window_chunks(readings))
         return self._gathered(self._projected(readings, i[new], j[new]) for i, j, new in masked)
 
     def to_arrow(self, rows: np.ndarray) -> pa.Table:
@@ -115,15 +116,9 @@ class PairListing:
 
     def matched_stations(self, readings: Readings) -> np.ndarray:
         is_matched = np.zeros(len(readings.ts), bool)
-        for i, j in self._pairs(readings):
+        for i, j in self._join.window_chunks(readings):
             is_matched[i] = is_matched[j] = True
         return np.unique(readings.station[is_matched])
-
-    def _pairs(self, readings: Readings) -> Iterator[tuple[np.ndarray, np.ndarray]]:
-        for chunks, (i, j) in enumerate(self._join.match_chunks(readings, readings)):
-            if chunks * CHUNK_PAIRS > MOST_PAIRS:
-                raise QueryFailed(f"it joins more than {MOST_PAIRS:,} pairs of readings in one window")
-            yield i, j
 
     def _projected(self, readings: Readings, i: np.ndarray, j: np.ndarray) -> np.ndarray:
         columns = np.empty((len(self._items), len(i)), np.int64)

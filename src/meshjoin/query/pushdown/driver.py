@@ -30,6 +30,7 @@ from meshjoin.query.pushdown.totals import totals
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
 from meshjoin.query.sql.kinds import is_summary
+from meshjoin.query.sql.lower import NotANumber
 from meshjoin.query.sql.scalars import prints_faithfully
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import Statement, printed, read_statement
@@ -38,6 +39,9 @@ from meshjoin.query.sql.statement import Statement, printed, read_statement
 def plan(sql: str, deployment: Deployment) -> Query:
     try:
         return _plan(sql, deployment)
+    except NotANumber as word:
+        offset = max(sql.find(f"'{word}'"), 0)
+        raise QueryError.at(sql, offset, f"a number cannot be compared with the text '{word}'") from None
     except RecursionError:
         raise QueryError.at(sql, 0, "the query is nested too deeply") from None
 

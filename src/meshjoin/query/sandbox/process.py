@@ -15,7 +15,7 @@ from contextlib import suppress
 from typing import Any
 
 TIME_LIMIT_S = 3.0
-"""Of processor time, for one query over one window. Admission aims at a third of this."""
+"""Of processor time, for checking or pricing a query, which the base's loop waits for."""
 
 MOST_IDLE_WORKERS = 2
 

@@ -16,7 +16,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, suggestion
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
-from meshjoin.query.sandbox.process import QueryFailed, ask
+from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal
@@ -71,10 +71,14 @@ class Sandbox:
         return Prepared(select, frozenset(tables), named.schema)
 
     def run(
-        self, prepared: Prepared, readings: Readings, more: Mapping[str, pa.Table] | None = None
+        self,
+        prepared: Prepared,
+        readings: Readings,
+        more: Mapping[str, pa.Table] | None = None,
+        limit_s: float = TIME_LIMIT_S,
     ) -> pa.Table:
         """The answer over one window's readings. Raises QueryFailed."""
-        answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more))
+        answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
 
     def _tables(

@@ -8,6 +8,7 @@ SQL has three truth values, and a node has two. So what is lowered is "this is t
 holds no NOT. So putting TRUE for a part that cannot be lowered can only let more readings through.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Protocol
@@ -33,6 +34,10 @@ _MIRRORED = {exp.GT: Op.LT, exp.GTE: Op.LE}
 
 class CannotLower(Exception):
     """Nodes have no exact way to work this out."""
+
+
+class NotANumber(Exception):
+    """A number is compared with this word. DuckDB would complain only once there were readings."""
 
 
 @dataclass(frozen=True)
@@ -135,6 +140,9 @@ class Lowering:
 
     def _compare(self, op: Op, left: exp.Expr, right: exp.Expr, wanted: bool) -> Expr:
         a, b = self._value(left), self._value(right)
+        for text, other in ((left.unnest(), b), (right.unnest(), a)):
+            if text.is_string and not other.is_text and not re.search(r"(?i)\d|inf|nan", text.name):
+                raise NotANumber(text.name)
         if a.is_text != b.is_text or (left.unnest().is_string and right.unnest().is_string):
             raise CannotLower  # DuckDB may cast the one, and two unknown strings may share a code
         holds = fixed.compare(op, a.number, b.number)

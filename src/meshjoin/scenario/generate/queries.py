@@ -73,6 +73,11 @@ def flash_flood(dice: Dice) -> Draft:
     return Draft(dice.near(200), "g.mm > 8 AND p.saturation >= 95")
 
 
+def flag_where(dice: Dice) -> Draft:
+    """The mesh answers it with one bit for each probe."""
+    return replace(flash_flood(dice), select="DISTINCT p.node AS probe")
+
+
 def catchment_alert(dice: Dice) -> Draft:
     where = f"g.catchment = {next(dice.catchments)} AND {dice.raining()} AND {dice.soaked()}"
     return Draft(dice.near(150, 200, 250), where)
@@ -200,7 +205,8 @@ def _families(dice: Dice, streams: bool) -> list[Family]:
         return list(islice(cycle(families), recipe.queries))
     if recipe.workload == Workload.CROSSCHECK:
         return list(islice(cycle(_SELF_JOINS + extra), recipe.queries))
-    return list(islice([flash_flood, *(_BASIN_WIDE + extra + 7 * _LOCAL) * recipe.queries], recipe.queries))
+    first: list[Family] = [flag_where, flash_flood] if recipe.flag_where else [flash_flood]
+    return list(islice([*first, *(_BASIN_WIDE + extra + 7 * _LOCAL) * recipe.queries], recipe.queries))
 
 
 def draw_queries(recipe: Recipe, stations: tuple[Station, ...]) -> tuple[ScheduledQuery, ...]:

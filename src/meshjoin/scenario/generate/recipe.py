@@ -75,6 +75,7 @@ class Recipe:
 
     queries: int = 40
     workload: Workload = Workload.FLOOD
+    flag_where: bool = False  # the first query of a flood workload asks only which probes are at risk
     scheduled_share: float = 0  # of queries that come late or are dropped early
     repeated_rows: bool = False  # also ask queries whose results hold the same row many times
 
@@ -104,7 +105,7 @@ class Recipe:
 
 
 _RECIPES = {
-    "demo": Recipe(warmup_s=360, duration_s=900),
+    "demo": Recipe(warmup_s=360, duration_s=900, flag_where=True),
     "small": Recipe(nodes=60, queries=5, warmup_s=300, duration_s=1200),
     "storm": Recipe(duration_s=8100),
     "dry": Recipe(weather=Weather.DRY),

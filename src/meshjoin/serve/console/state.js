@@ -16,7 +16,7 @@ export const state = {
   // As the operator has chosen.
   layer: "matches",
   showRoutes: true,
-  showSites: true,
+  showPaths: true,
   selected: null, // a query's name
   tab: "windows",
   explanation: null, // of the selected query

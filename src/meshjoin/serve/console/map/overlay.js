@@ -32,7 +32,7 @@ export function overlay(scene) {
         choices(scene.plan ? { ...LAYERS, matches: "Sources" } : LAYERS, state.layer, (layer) =>
           update({ layer }),
         ),
-        h(".choices", toggle("Routes", "showRoutes"), toggle("Join sites", "showSites")),
+        h(".choices", toggle("Routes", "showRoutes"), toggle("Join paths", "showPaths")),
       ),
     ),
     h(
@@ -59,7 +59,7 @@ function legend(scene) {
   const [least, most] = daysRange();
   const ofLayer = {
     matches: scene.plan
-      ? scene.plan.operands.map(({ table }, side) => key("■", COLOURS.sources[side], `${table} source`))
+      ? scene.plan.operands.map(({ table }, side) => key("■", COLOURS.sources[side % COLOURS.sources.length], `${table} source`))
       : key("■", COLOURS.match, "match"),
     activity: Object.entries(NODE_STATES)
       .slice(0, -1)
@@ -74,7 +74,7 @@ function legend(scene) {
   return [
     ofLayer[state.layer],
     key("✕", COLOURS.missing, "no data"),
-    scene.cells.length > 0 && key("○", COLOURS.site, "join site"),
+    scene.paths.length > 0 && key("━", COLOURS.path, "path: tuples in → out"),
     key("▲", COLOURS.idle, first),
     others.length > 0 && key("●", COLOURS.idle, others.join(", ")),
     key("◉", COLOURS.base, "base"),

@@ -6,6 +6,7 @@ import { COLOURS } from "./palette.js";
 import { view } from "./view.js";
 
 const BASE = 0;
+const LABEL_PX = [64, 26]; // the room that the numbers of one path need
 const HALO_RANGES = 0.4; // of the radio's range: about the ground that one node speaks for
 
 const at = (node) => view.pixelOf(state.stations.get(node));
@@ -19,8 +20,9 @@ export function paint(context, scene) {
   if (state.layer === "matches") paintMatches(context, scene);
   fill(context, discs(scene.missing, haloPx()), hatching(context), 0.5);
   if (state.showRoutes) paintRoutes(context);
-  if (state.showSites) paintSites(context, scene);
+  if (state.showPaths) paintPaths(context, scene);
   paintNodes(context, scene);
+  if (state.showPaths) labelPaths(context, scene);
   paintMarks(context, scene);
 }
 
@@ -103,26 +105,29 @@ function paintRoutes(context) {
   }
 }
 
-// A path is drawn from node to node, and a region outward from its hub.
-function paintSites(context, { cells, plan }) {
-  const sources = new Set(plan?.operands.flatMap((operand) => operand.sources));
-  const [sites, feeds] = [new Path2D(), new Path2D()];
-  for (const { shape, site, stored, routed } of cells) {
-    site.slice(1).forEach((node, index) => addLine(sites, at(site[shape === "path" ? index : 0]), at(node)));
-    for (const node of [...stored, ...routed].filter((node) => sources.has(node)))
-      addLine(feeds, at(node), at(site[0]));
+// Thicker where more tuples enter.
+function paintPaths(context, { paths }) {
+  for (const [weight, alike] of Map.groupBy(paths, ({ tuples_in }) => Math.floor(Math.log2(tuples_in + 1)))) {
+    const lines = new Path2D();
+    for (const { nodes } of alike) nodes.slice(1).forEach((node, hop) => addLine(lines, at(nodes[hop]), at(node)));
+    stroke(context, lines, COLOURS.path, 0.4 + 0.55 * weight, Math.min(0.95, 0.3 + 0.14 * weight));
   }
-  stroke(context, feeds, COLOURS.site, 0.6, 0.3);
-  stroke(context, sites, COLOURS.site, 3, 0.9);
-  stroke(
-    context,
-    discs(
-      cells.flatMap(({ site }) => site),
-      nodePx() + 2.5,
-    ),
-    COLOURS.site,
-    1.8,
-  );
+}
+
+// The busiest come first, and a label that would cover an earlier one waits for the operator to zoom in.
+function labelPaths(context, { paths }) {
+  const taken = [];
+  Object.assign(context, { font: "600 11px system-ui", textAlign: "center", textBaseline: "middle" });
+  Object.assign(context, { strokeStyle: COLOURS.ground, fillStyle: COLOURS.path, lineWidth: 4, globalAlpha: 1 });
+  for (const { nodes, tuples_in, tuples_out } of paths.filter((path) => path.tuples_in > 1)) {
+    const middle = Math.floor((nodes.length - 1) / 2);
+    const [from, to] = [at(nodes[middle]), at(nodes[middle + 1])];
+    const place = from.map((px, axis) => (px + to[axis]) / 2);
+    if (taken.some((other) => other.every((px, axis) => Math.abs(px - place[axis]) < LABEL_PX[axis]))) continue;
+    taken.push(place);
+    context.strokeText(`${tuples_in} → ${tuples_out}`, ...place);
+    context.fillText(`${tuples_in} → ${tuples_out}`, ...place);
+  }
 }
 
 // The first table's nodes are triangles, and all others are discs.

@@ -8,16 +8,15 @@ export const COLOURS = {
   bystander: "#2b3948",
   match: "#ff5468",
   missing: "#ffb224",
-  site: "#3ddbc4",
-  sources: ["#4aa8ff", "#a5d46a"], // of a plan's two operands
+  path: "#3ddbc4",
+  sources: ["#4aa8ff", "#a5d46a"], // of a plan's operands, in turn
   base: "#ffffff",
   emulator: "#b79bff",
 };
 
 export const NODE_STATES = {
-  sending: { colour: "#8fe3ff", meaning: "sends its readings" },
-  joining: { colour: COLOURS.site, meaning: "takes part in a join at a site" },
-  quiet: { colour: "#3484d6", meaning: "says only that it is within its band" },
+  sending: { colour: "#8fe3ff", meaning: "its readings go to the base" },
+  quiet: { colour: "#3484d6", meaning: "speaks, but its readings stay in the mesh" },
   dormant: { colour: "#4a5b6e", meaning: "its partners prove it cannot match" },
   doubted: { colour: "#d8cfae", meaning: "missed its turn, and is being asked" },
   unreachable: { colour: COLOURS.missing, meaning: "no route to it works" },

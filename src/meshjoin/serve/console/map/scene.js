@@ -27,7 +27,7 @@ export function daysRange() {
 // `matches` and `missing` are of one window, or of the present. `plan` is there if a plan is on show.
 export function buildScene() {
   const subject = chooseSubject();
-  return { matches: new Map(), missing: new Set(), cells: [], ...subject, colourOf: nodeColours(subject) };
+  return { matches: new Map(), missing: new Set(), paths: [], ...subject, colourOf: nodeColours(subject) };
 }
 
 function chooseSubject() {
@@ -35,7 +35,7 @@ function chooseSubject() {
   const unreachable = status.nodes
     .filter((node) => status.commissioned && node.state === "unreachable")
     .map(({ node }) => node);
-  const planned = (title, plan) => ({ title, plan, cells: plan?.cells ?? [], missing: new Set(unreachable) });
+  const planned = (title, plan) => ({ title, plan, paths: plan?.paths ?? [], missing: new Set(unreachable) });
   const nodesOf = (report) => [...report.missing.map(({ node }) => node), ...report.no_reading];
   if (editor) return planned("Plan of the query being written", editor.explanation?.plan);
   if (selected && state.tab === "plan") return planned(`Plan of ${selected}`, explanation?.plan);
@@ -45,7 +45,6 @@ function chooseSubject() {
       title: `${selected} · ${span(opened.report)}`,
       matches: new Map(opened.nodes.map((node) => [node, 1])),
       missing: new Set(nodesOf(opened.report)),
-      cells: status.cells.filter(({ queries }) => queries.includes(selected)),
     };
   }
   return {
@@ -56,7 +55,6 @@ function chooseSubject() {
       ...deadSensors(),
       ...currentQueries().flatMap((query) => nodesOf(presentOf(query).report)),
     ]),
-    cells: status.cells,
   };
 }
 
@@ -69,7 +67,7 @@ function nodeColours({ plan, matches }) {
   if (plan) {
     const operands = plan.operands.map(({ sources }) => new Set(sources));
     return ({ node }) =>
-      COLOURS.sources[operands.findIndex((sources) => sources.has(node))] ?? COLOURS.bystander;
+      COLOURS.sources[operands.findIndex((sources) => sources.has(node)) % COLOURS.sources.length] ?? COLOURS.bystander;
   }
   return ({ node }) => (matches?.has(node) ? COLOURS.match : COLOURS.idle);
 }

@@ -48,7 +48,7 @@ function unreadNotices() {
   const dismiss = (text) => () => update({ dismissed: new Set([...state.dismissed, text]) });
   return state.status.notices
     .filter(({ text }) => !state.dismissed.has(text))
-    .slice(-1)
+    .slice(-2)
     .map(({ text }) => h(".warning", text, h("button", { onclick: dismiss(text) }, "Dismiss")));
 }
 

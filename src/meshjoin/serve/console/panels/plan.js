@@ -1,17 +1,12 @@
-// A plan: where the query is joined, what that costs, and what the other places would have cost.
+// A plan: where the query is joined, along which paths, and what each strategy would cost.
 
 import { h } from "../dom.js";
 import { count, number, percent, seconds } from "../format.js";
-import { bar, figure, section, table } from "./parts.js";
+import { bar, figure, nodeChip, section, table } from "./parts.js";
 
-const PLACES = {
-  bounds: "At the base, behind bands: a source stays quiet until its readings could match.",
-  path: "Along paths: one operand is spread over each, and the other is routed through it.",
-  centroid: "At single nodes, where the two operands meet.",
-  region: "In regions: neighbours share one operand, and the other is broadcast to them.",
-  "filter-only": "At the base, from every reading that passes its own table's filter.",
-  "ship-all": "At the base, from every reading.",
-};
+const BASE = 0;
+const PATHS_SHOWN = 6;
+const PLACES = { mesh: "in the mesh", base: "at the base", both: "partly in the mesh" };
 
 export function planView(plan) {
   const costDays = plan.season_days_without - plan.season_days_with;
@@ -22,39 +17,57 @@ export function planView(plan) {
       figure(number(plan.season_days_with), "days with it"),
       figure(number(plan.season_days_without), "days without"),
     ),
-    plan.place !== "bounds" && h("p.faint", "These days suppose that every query is joined behind bands instead."),
     costDays < 0.05 &&
       h("p.faint", "It adds nothing at the weakest node: queries share the readings that they need."),
     section(
-      `Place: ${plan.place}`,
-      h("p", PLACES[plan.place]),
-      h(
-        "p.faint",
-        `${count(plan.pairs, "pair")} of sources, in rounds of ${seconds(plan.round_ms)}`,
-        plan.cells.length > 0 && `, cut into ${count(plan.cells.length, "cell")}`,
-        ".",
+      `Place: ${PLACES[plan.place]}, in rounds of ${seconds(plan.round_ms)}`,
+      plan.blocks.map(({ tables, pairs, how }) =>
+        h("p", h("b", tables.join(" and ")), pairs !== null && `, ${count(pairs, "pair")}`, `. ${how}`),
       ),
+      plan.notes.map((note) => h("p.faint", note)),
     ),
-    section("Expected over the season, for this query alone", costs(plan, plan.place)),
-    plan.measured && section("Measured in the recent weather", costs(plan.measured, plan.place)),
+    plan.paths.length > 0 && paths(plan),
+    section("Expected over the season, for this query alone", prices(plan), operands(plan)),
+    plan.measured && section("Measured in the latest round", operands(plan.measured)),
   ];
 }
 
-function costs({ operands, places }, chosen) {
-  const mostDays = Math.max(...places.map(({ days }) => days));
-  const placeRow = ({ place, radio_j_per_hour, days }) => [
-    place === chosen ? h("b", `${place} ✓`) : place,
+function paths({ paths, paths_are_laid }) {
+  const sum = (some, tuples) => some.reduce((total, path) => total + tuples(path), 0);
+  const finished = sum(paths, (path) => path.tuples_in - path.tuples_out);
+  const unjoined = sum(paths, (path) => (path.nodes.at(-1) === BASE ? path.tuples_out : 0));
+  const row = ({ nodes, tuples_in, tuples_out }) => [
+    nodeChip(nodes[0]),
+    nodes.at(-1) === BASE ? "base" : nodeChip(nodes.at(-1)),
+    ...[nodes.length - 1, tuples_in, tuples_out].map((figure) => number(figure)),
+  ];
+  return section(
+    `${count(paths.length, "path")}, ${paths_are_laid ? "as laid" : "sketched on the map"}`,
+    h(
+      "p.faint",
+      `If every source has a tuple, ${number(finished)} are finished on the way, `,
+      `and ${number(unjoined)} go on to the base.`,
+    ),
+    table(["from", "to", "hops", "tuples in", "out"], paths.slice(0, PATHS_SHOWN).map(row)),
+  );
+}
+
+function prices({ prices, strategy: chosen }) {
+  const mostDays = Math.max(...prices.map(({ days }) => days));
+  const priceRow = ({ strategy, radio_j_per_hour, days }) => [
+    strategy === chosen ? h("b", `${strategy} ✓`) : strategy,
     radio_j_per_hour.toFixed(1),
     number(days),
-    bar(days / mostDays, place === chosen ? "chosen" : ""),
+    bar(days / mostDays, strategy === chosen ? "chosen" : ""),
   ];
-  const operandRow = (operand) => [
+  return table(["strategy", "radio J/h", "days", ""], prices.map(priceRow));
+}
+
+function operands({ operands }) {
+  const row = (operand) => [
     operand.table,
     number(operand.sources.length),
     ...[operand.passing, operand.matching, operand.sent].map(percent),
   ];
-  return [
-    table(["place", "radio J/h", "days", ""], places.map(placeRow)),
-    table(["operand", "sources", "pass filter", "match", "sent"], operands.map(operandRow)),
-  ];
+  return table(["operand", "sources", "pass filter", "match", "sent"], operands.map(row));
 }

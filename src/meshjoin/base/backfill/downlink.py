@@ -1,0 +1,226 @@
+"""Sends requests, probes and orders down source routes, no faster than the air delivers.
+
+As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
+shrinks when a dispatch times out. The timeout follows the measured round trip for each hop. A report of a
+broken link frees at once whatever was routed over it.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.backfill.routing import routes_to, tree_of
+from meshjoin.base.health.monitor import Reach
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.net.neighbours import GOOD_ETX
+from meshjoin.net.pools import Budget
+from meshjoin.net.timing import PACKET_LIFE_MS, Timing
+from meshjoin.node.source import ANSWER_BYTES
+from meshjoin.planner.mesh import route
+from meshjoin.wire.messages import STAMP_STEP_MS, Dispatch, Order
+
+FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
+DISPATCH_FRAMES = 14  # of orders and their replies together
+ORDER_BYTES = 4
+TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
+SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
+FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
+LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
+DEAREST = 12.0  # price, so that no route goes very far round
+
+
+@dataclass(slots=True)
+class _Flight:
+    routes: dict[int, list[int]]  # of the targets that have not answered
+    orders: dict[int, Order]
+    size_bytes: dict[int, int]
+    sent_ms: int
+    until_ms: int
+    is_timed: bool  # nothing has failed, so its round trip is a fair sample
+
+
+class Outgoing(NamedTuple):
+    first_hop: int
+    dispatch: Dispatch
+    orders: Mapping[int, Order]  # by station
+    spent_mj: np.ndarray  # by station, as it is expected to cost there and back
+
+
+class Downlink:
+    def __init__(self, deployment: Deployment) -> None:
+        settings = deployment.settings
+        self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
+        self._timing, self.harshness = Timing.of(settings), 0
+        self._frame_bytes = settings.radio.payload_bytes
+        self._node_of = [station.node for station in deployment.stations]
+        queue_bytes = Budget.of(settings.hardware.ram_bytes).queue_bytes
+        self._dispatch_bytes = min(DISPATCH_FRAMES * self._frame_bytes, queue_bytes // 3)
+        self._least_window_bytes = min(LEAST_WINDOW_FRAMES * self._frame_bytes, queue_bytes // 8)
+        self._window_bytes = float(min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes))
+        self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
+        self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
+        self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
+        self._issued_ms = self._answered_ms = 0
+
+    @property
+    def awaited(self) -> set[int]:
+        return {station for flight in self._flights.values() for station in flight.routes}
+
+    def asked_since(self, since_ms: int) -> set[int]:
+        """Those of the awaited whose latest dispatch is no older than that."""
+        return {s for flight in self._flights.values() if flight.sent_ms >= since_ms for s in flight.routes}
+
+    @property
+    def _awaited_bytes(self) -> int:
+        return sum(
+            flight.size_bytes[station] for flight in self._flights.values() for station in flight.routes
+        )
+
+    def send(
+        self, now_ms: int, orders: Mapping[int, Order], reach: Reach, price: np.ndarray, plan_check: int
+    ) -> list[Outgoing]:
+        """As many of them as the window allows, in the order of a walk round the mesh.
+
+        One for a node that is not known to be reachable is a probe."""
+        room_bytes = self._window_bytes - self._awaited_bytes
+        dispatch_bytes = min(self._dispatch_bytes, self._window_bytes)
+        if not orders or room_bytes < dispatch_bytes / 2:
+            return []
+        price, outgoing = (
+            1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),
+            [],
+        )
+        for flight in self._flights.values():
+            price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
+        shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
+        stations = sorted(orders, key=lambda station: (in_doubt[station], route(shortest, station)[::-1]))
+        size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
+        while stations and room_bytes > 0:
+            group, group_bytes, is_probe = [], 0, bool(in_doubt[stations[0]])
+            while stations and group_bytes < dispatch_bytes and in_doubt[stations[0]] == is_probe:
+                group.append(stations.pop(0))
+                group_bytes += size_bytes[group[-1]]
+            room_bytes -= group_bytes
+            routes = routes_to(reach, group, price)
+            price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
+            for node, branch in tree_of(routes, orders, self._node_of).items():
+                own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
+                flight = self._launch(now_ms, own, orders, size_bytes, is_probe)
+                outgoing.append(
+                    Outgoing(
+                        node,
+                        Dispatch(self._issued_ms, plan_check, is_probe, branch),
+                        flight.orders,
+                        self._spent_mj(flight),
+                    )
+                )
+        return outgoing
+
+    def answered(self, now_ms: int, station: int) -> None:
+        for flight in self._flights.values():
+            if station in flight.routes and flight.orders[station].wants_reply:
+                self._answered_ms = now_ms
+                del flight.routes[station]
+                self._window_bytes = min(
+                    self._window_bytes + flight.size_bytes[station] / 2,
+                    MOST_WINDOW_FRAMES * self._frame_bytes,
+                )
+
+    def finished(self, now_ms: int, issued_ms: int) -> None:
+        """A dispatch's last reply has come. What it lacks may be on a detour, and gets a moment longer."""
+        if flight := self._flights.get(issued_ms):
+            if flight.is_timed and not flight.routes and issued_ms in self._recent:
+                self._time(now_ms, self._recent[issued_ms])
+            flight.until_ms, flight.is_timed = (
+                min(flight.until_ms, now_ms + self._timing.give_up_ms(self.harshness)),
+                False,
+            )
+        elif (late := self._recent.get(issued_ms)) and late.is_timed:
+            self._time(now_ms, late)  # or a timeout that is too short would stay so
+
+    def broken(self, station: int, neighbour: int) -> dict[int, Order]:
+        """Returns the orders that were routed over this link, by station."""
+        lost = {}
+        for issued_ms, recent in self._recent.items():
+            for target, hops in list(recent.routes.items()):
+                if neighbour in hops and (BASE, *hops)[hops.index(neighbour)] == station:
+                    lost[target] = recent.orders[target]
+                    del recent.routes[target]
+                    recent.is_timed = False
+                    if flight := self._flights.get(issued_ms):
+                        flight.routes.pop(target, None)
+                        flight.is_timed = False
+        return lost
+
+    def expire(self, now_ms: int) -> dict[int, Order]:
+        """Returns the orders whose replies have not come in time, by station."""
+        unanswered: dict[int, Order] = {}
+        # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
+        is_flowing = now_ms - self._answered_ms < FLOWING_TRIES * self._try_ms
+        for issued_ms, flight in list(self._flights.items()):
+            if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
+                del self._flights[issued_ms]
+                if issued_ms in self._recent:
+                    self._recent[issued_ms].is_timed = flight.is_timed
+                if lacking := {s: flight.orders[s] for s in flight.routes if flight.orders[s].wants_reply}:
+                    self._window_bytes = max(0.75 * self._window_bytes, self._least_window_bytes)
+                    unanswered |= lacking
+        self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
+        return unanswered
+
+    def hops_of(self, issued_ms: int, answering: Iterable[int]) -> set[int]:
+        """The nodes that a reply from these stations has shown to be alive."""
+        routes = self._recent[issued_ms].routes if issued_ms in self._recent else {}
+        return {hop for station in answering for hop in routes.get(station, ())}
+
+    def _time(self, now_ms: int, recent: _Flight) -> None:
+        hops = SPARE_HOPS + max(map(len, recent.routes.values()), default=0)
+        error_ms = (now_ms - recent.sent_ms) / hops - self._hop_ms
+        self._hop_ms += error_ms / 8
+        self._hop_spread_ms += (abs(error_ms) - self._hop_spread_ms) / 4
+        recent.is_timed = False
+
+    def _launch(
+        self,
+        now_ms: int,
+        routes: dict[int, list[int]],
+        orders: Mapping[int, Order],
+        size_bytes: dict[int, int],
+        is_probe: bool,
+    ) -> _Flight:
+        self._issued_ms = max(now_ms // STAMP_STEP_MS * STAMP_STEP_MS, self._issued_ms + STAMP_STEP_MS)
+        own, hops = (
+            {station: orders[station] for station in routes},
+            SPARE_HOPS + max(map(len, routes.values())),
+        )
+        if any(order.wants_reply for order in own.values()):
+            failure_ms = self._timing.give_up_ms(self.harshness, is_probe)
+            queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes
+            wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
+            wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
+        else:
+            wait_ms = hops * self._hop_ms
+        flight = _Flight(dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
+        self._flights[self._issued_ms] = flight
+        self._recent[self._issued_ms] = _Flight(routes, own, size_bytes, now_ms, flight.until_ms, False)
+        return flight
+
+    def _spent_mj(self, flight: _Flight) -> np.ndarray:
+        radio, (carried_bytes, packets) = self._deployment.settings.radio, np.zeros((2, len(self._node_of)))
+        for target, hops in flight.routes.items():
+            carried_bytes[hops] += flight.size_bytes[target] + 1.5 * len(hops) / len(flight.routes)
+            packets[hops] = np.maximum(packets[hops], 1 + flight.orders[target].wants_reply)
+        frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
+        awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
+        return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
+
+    def _size_bytes(self, station: int, order: Order) -> int:
+        """On the air near the base, there and back."""
+        size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
+        if order.request:
+            table = self._deployment.settings.tables[self._deployment.stations[station].kind]
+            values = len(table.columns) * (order.request.end_ms - order.request.start_ms) // table.period_ms
+            size_bytes += min(3 + values * 2 // 3, ANSWER_BYTES)
+        return size_bytes

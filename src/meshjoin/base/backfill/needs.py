@@ -1,0 +1,98 @@
+"""From what the windows lack to the orders that will fetch it, or show that it cannot be had."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.health.detector import ALIVE, Detector
+from meshjoin.base.health.monitor import Reach
+from meshjoin.node.program import HEALTH_MS
+from meshjoin.planner.mesh import route
+from meshjoin.planner.workload import Workload
+from meshjoin.query.join import Join
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.messages import Order, Request
+
+BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
+LONGEST_SILENCE_MS = HEALTH_MS + 120_000
+
+
+class Need(NamedTuple):
+    """Of one source: the span that is lacking, and the joins that lack it."""
+
+    start_ms: int
+    end_ms: int
+    joins: frozenset[Join]
+
+    def along_with(self, other: "Need | None") -> "Need":
+        if other is None:
+            return self
+        return Need(
+            min(self.start_ms, other.start_ms), max(self.end_ms, other.end_ms), self.joins | other.joins
+        )
+
+
+Needs = dict[int, Need]
+
+
+def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
+    """For each station, one need that covers all of its own."""
+    by_station: defaultdict[int, list[Need]] = defaultdict(list)
+    for station, need in each:
+        by_station[station].append(need)
+    needs = {}
+    for station, own in by_station.items():
+        if len(own) == 1:
+            needs[station] = own[0]
+        else:
+            starts_ms, ends_ms, joins = zip(*own, strict=True)
+            needs[station] = Need(min(starts_ms), max(ends_ms), frozenset().union(*set(joins)))
+    return needs
+
+
+def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:
+    """A request for each source that can be reached or probed, and probes that open the way to the others.
+
+    A source may answer "nothing that passes my own predicate" in place of its readings."""
+    orders, hidden = {}, []
+    for station, (start_ms, end_ms, joins) in needs.items():
+        if reach.reachable[station] or reach.border[station]:
+            band = workload.failing_bands(joins)[station] if joins else NOTHING
+            orders[station] = Order(request=Request(start_ms, end_ms, band))
+        elif not reach.cut_off[station]:
+            hidden.append(station)
+    in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
+    return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
+
+
+def deep_probes(needs: Mapping[int, Need], reach: Reach) -> dict[int, Order]:
+    """For the farthest source of each area that lies behind suspects.
+
+    If it answers, every suspect on its route is cleared in one round trip, where probes of the border would
+    advance by one hop."""
+    hidden = [s for s in needs if not (reach.reachable[s] or reach.border[s] or reach.cut_off[s])]
+    hidden.sort(key=lambda station: (len(route(reach.mesh.shortest, station)), station))
+    return dict.fromkeys({reach.area[station]: station for station in hidden}.values(), Order(ping=True))
+
+
+class Rechecks:
+    """When to try a node that no live window is waiting for. The longer it has been away, the more rarely."""
+
+    def __init__(self, stations: int, now_ms: int) -> None:
+        self._tried_ms = np.full(stations, now_ms)
+
+    def note_try(self, now_ms: int, stations: list[int]) -> None:
+        self._tried_ms[stations] = now_ms
+
+    def due(self, now_ms: int, detector: Detector, is_owing: np.ndarray) -> np.ndarray:
+        """A mask. `is_owing` are the sources that an incomplete window waits for."""
+        since_ms = np.maximum(
+            self._tried_ms, np.where(detector.state == ALIVE, detector.heard_ms, detector.suspected_ms)
+        )
+        away_ms = np.clip(since_ms - detector.suspected_ms, BACKLOG_PROBE_MS, LONGEST_SILENCE_MS)
+        gap_ms = np.where(
+            detector.state == ALIVE, LONGEST_SILENCE_MS, np.where(is_owing, BACKLOG_PROBE_MS, away_ms)
+        )
+        return now_ms - since_ms >= gap_ms

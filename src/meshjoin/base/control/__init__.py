@@ -1,0 +1,1 @@
+"""Running the planner, and bringing the mesh to its plan."""

@@ -1,0 +1,196 @@
+"""Takes a snapshot after each round, runs the planner on it, and hands the plan to the reconciler."""
+
+from contextlib import suppress
+from copy import deepcopy
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.catalog import Catalog
+from meshjoin.base.control.reconciler import Reconciler
+from meshjoin.base.control.runner import Runner
+from meshjoin.base.control.statistics import Statistics
+from meshjoin.base.evidence.intake import Edition
+from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.store import Store, StoreError
+from meshjoin.node import fragments
+from meshjoin.planner import rounds
+from meshjoin.planner.plan import Effort, Plan, Snapshot
+from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
+
+HURRY_MS = 1_200_000
+LATE_ROUNDS_APART = 2
+SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node
+OBSERVED_ROUNDS = 2  # in which nearly every lead has spoken, before the paths are laid for what they showed
+NEARLY_ALL = 0.9
+EDITIONS_KEPT = 8
+
+
+class MeshState(NamedTuple):
+    """What the planner needs from the base's health monitor. Arrays are by station."""
+
+    quality: np.ndarray | None
+    is_alive: np.ndarray
+    spent_mj: np.ndarray
+    is_harsh: bool = False
+
+
+class Controller:
+    def __init__(
+        self,
+        workload: Workload,
+        store: Store,
+        catalog: Catalog,
+        strategy: Strategy,
+        runner: Runner,
+        subscriptions: Subscriptions,
+    ) -> None:
+        self.strategy = strategy
+        self.statistics = Statistics(workload)
+        self.reconciler = Reconciler(workload.deployment, subscriptions, store.state("parents"))
+        self.plan: Plan | None = None
+        self.log: bytes = store.state("query plan") or b""
+        self.editions: dict[int, Edition] = {}  # by checksum, the present one last
+        self._workload, self._store, self._catalog, self._runner = workload, store, catalog, runner
+        self._settings = workload.deployment.settings
+        self.is_planning = False
+        self._planned_for: list[int] | None = None
+        self._hurried_until_ms, self._late_end_ms = 0, -HURRY_MS
+        self._ready: Plan | None = None
+        self._observed_rounds = 0
+        self._is_laid = self.reconciler.parent is not None
+
+    @property
+    def queries(self) -> dict[int, Query]:
+        return {entry.record.id: entry.query for entry in self._catalog.owing}
+
+    @property
+    def round_ms(self) -> int:
+        return (
+            self.plan.round_ms if self.plan else rounds.round_ms(self._settings, list(self.queries.values()))
+        )
+
+    @property
+    def edition(self) -> Edition | None:
+        return next(reversed(self.editions.values()), None)
+
+    @property
+    def parent(self) -> list[int] | None:
+        return self.reconciler.parent
+
+    @property
+    def leads(self) -> np.ndarray:
+        return self.plan.leads if self.plan else np.zeros(len(self._workload.deployment.stations), bool)
+
+    @property
+    def is_out_of_date(self) -> bool:
+        """Whether the queries have changed since the latest snapshot."""
+        return self._planned_for != [entry.record.id for entry in self._catalog.owing]
+
+    def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
+        """The leads, and the followers that spoke until they were suspected without being told to sleep."""
+        spoke_ms, lately_ms = self.statistics.spoke_ms, suspected_ms - 2 * self.round_ms
+        return self.leads | (spoke_ms > np.maximum(lately_ms, 0)) & (
+            self.reconciler.dismissed_ms < lately_ms - self.round_ms
+        )
+
+    def note_late(self, now_ms: int, end_ms: int) -> None:
+        """This round has come near its deadline. If that keeps happening, the next ones are to be shorter."""
+        if 0 < end_ms - self._late_end_ms <= LATE_ROUNDS_APART * self.round_ms:
+            self.hurry(now_ms)
+        self._late_end_ms = end_ms
+
+    def hurry(self, now_ms: int) -> None:
+        """Rounds are to be short for a while, which leaves more of the deadline for repair."""
+        self._hurried_until_ms = now_ms + HURRY_MS
+
+    def end_round(self, end_ms: int, is_alive: np.ndarray) -> None:
+        """Decides who should be awake, from what the leads have lately measured."""
+        statistics, edition, leads = self.statistics, self.edition, self.leads
+        statistics.end_round()
+        spoke, needed = statistics.spoke_ms >= end_ms, np.zeros(len(leads), bool)
+        self._observed_rounds += (
+            bool(leads.any()) and spoke[leads].mean() >= NEARLY_ALL * is_alive[leads].mean() > 0
+        )
+        if edition and self.plan:
+            plan, followers, stations = edition.plan, 0, self._workload.deployment.stations
+            for station in np.flatnonzero(leads & is_alive).tolist():
+                for values in statistics.latest.get(station, ()):
+                    followers |= plan.followers(plan.number_of[stations[station].node], values)
+            bits = np.unpackbits(
+                np.frombuffer(followers.to_bytes(plan.size // 8 + 1, "little"), np.uint8), bitorder="little"
+            )
+            needed[self._workload.station_of] = bits[: plan.size]
+            needed |= np.array([band is not None for band in self.plan.bands]) if self.plan.bands else False
+            self.reconciler.wake_and_sleep(needed, spoke, leads)
+
+    def replan(self, now_ms: int, end_ms: int, mesh: MeshState, effort: Effort) -> None:
+        """Unless a plan is being made already."""
+        if self.is_planning:
+            return
+        if mesh.quality is not None and self.reconciler.parent is None:
+            effort = Effort.SKETCH
+        elif effort == Effort.ADJUST and not self._is_laid and self._observed_rounds >= OBSERVED_ROUNDS:
+            effort, self._is_laid = Effort.LAY, True
+        self.is_planning, self._planned_for = True, list(self.queries)
+        self._runner.start(self.snapshot(now_ms, end_ms, mesh, effort))
+
+    def snapshot(self, now_ms: int, end_ms: int, mesh: MeshState, effort: Effort) -> Snapshot:
+        statistics = self.statistics
+        return Snapshot(
+            now_ms=now_ms,
+            strategy=self.strategy,
+            queries=self.queries,
+            is_hurried=mesh.is_harsh or now_ms < self._hurried_until_ms,
+            effort=effort,
+            quality=mesh.quality,
+            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),
+            spent_mj=mesh.spent_mj,
+            observed=statistics.observed(end_ms, self.round_ms),
+            outlook=deepcopy(statistics.outlook),
+            end_ms=end_ms,
+            log=self.log,
+            parent=self.reconciler.parent,
+            bands=list(self.reconciler.bands),
+        )
+
+    def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> bool:
+        """If one is ready. Returns whether the nodes have a new edition of the query plan to fetch."""
+        self._ready = plan = self._ready or (self._runner.poll(now_ms) if self.is_planning else None)
+        if plan is None or (
+            self.plan
+            and plan.compiled.log != self.log
+            and not self._can_spread(now_ms, end_ms, plan, is_collecting)
+        ):
+            return False
+        self._ready = None
+        self.is_planning, parents, before = False, self.reconciler.parent, self.edition
+        self.plan, (self.log, serves) = plan, plan.compiled
+        self.reconciler.follow(plan, end_ms, self.statistics.spoke_ms >= end_ms)
+        if self.log:
+            loaded = fragments.load(self.log, self._settings)
+            earlier = self.editions.pop(loaded.checksum, None)
+            self.editions[loaded.checksum] = Edition(
+                loaded, {**(earlier.serves if earlier else {}), **serves}
+            )
+            self.editions = dict(list(self.editions.items())[-EDITIONS_KEPT:])
+        edition = self.edition
+        is_new = edition is not None and (before is None or before.plan.checksum != edition.plan.checksum)
+        if is_new or parents != self.reconciler.parent:
+            with suppress(StoreError), self._store.transaction():  # they only spare a restart some work
+                self._store.put_state("query plan", self.log)
+                self._store.put_state("parents", self.reconciler.parent)
+        return is_new
+
+    def _can_spread(self, now_ms: int, end_ms: int, plan: Plan, is_collecting: bool) -> bool:
+        """Batches of two editions cannot be merged, so all nodes should change over in the same round."""
+        round_ms = min(self.round_ms, plan.round_ms)
+        skips_a_round = now_ms - end_ms >= round_ms and self.round_ms <= 2 * round_ms
+        return (
+            not is_collecting and not skips_a_round and now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms
+        )
+
+    def close(self) -> None:
+        self._runner.close()

@@ -1,0 +1,97 @@
+"""What the base has seen of each source lately. It feeds the planner and the status, and proves nothing."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.evidence.intake import Taken
+from meshjoin.deployment import Values
+from meshjoin.planner.load import Observed
+from meshjoin.planner.outlook import Outlook
+from meshjoin.planner.workload import Workload
+from meshjoin.wire.batch import Readings
+
+MEMORY_ROUNDS = 3
+
+
+class Activity(NamedTuple):
+    """A copy of some of the `Statistics`, for the status page."""
+
+    spoke_ms: np.ndarray
+    sent_ms: np.ndarray
+    reading_ms: np.ndarray
+    blank_ms: np.ndarray
+
+
+class Statistics:
+    """Arrays are by station."""
+
+    def __init__(self, workload: Workload) -> None:
+        season, size = workload.season, len(workload.deployment.stations)
+        self.outlook = Outlook(season.typical, season.has_typical)
+        self.spoke_ms = np.full(size, -1)  # the end of the latest round that it was covered in
+        self.sent_ms = np.full(size, -1)  # and of the latest whose readings reached the base
+        self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
+        self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
+        self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
+        self._values = season.typical.copy()
+        self._round_bits, self._shipped_bits, self._series_bits = (
+            np.zeros(size),
+            np.zeros(size),
+            np.full(size, np.nan),
+        )
+
+    def note_batch(self, taken: Taken, is_banded: bool) -> None:
+        start_ms, end_ms, covered = (
+            taken.coverage.start_ms,
+            taken.coverage.end_ms,
+            list(taken.coverage.covered),
+        )
+        self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
+        self.sent_ms[list(taken.shipped_bits)] = end_ms
+        self.blank_ms[taken.blank] = end_ms
+        self.reading_ms[sorted(set(covered) - {*taken.blank, *taken.readings})] = end_ms
+        for station, readings in taken.readings.items():
+            self.note_readings(station, start_ms, end_ms, readings, is_banded)
+        for station, bits in taken.shipped_bits.items():
+            known_bits = self._series_bits[station]
+            if bits:
+                self._series_bits[station] = (
+                    bits if np.isnan(known_bits) else min(bits, known_bits + (bits - known_bits) * 0.7)
+                )
+            self._round_bits[station] = np.nan_to_num(self._series_bits[station], nan=24.0)
+
+    def note_readings(
+        self, station: int, start_ms: int, end_ms: int, readings: Readings, is_banded: bool
+    ) -> None:
+        if readings and readings[-1][0] >= self.reading_ms[station] - (end_ms - start_ms):
+            self.latest[station] = tuple({values for _, values in readings[-12:]})
+            self._values[station, : len(readings[-1][1])] = readings[-1][1]
+            self.reading_ms[station] = max(self.reading_ms[station], readings[-1][0])
+            if is_banded:
+                self.outlook.observe(station, end_ms, end_ms - start_ms, [values for _, values in readings])
+
+    def note_status(self, now_ms: int, station: int, values: Values | None) -> None:
+        if values is None:
+            self.blank_ms[station] = now_ms
+        else:
+            self.latest[station], self.reading_ms[station] = (values,), now_ms
+            self._values[station, : len(values)] = values
+
+    def note_calm(self, now_ms: int, station: int) -> None:
+        """Its sensor is working, and measures nothing that needs a follower."""
+        self.latest.pop(station, None)
+        self.reading_ms[station] = now_ms
+
+    def end_round(self) -> None:
+        self._shipped_bits += (self._round_bits - self._shipped_bits) / np.where(
+            self._round_bits > self._shipped_bits, 1.5, MEMORY_ROUNDS
+        )
+        self._round_bits[:] = 0
+
+    def activity(self) -> Activity:
+        return Activity(*np.array([self.spoke_ms, self.sent_ms, self.reading_ms, self.blank_ms]))
+
+    def observed(self, end_ms: int, round_ms: int) -> Observed:
+        spoke = self.spoke_ms >= max(end_ms - round_ms, 0)
+        return Observed(spoke, self._values.copy(), self._shipped_bits.copy(), self._series_bits.copy())

@@ -1,0 +1,169 @@
+"""Takes facts and batches into the dossier: decodes them, and translates a plan's numbers to stations."""
+
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.ledger import Span
+from meshjoin.base.evidence.rounds import Coverage
+from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.deployment import Deployment
+from meshjoin.net.timing import usual_shape
+from meshjoin.node.fragments import Fragments
+from meshjoin.planner.placement import BlockKey
+from meshjoin.wire import series
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.batch import Batch, Readings
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.messages import Bounded, Hole, Logged
+from meshjoin.wire.plan import Mode
+from meshjoin.wire.series import Series
+from meshjoin.wire.sets import members
+
+STALE_FLASH_MS = 600_000
+"""A flash that has been put back is taken to be at least this old, so a shorter hole is time spent down."""
+
+
+class Edition(NamedTuple):
+    """One version of the query plan, and the fragments that stand for each block in it."""
+
+    plan: Fragments
+    serves: Mapping[BlockKey, tuple[int, ...]]
+
+
+class Taken(NamedTuple):
+    """What a batch has shown, besides its evidence. All is by station."""
+
+    coverage: Coverage
+    blank: list[int]
+    readings: dict[int, Readings]
+    shipped_bits: dict[int, int]  # of the tuples that were for the base
+
+
+class Intake:
+    def __init__(
+        self,
+        deployment: Deployment,
+        dossier: Dossier,
+        subscriptions: Subscriptions,
+        was_away: Callable[[int, int, int], bool],
+    ) -> None:
+        """`was_away` says whether a station was seen to be silent from the start of a span to its end."""
+        self._deployment, self._dossier, self._subscriptions, self._was_away = (
+            deployment,
+            dossier,
+            subscriptions,
+            was_away,
+        )
+        self._shape = usual_shape(deployment.settings)
+        # By station: its latest, and the end of their round.
+        self._peaks: dict[int, tuple[int, Readings]] = {}
+
+    def take_fact(self, station: int, fact: Logged | Bounded | Hole) -> Readings:
+        """Returns the readings that it holds. Raises Malformed."""
+        start_ms, end_ms, dossier = fact.start_ms, fact.end_ms, self._dossier
+        readings: Readings = ()
+        if isinstance(fact, Logged):
+            readings = self._checked(
+                station, series.decode(fact.series, start_ms, end_ms, self._shape), start_ms, end_ms
+            )
+            dossier.add_readings(station, start_ms, end_ms, readings)
+        elif isinstance(fact, Bounded):
+            if len(fact.band) not in (0, dossier.ledger.columns[station]):
+                raise Malformed("a band that does not fit its source's table")
+            dossier.narrow(station, Span(start_ms, end_ms, fact.band))
+        else:
+            is_short = start_ms > 0 and end_ms - start_ms < STALE_FLASH_MS
+            was_down = not fact.rebooted or is_short or self._was_away(station, start_ms, end_ms)
+            unseen = NOTHING if was_down else dossier.ledger.anything[station]
+            dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
+        return readings
+
+    def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
+        plan, dossier, end_ms = edition.plan, self._dossier, batch.end_ms
+        start_ms, index_of = end_ms - plan.round_ms, self._deployment.index_of
+        station_of = {source: index_of[plan.nodes[source]] for source in members(batch.covered)}
+        readings, peaks, unread, shipped_bits = {}, {}, [], {}
+        for source, kept in batch.tuples.items():
+            station = station_of[source]
+            if batch.wanted >> source & 1:
+                shipped_bits[station] = kept.length if isinstance(kept, Series) else 0
+            if (decoded := self._decoded(plan, source, station, kept, start_ms)) is None:
+                unread.append(station)
+            elif plan.table_of[source] in plan.peaks:
+                readings[station] = peaks[station] = decoded
+                self._peaks[station] = end_ms, decoded
+            else:
+                readings[station] = decoded
+                dossier.add_readings(station, start_ms, end_ms, decoded)
+        blank = [station_of[source] for source in members(batch.blank)]
+        for station in blank:
+            dossier.add_readings(station, start_ms, end_ms, ())
+        ran = {key: plan.running[numbers[0]] for key, numbers in edition.serves.items()}
+        quiet = (
+            members(batch.covered & ~batch.held & ~batch.wanted)
+            if any(f.mode == Mode.BAND for f in ran.values())
+            else []
+        )
+        bands = {
+            station_of[s]: band
+            for s in quiet
+            if (band := self._subscriptions.meant(now_ms, station_of[s], end_ms))
+        }
+        outputs = {
+            output: dict.fromkeys(members(flags), (1,)) for output, flags in batch.flags.items()
+        } | batch.totals
+        results = {
+            (key, window_ms): {index_of[plan.nodes[source]]: row for source, row in rows.items()}
+            for (number, window_ms), rows in outputs.items()
+            for key, numbers in edition.serves.items()
+            if number in numbers
+        }
+        blocks = {key: (fragment.mode, fragment.window_ms) for key, fragment in ran.items()}
+        coverage = Coverage(
+            start_ms, end_ms, blocks, tuple(station_of.values()), tuple(unread), bands, peaks, results
+        )
+        # A relay that has just changed plans may still close a round of the old one. That batch is empty,
+        # and to keep it would cut windows into panes where the mesh never did.
+        if end_ms % plan.round_ms == 0:
+            dossier.add_batch(coverage)
+        return Taken(coverage, blank, readings, shipped_bits)
+
+    def _decoded(
+        self, plan: Fragments, source: int, station: int, kept: Readings | Series, start_ms: int
+    ) -> Readings | None:
+        """None if it continues readings that the base does not have."""
+        ledger, before_ms, end_ms = self._dossier.ledger, start_ms - plan.round_ms, start_ms + plan.round_ms
+        if not isinstance(kept, Series):
+            return self._checked(station, kept, start_ms, end_ms)
+        anchor: Readings = ()
+        if (
+            kept.anchored
+            and self._peaks.get(station, (0,))[0] == start_ms
+            and plan.table_of[source] in plan.peaks
+        ):
+            anchor = self._peaks[station][1]
+        elif kept.anchored:
+            if ledger.unseen(station, before_ms, start_ms):
+                return None
+            anchor = plan.thinned(source, tuple(ledger.readings_of(station, before_ms, start_ms)))
+        try:
+            return self._checked(
+                station,
+                series.decode(kept, start_ms, end_ms, plan.shape_of(source), anchor),
+                start_ms,
+                end_ms,
+            )
+        except Malformed:
+            return None
+
+    def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:
+        columns = self._dossier.ledger.columns[station]
+        for ts, values in readings:
+            if (
+                not start_ms <= ts < end_ms
+                or len(values) != columns
+                or not -32_768 <= min(values) <= max(values) < 32_768
+            ):
+                raise Malformed("a reading that its source cannot have taken")
+        return tuple(readings)

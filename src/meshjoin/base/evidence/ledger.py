@@ -1,0 +1,178 @@
+"""What the base knows of each source: its readings, and bounds on the ones that it has not got.
+
+For every moment, the ledger holds a band that any reading *not* in the ledger must lie in. With no
+word from the source that is every value; with all its readings it is none. Evidence only narrows
+the band, and readings are a set. So the order and number of arrivals cannot matter, and a window
+that is proved once stays proved, whatever plan runs later.
+"""
+
+from array import array
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.deployment import Deployment
+from meshjoin.query.boxes import Readings
+from meshjoin.wire.band import Band, everything, meet
+from meshjoin.wire.series import Reading
+
+REMEMBERED_CHANGES = 20_000
+
+
+class Span(NamedTuple):
+    start_ms: int
+    end_ms: int
+    unseen: Band
+    lost: bool = False  # the source's log has a hole here, so asking is no use
+    was_down: bool = False  # and it is known to have saved nothing in it
+
+
+class Ledger:
+    def __init__(self, deployment: Deployment, floor_ms: int) -> None:
+        tables = deployment.settings.tables
+        self.columns = [len(tables[s.kind].columns) if s.kind in tables else 0 for s in deployment.stations]
+        self.anything = [everything(columns) for columns in self.columns]
+        self.floor_ms = floor_ms
+        self.version = 0
+        self._changes = array("q")  # the station, start and end of each of the latest versions
+        self._ever_down: set[int] = set()
+        self.last_reading_ms = [-1] * len(self.columns)  # by station: the newest that the base has seen
+        self.exact_span_ms = [(0, 0)] * len(self.columns)  # by station: the latest span that lacks no reading
+        self._width = deployment.width
+        self._spans: list[list[Span]] = [[] for _ in self.columns]
+        self._times = [array("q") for _ in self.columns]
+        self._values = [array("h") for _ in self.columns]  # `width` to a reading
+
+    def narrow(self, station: int, span: Span) -> None:
+        if span.end_ms > self.floor_ms:
+            span = span._replace(start_ms=max(span.start_ms, self.floor_ms))  # as no older reading is kept
+            self._spans[station] = _overlay(self._spans[station], span)
+            self._touch(station, span.start_ms, span.end_ms)
+            if span.was_down:
+                self._ever_down.add(station)
+
+    def add_readings(self, station: int, readings: Sequence[Reading]) -> list[tuple[int, ...]]:
+        """Returns those that are new, as rows of station, time and `width` values."""
+        times, width, rows = self._times[station], self._width, []
+        for ts, values in readings:
+            at = bisect_left(times, ts)
+            if ts >= self.floor_ms and (at == len(times) or times[at] != ts):
+                padded = (*values, *(0,) * (width - len(values)))
+                self._values[station][at * width : at * width] = array("h", padded)
+                times.insert(at, ts)
+                rows.append((station, ts, *padded))
+        if rows:
+            self._touch(station, min(rows)[1], max(rows)[1] + 1)
+        return rows
+
+    def heard_after(self, time_ms: int) -> list[int]:
+        """The stations that have any word for a later moment."""
+        return [station for station, spans in enumerate(self._spans) if spans and spans[-1].end_ms > time_ms]
+
+    def changed_since(self, version: int, start_ms: int, end_ms: int) -> list[int]:
+        """The stations of which later versions say more in this span. All, if it is too long ago to tell."""
+        first = len(self._changes) - 3 * (self.version - version)
+        if first < 0:
+            return list(range(len(self.columns)))
+        if version == self.version:
+            return []
+        stations, starts_ms, ends_ms = np.array(self._changes[first:]).reshape(-1, 3).T
+        return sorted(set(stations[(starts_ms < end_ms) & (start_ms < ends_ms)].tolist()))
+
+    def was_down(self, station: int, start_ms: int, end_ms: int) -> bool:
+        """Whether it is known to have been down at some moment of the span."""
+        if station not in self._ever_down:
+            return False
+        spans = self._spans[station]
+        within = spans[
+            bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_end_of) + 1
+        ]
+        return any(span.was_down and span.start_ms < end_ms for span in within)
+
+    def unseen(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
+        """The parts of [start_ms, end_ms) in which the source may have readings that are not here."""
+        spans, found, at_ms = self._spans[station], [], start_ms
+        for index in range(bisect_right(spans, start_ms, key=_end_of), len(spans)):
+            span = spans[index]
+            if span.start_ms >= end_ms:
+                break
+            if at_ms < span.start_ms:
+                found.append(Span(at_ms, span.start_ms, self.anything[station]))
+            at_ms = min(span.end_ms, end_ms)
+            if span.unseen:
+                found.append(Span(max(span.start_ms, start_ms), at_ms, span.unseen, span.lost))
+        if at_ms < end_ms:
+            found.append(Span(at_ms, end_ms, self.anything[station]))
+        return found
+
+    def readings_of(self, station: int, start_ms: int, end_ms: int) -> list[Reading]:
+        times, values, width = self._times[station], self._values[station], self._width
+        return [
+            (times[at], tuple(values[at * width : at * width + self.columns[station]]))
+            for at in range(bisect_left(times, start_ms), bisect_left(times, end_ms))
+        ]
+
+    def readings(self, start_ms: int, end_ms: int) -> Readings:
+        times, values, counts, width = array("q"), array("h"), [], self._width
+        for own_times, own_values in zip(self._times, self._values, strict=True):
+            if not own_times:
+                counts.append(0)
+                continue
+            first, last = bisect_left(own_times, start_ms), bisect_left(own_times, end_ms)
+            counts.append(last - first)
+            if last > first:
+                times += own_times[first:last]
+                values += own_values[first * width : last * width]
+        stations = np.repeat(np.arange(len(counts)), counts)
+        return Readings(stations, np.array(times, np.int64), np.array(values, np.int64).reshape(-1, width))
+
+    def forget_before(self, floor_ms: int) -> None:
+        self.floor_ms = floor_ms
+        for spans, times, values in zip(self._spans, self._times, self._values, strict=True):
+            del spans[: bisect_right(spans, floor_ms, key=_end_of)]
+            if spans and spans[0].start_ms < floor_ms:
+                spans[0] = spans[0]._replace(start_ms=floor_ms)
+            old = bisect_left(times, floor_ms)
+            del times[:old], values[: old * self._width]
+
+    def _touch(self, station: int, start_ms: int, end_ms: int) -> None:
+        self.version += 1
+        self._changes.extend((station, start_ms, end_ms))
+        if len(self._changes) > 2 * 3 * REMEMBERED_CHANGES:
+            del self._changes[: 3 * REMEMBERED_CHANGES]
+
+
+def _end_of(span: Span) -> int:
+    return span.end_ms
+
+
+def _overlay(spans: list[Span], new: Span) -> list[Span]:
+    """Sorted, disjoint spans with `new` laid over them. Where both speak, both are true."""
+    first = bisect_right(spans, new.start_ms, key=_end_of)
+    pieces, at_ms = [], new.start_ms
+    for old in spans[first:]:
+        start_ms, end_ms = max(old.start_ms, new.start_ms), min(old.end_ms, new.end_ms)
+        pieces += [
+            old._replace(end_ms=min(old.end_ms, new.start_ms)),
+            new._replace(start_ms=at_ms, end_ms=min(old.start_ms, new.end_ms)),
+            Span(
+                start_ms,
+                end_ms,
+                meet(old.unseen, new.unseen),
+                old.lost or new.lost,
+                old.was_down or new.was_down,
+            ),
+            old._replace(start_ms=max(old.start_ms, new.end_ms)),
+        ]
+        at_ms = max(at_ms, old.end_ms)
+    del spans[first:]
+    for piece in (*pieces, Span(at_ms, *new[1:])):
+        if piece.start_ms >= piece.end_ms:
+            continue
+        if spans and spans[-1].end_ms == piece.start_ms and spans[-1][2:] == piece[2:]:
+            spans[-1] = Span(spans[-1].start_ms, *piece[1:])
+        else:
+            spans.append(piece)
+    return spans

@@ -1,0 +1,124 @@
+"""What the batches of each round vouch for.
+
+A batch speaks only for the blocks that its plan ran. For those, a covered source has nothing left to say: it
+failed its own predicate, or it met all its partners on the way, or its readings came with the batch. Batches
+are translated from their plan's numbers as they arrive, so nothing here depends on a plan.
+"""
+
+from bisect import bisect_right, insort
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from meshjoin.planner.placement import BlockKey
+from meshjoin.planner.rounds import LONGEST_ROUND_MS
+from meshjoin.query.logical import Partials
+from meshjoin.wire.band import Band
+from meshjoin.wire.batch import Readings
+from meshjoin.wire.plan import Mode
+
+
+class Coverage(NamedTuple):
+    """One batch, by station."""
+
+    start_ms: int
+    end_ms: int
+    blocks: Mapping[BlockKey, tuple[Mode, int]]  # how each ran, and in windows of what size
+    covered: tuple[int, ...]
+    unread: tuple[int, ...]  # their readings came, but continued some that the base lacks
+    bands: Mapping[int, Band]  # for a block behind bands, all that these quiet sources have said
+    peaks: Mapping[int, Readings]  # that came in place of readings
+    results: Mapping[tuple[BlockKey, int], Partials]  # by block and the start of the window
+
+    def as_json(self) -> list[Any]:
+        results = [(output, list(partials.items())) for output, partials in self.results.items()]
+        mappings = [list(mapping.items()) for mapping in (self.blocks, self.bands, self.peaks)]
+        return [self.start_ms, self.end_ms, self.covered, self.unread, *mappings, results]
+
+    @classmethod
+    def of_json(cls, data: list[Any]) -> "Coverage":
+        start_ms, end_ms, covered, unread, blocks, bands, peaks, results = _tuples(data)
+        blocks = {key: (Mode(mode), size_ms) for key, (mode, size_ms) in blocks}
+        results = {output: dict(partials) for output, partials in results}
+        return cls(start_ms, end_ms, blocks, covered, unread, dict(bands), dict(peaks), results)
+
+
+@dataclass(eq=False)
+class Round:
+    """All the batches of one round that ran the same blocks."""
+
+    start_ms: int
+    end_ms: int
+    blocks: Mapping[BlockKey, tuple[Mode, int]]
+    read: np.ndarray  # by station: covered, and its readings, if any came, could be read
+    batches: list[Coverage] = field(default_factory=list)
+    bands: dict[int, Band] = field(default_factory=dict)
+    peaks: dict[int, Readings] = field(default_factory=dict)
+
+    def span_of(self, key: BlockKey) -> tuple[int, int]:
+        """That it vouches for, for this block. A pane longer than a round is vouched for as it ends."""
+        size_ms = self.blocks[key][1]
+        if size_ms <= self.end_ms - self.start_ms:
+            return self.start_ms, self.end_ms
+        return self.end_ms - size_ms * (self.end_ms % size_ms == 0), self.end_ms
+
+
+class Rounds:
+    def __init__(self, stations: int) -> None:
+        self._stations = stations
+        self._rounds: list[Round] = []  # by their ends
+
+    def add(self, coverage: Coverage) -> None:
+        same = (
+            r
+            for r in self._ending_after(coverage.end_ms - 1)
+            if (r.start_ms, r.end_ms, r.blocks) == coverage[:3]
+        )
+        if (round_ := next(same, None)) is None:
+            round_ = Round(*coverage[:3], np.zeros(self._stations, bool))
+            insort(self._rounds, round_, key=_end_of)
+        round_.read[sorted(set(coverage.covered) - set(coverage.unread))] = True
+        round_.batches.append(coverage)
+        round_.bands |= coverage.bands
+        round_.peaks |= coverage.peaks
+
+    def vouching(self, key: BlockKey, start_ms: int, end_ms: int) -> list[Round]:
+        """Those that say something of this block in this span."""
+        found = []
+        for round_ in self._ending_after(start_ms):
+            if round_.start_ms >= end_ms + LONGEST_ROUND_MS:
+                break
+            if key in round_.blocks and max((span := round_.span_of(key))[0], start_ms) < min(
+                span[1], end_ms
+            ):
+                found.append(round_)
+        return found
+
+    def forget_before(self, floor_ms: int) -> None:
+        del self._rounds[: bisect_right(self._rounds, floor_ms, key=_end_of)]
+
+    def _ending_after(self, time_ms: int) -> list[Round]:
+        return self._rounds[bisect_right(self._rounds, time_ms, key=_end_of) :]
+
+
+def counted(rounds: list[Round], key: BlockKey) -> list[Coverage]:
+    """Of the batches for one pane, those whose results count. Flags may be repeated freely. Of partial sums
+    that share a source, only the larger counts: one is nearly always a copy of part of the other."""
+    chosen, taken = [], set()  # type: ignore[var-annotated]
+    for batch in sorted(
+        (b for round_ in rounds for b in round_.batches), key=lambda batch: -len(batch.covered)
+    ):
+        if batch.blocks[key][0] == Mode.FLAGS or taken.isdisjoint(batch.covered):
+            chosen.append(batch)
+            taken.update(batch.covered)
+    return chosen
+
+
+def _end_of(round_: Round) -> int:
+    return round_.end_ms
+
+
+def _tuples(data: Any) -> Any:
+    return tuple(map(_tuples, data)) if isinstance(data, list) else data

@@ -1,0 +1,142 @@
+"""The evidence over one span of time, as arrays by station: first the ledger's, then as one block sees it."""
+
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.planner import boxes as box
+from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.wire import band
+from meshjoin.wire.band import NOTHING, Band
+from meshjoin.wire.batch import Readings as SourceReadings
+
+
+class Voucher(NamedTuple):
+    """In this span these sources hold back nothing that matters, or nothing outside their bands."""
+
+    start_ms: int
+    end_ms: int
+    sources: np.ndarray
+    bands: Mapping[int, Band]
+
+
+class SpanView:
+    """What the ledger alone says. It is kept up to date for the sources that have changed."""
+
+    def __init__(self, ledger: Ledger, start_ms: int, end_ms: int, width: int) -> None:
+        self.ledger, self.span = ledger, (start_ms, end_ms)
+        self._version = ledger.version
+        shape, has_sensor = (len(ledger.columns), width), np.array(ledger.columns) > 0
+        self.unseen = box.pick(has_sensor, box.unbounded(shape), box.empty(shape))
+        self.askable, self.unheard = np.ones(shape[0], bool), np.ones(shape[0], bool)
+        self.has_lost, self.was_down = np.zeros(shape[0], bool), np.zeros(shape[0], bool)
+        self._read(ledger.heard_after(start_ms))
+
+    def refresh(self) -> "SpanView":
+        ledger = self.ledger
+        stale, self._version = ledger.changed_since(self._version, *self.span), ledger.version
+        if stale:
+            self._read(stale)
+        return self
+
+    def _read(self, stations: list[int]) -> None:
+        ledger = self.ledger
+        _summarise(self, stations, [ledger.unseen(station, *self.span) for station in stations])
+        self.was_down[stations] = [ledger.was_down(station, *self.span) for station in stations]
+        self.readings = ledger.readings(*self.span)
+
+
+class View:
+    """`unseen` bounds the readings that could matter to the block, and that the base does not have."""
+
+    def __init__(
+        self, of: SpanView, vouchers: Sequence[Voucher], peaks: Mapping[int, SourceReadings]
+    ) -> None:
+        self.ledger, self.span, self.was_down = of.ledger, of.span, of.was_down
+        self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
+        self.askable = of.askable.copy()  # the source could still narrow `unseen`
+        self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all
+        self.has_lost = of.has_lost.copy()  # part of `unseen` can never be narrowed
+        self.readings = readings = _with_peaks(of.readings, peaks, *of.span)
+        self.seen = box.empty(self.unseen.lo.shape)
+        np.minimum.at(self.seen.lo, readings.station, readings.values)
+        np.maximum.at(self.seen.hi, readings.station, readings.values)
+        is_whole = ~box.overlap(of.unseen, of.unseen)
+        self.no_reading = is_whole & ~box.overlap(self.seen, self.seen) & ~of.was_down
+        edges = {min(max(ms, of.span[0]), of.span[1]) for voucher in vouchers for ms in voucher[:2]}
+        self._slices = [
+            (start_ms, end_ms, [v for v in vouchers if v.start_ms <= start_ms and end_ms <= v.end_ms])
+            for start_ms, end_ms in pairwise(sorted({*edges, *of.span}))
+        ]
+        nobody = np.zeros(len(is_whole), bool)
+        vouched = np.array(
+            [np.logical_or.reduce([nobody, *(v.sources for v in each)]) for *_, each in self._slices]
+        )
+        throughout, in_part = np.asarray(vouched.all(axis=0)), vouched.any(axis=0)
+        throughout[[station for voucher in vouchers for station in voucher.bands]] = False
+        self.unseen.lo[throughout], self.unseen.hi[throughout] = box.empty((1, 1))
+        self.askable[throughout] = self.unheard[throughout] = self.has_lost[throughout] = False
+        others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
+        _summarise(self, others, [self.lacking(station) for station in others])
+        self.either = box.hull(self.seen, self.unseen)
+        self._to_ask_for: dict[int, tuple[int, int] | None] = {}
+
+    def span_to_ask_for(self, station: int) -> tuple[int, int] | None:
+        """From the first to the last moment that is lacking and not lost."""
+        if station not in self._to_ask_for:
+            spans = [span for span in self.lacking(station) if not span.lost]
+            self._to_ask_for[station] = (spans[0].start_ms, spans[-1].end_ms) if spans else None
+        return self._to_ask_for[station]
+
+    def lacking(self, station: int) -> list[Span]:
+        """The parts of the span in which the source may have readings that matter and are not here."""
+        found = []
+        for start_ms, end_ms, vouchers in self._slices:
+            voucher = next((voucher for voucher in vouchers if voucher.sources[station]), None)
+            if voucher is None:
+                found += self.ledger.unseen(station, start_ms, end_ms)
+            elif station in voucher.bands:
+                for span in self.ledger.unseen(station, start_ms, end_ms):
+                    if narrower := band.meet(span.unseen, voucher.bands[station]):
+                        found.append(span._replace(unseen=narrower))
+        return found
+
+
+def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Span]]) -> None:
+    rows, anything = [], view.ledger.anything
+    for station, spans in zip(stations, lacking, strict=True):
+        unseen, askable, unheard, has_lost = NOTHING, False, False, False
+        for span in spans:
+            unseen = band.hull(unseen, span.unseen)
+            askable |= not span.lost
+            unheard |= not span.lost and span.unseen is anything[station]
+            has_lost |= span.lost
+        rows.append((unseen, askable, unheard, has_lost))
+    if stations:
+        bands, view.askable[stations], view.unheard[stations], view.has_lost[stations] = zip(
+            *rows, strict=True
+        )
+        view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
+
+
+def _with_peaks(
+    readings: Readings, peaks: Mapping[int, SourceReadings], start_ms: int, end_ms: int
+) -> Readings:
+    """A peak is a real value at a made-up time, sent only to blocks that look at neither times nor counts."""
+    rows = [
+        (station, ts, values[0])
+        for station, kept in peaks.items()
+        for ts, values in kept
+        if start_ms <= ts < end_ms
+    ]
+    if not rows:
+        return readings
+    station, ts, value = np.array(rows).T
+    values = np.zeros((len(rows), readings.values.shape[1]), np.int64)
+    values[:, 0] = value
+    joined = [np.concatenate(both) for both in zip(readings, (station, ts, values), strict=True)]
+    order = np.argsort(joined[0], kind="stable")
+    return Readings(*(column[order] for column in joined))

@@ -1,0 +1,76 @@
+"""The failure detector: one state for each node, and one table that changes it.
+
+A neighbour that gives a node up makes it SUSPECT, and the base then routes round it. It is DOWN only once a
+probe, from another neighbour if there is one, has failed as well. A verdict lasts for one round, because a
+report may name only a source that was cut off in its own time. A node that should speak by itself, and has
+been silent for so long that it must have noticed, is GONE: it will announce its own return, so nothing more
+is spent on it.
+"""
+
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+
+from meshjoin.base.health.absences import Absences
+from meshjoin.deployment import BASE
+
+
+class State(IntEnum):
+    ALIVE = 0
+    SUSPECT = 1
+    DOWN = 2
+    GONE = 3
+
+
+class Event(IntEnum):
+    HEARD = 0
+    MISSED = 1  # by a neighbour, or in a roll call
+    PROBE_FAILED = 2
+    NEW_ROUND = 3
+    LONG_SILENCE = 4
+    WAY_OPENED = 5  # it missed a roll call behind others, and a node of its area has been heard since
+
+
+ALIVE, SUSPECT, DOWN, GONE = State
+TRANSITIONS = {
+    (ALIVE, Event.MISSED): SUSPECT,
+    (SUSPECT, Event.HEARD): ALIVE,
+    (SUSPECT, Event.WAY_OPENED): ALIVE,
+    (SUSPECT, Event.PROBE_FAILED): DOWN,
+    (DOWN, Event.HEARD): ALIVE,
+    (DOWN, Event.NEW_ROUND): SUSPECT,
+    (DOWN, Event.LONG_SILENCE): GONE,
+    (GONE, Event.HEARD): ALIVE,
+}
+"""Any other event leaves the state as it is."""
+
+_NEXT = np.array([[TRANSITIONS.get((state, event), state) for event in Event] for state in State], np.int8)
+
+
+class Detector:
+    """Arrays are by station."""
+
+    def __init__(self, stations: int, now_ms: int, saved_absences: dict[str, Any] | None = None) -> None:
+        self.state = np.zeros(stations, np.int8)
+        self.version = 0
+        self.heard_ms = np.full(stations, -1)
+        self.suspected_ms = np.full(stations, -1)  # when it last ceased to be ALIVE
+        self.down_ms = np.full(stations, -1)  # when it was last found DOWN
+        self.absences = Absences(stations, now_ms, saved_absences)
+
+    def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
+        stations = np.asarray(stations, int)
+        stations = stations[stations != BASE]
+        before = self.state[stations]
+        after = _NEXT[before, event]
+        if (before != after).any():
+            self.version += 1
+            self.state[stations] = after
+            missed = stations[(before == ALIVE) & (after != ALIVE)]
+            self.suspected_ms[missed] = now_ms
+            self.absences.note_missed(now_ms, missed)
+            self.down_ms[stations[(before != DOWN) & (after == DOWN)]] = now_ms
+        if event == Event.HEARD:
+            self.heard_ms[stations] = now_ms
+            self.absences.note_heard(now_ms, stations)

@@ -1,0 +1,176 @@
+"""Turns the mesh's reports into the detector's events, and the detector's states into who can be reached."""
+
+from collections.abc import Collection
+from typing import Any, NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_matrix
+from scipy.sparse.csgraph import connected_components
+
+from meshjoin.base.health.air import Air
+from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
+from meshjoin.base.health.topology import Topology
+from meshjoin.deployment import BASE
+from meshjoin.net.timing import SPELLS_MS
+from meshjoin.node.collection import SILENT_PARENT_MS
+from meshjoin.planner.mesh import Mesh
+
+TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the node
+FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
+FALSE_ALARM_MS = 20_000
+FAILURES_KEPT_MS = 100_000
+NO_AREA = -1
+WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
+LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
+
+
+class Reach(NamedTuple):
+    """Masks by station, and costs by the mesh's links."""
+
+    mesh: Mesh
+    link_etx: np.ndarray  # infinite for a link that has been given up for this round
+    reachable: np.ndarray  # through nodes that are ALIVE
+    border: np.ndarray  # SUSPECT, and one hop from a node that is reachable
+    cut_off: np.ndarray  # every way to it has been found to fail, in this round
+    area: np.ndarray  # a label that unreachable nodes share if one may lead to the other
+
+
+class Presence(NamedTuple):
+    """By station, for the status page. A verdict lapses with each round, and this does not flicker."""
+
+    heard_ms: np.ndarray
+    is_unreachable: np.ndarray  # it, or the way to it, has failed a probe since it was last heard
+    is_doubted: np.ndarray  # there is no way to it through nodes that are ALIVE
+
+
+class Monitor:
+    def __init__(
+        self, topology: Topology, stations: int, now_ms: int, saved_absences: dict[str, Any] | None = None
+    ) -> None:
+        self.topology, self.detector = topology, Detector(stations, now_ms, saved_absences)
+        self.air = Air(stations)
+        self._counted_from_ms = now_ms
+        # By link: how many, and when the last was.
+        self._failures: dict[tuple[int, int], tuple[int, int]] = {}
+        self._silent_area = np.full(stations, NO_AREA)
+        self._version = 0
+        self._counted: tuple[tuple, int] = (), 0
+        self._reach: tuple[tuple, Reach] | None = None
+
+    def presence(self) -> Presence:
+        detector, reach = self.detector, self.reach
+        has_failed = (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms)
+        is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
+        return Presence(detector.heard_ms.copy(), ~reach.reachable & is_behind, ~reach.reachable)
+
+    @property
+    def new_failures(self) -> int:
+        """The nodes that failed since the round began or the latest roll call ended, and are still silent."""
+        detector = self.detector
+        if self._counted[0] != (version := (detector.version, self._counted_from_ms)):
+            is_new = (detector.state != ALIVE) & (detector.suspected_ms > self._counted_from_ms)
+            self._counted = version, int(is_new.sum())
+        return self._counted[1]
+
+    def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
+        suspected_ms = self.detector.suspected_ms
+        for (one, other), (_, failed_ms) in self._failures.items():
+            is_recent = now_ms - FALSE_ALARM_MS < suspected_ms[other] <= failed_ms
+            if (
+                is_recent
+                and self.detector.state[other] != ALIVE
+                and other in stations
+                and other not in rebooted
+                and not self.air.harshness
+            ):
+                self.topology.note_false_alarm(now_ms, one, other)
+        areas = self._silent_area[stations]
+        self.detector.apply(now_ms, stations, Event.HEARD)
+        if (areas != NO_AREA).any():
+            behind = np.flatnonzero(np.isin(self._silent_area, areas[areas != NO_AREA]))
+            self._silent_area[behind] = NO_AREA
+            self.detector.apply(now_ms, behind, Event.WAY_OPENED)
+
+    def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
+        count, _ = self._failures.get((station, neighbour), (0, 0))
+        self._failures[station, neighbour] = count + 1, now_ms
+        self._version += 1
+        quality = self.topology.mesh.quality
+        is_trusted = quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
+        if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
+            self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
+
+    def wide_damage(self, now_ms: int) -> np.ndarray:
+        """If there are many: the nodes that lately fell silent, for longer than the air could explain."""
+        away_ms = now_ms - self.detector.suspected_ms
+        is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
+        away = np.flatnonzero(is_lately & (self.detector.state != ALIVE))
+        return away if len(away) >= max(WIDE_SHARE * len(away_ms), WIDE_NODES) else away[:0]
+
+    def is_damage_scattered(self, now_ms: int) -> bool:
+        """Damage that lies among working nodes cuts the tree in many places, and a lost district in few."""
+        if not len(away := self.wide_damage(now_ms)):
+            return False
+        mesh, reachable = self.reach.mesh, self.reach.reachable
+        return bool(np.isin(away, mesh.dst[reachable[mesh.src]]).mean() > 0.5)
+
+    def spell(self, now_ms: int, station: int, length_ms: int) -> None:
+        """Nodes that return together from wide damage look like links that come out of a spell."""
+        if not len(self.wide_damage(now_ms)):
+            self.air.note_spell(now_ms, station, length_ms)
+
+    def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
+        detector, everyone = self.detector, np.arange(len(speaks_unasked))
+        is_long_silent = speaks_unasked & (now_ms - detector.suspected_ms > LONG_SILENCE_MS)
+        detector.apply(now_ms, everyone[is_long_silent], Event.LONG_SILENCE)
+        detector.apply(now_ms, everyone, Event.NEW_ROUND)
+        self.topology.forgive(now_ms)
+        kept = {link: (1, ms) for link, (_, ms) in self._failures.items() if now_ms - ms < FAILURES_KEPT_MS}
+        self._version += kept != self._failures
+        self._failures, self._counted_from_ms = kept, now_ms
+
+    def end_roll_call(self, now_ms: int, called_ms: int) -> None:
+        self.detector.apply(now_ms, np.flatnonzero(self.detector.heard_ms < called_ms), Event.MISSED)
+        self._counted_from_ms = now_ms
+        # Whoever lies behind other silent nodes may never have heard the call.
+        reach, was_heard = self.reach, self.detector.heard_ms >= 0
+        is_behind = was_heard & ~reach.reachable & ~reach.border & (self.detector.suspected_ms == now_ms)
+        self._silent_area = np.where(is_behind, reach.area, NO_AREA)
+
+    @property
+    def reach(self) -> Reach:
+        mesh = self.topology.mesh
+        version = (mesh, self._version, self.detector.version)
+        if self._reach is None or self._reach[0] != version:
+            self._reach = version, self._work_out(mesh)
+        return self._reach[1]
+
+    def _work_out(self, mesh: Mesh) -> Reach:
+        state, etx = self.detector.state, mesh.tries.copy()
+        for link, (count, _) in self._failures.items():
+            for at in (mesh.link_index(*link), mesh.link_index(*link[::-1])):
+                if at is not None:
+                    etx[at] += (
+                        FAILED_LINK_ETX * count if count < 2 or mesh.tries[at] < TRUSTED_ETX else np.inf
+                    )
+        is_usable = np.isfinite(etx)
+
+        def areas(among: np.ndarray) -> np.ndarray:
+            kept = is_usable & among[mesh.src] & among[mesh.dst]
+            graph = csr_matrix(
+                (np.ones(kept.sum()), (mesh.src[kept], mesh.dst[kept])), shape=(mesh.size, mesh.size)
+            )
+            return connected_components(graph, directed=False)[1]
+
+        is_hopeful = (state != DOWN) & (state != GONE)
+        alive, hopeful = areas(state == ALIVE), areas(is_hopeful)
+        reachable, border = alive == alive[BASE], np.zeros(mesh.size, bool)
+        border[mesh.dst[is_usable & reachable[mesh.src]]] = True
+        return Reach(
+            mesh,
+            etx,
+            reachable,
+            border & (state == SUSPECT),
+            hopeful != hopeful[BASE],
+            areas(is_hopeful & ~reachable),
+        )

@@ -1,0 +1,64 @@
+"""The radio graph as the base knows it: what the hellos say, less what has since proved to be poorer."""
+
+from typing import Any
+
+from meshjoin.deployment import Deployment
+from meshjoin.planner.mesh import WEAK, Mesh
+from meshjoin.wire.messages import QUALITY_STEPS, Hello
+
+MOSTLY = 0.7
+DOUBTED_MS = 1_800_000
+FALSE_ALARM_SHARE = 0.8  # of its quality, that a link keeps when it fails although its far end is alive
+
+
+class Topology:
+    def __init__(self, deployment: Deployment, state: Any = None) -> None:
+        self._deployment = deployment
+        self.hellos = {
+            station: Hello(node, surveyed, tuple(map(tuple, heard)))
+            for station, (node, surveyed, heard) in state or ()
+        }
+        self.is_saved = True
+        # By link: its quality at most, and until when.
+        self._poorer: dict[tuple[int, int], tuple[float, int]] = {}
+        self._surveyed: Mesh | None = None
+        self._mesh: Mesh | None = None
+
+    @property
+    def state(self) -> list[tuple[int, Hello]]:
+        return list(self.hellos.items())
+
+    @property
+    def is_mostly_known(self) -> bool:
+        return len(self.hellos) >= MOSTLY * len(self._deployment.stations)
+
+    @property
+    def mesh(self) -> Mesh:
+        if self._mesh is None:
+            self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)
+            quality = self._surveyed.quality.copy()
+            for (one, other), (most, _) in self._poorer.items():
+                for link in ((one, other), (other, one)):
+                    quality[link] = min(quality[link], max(most, WEAK))
+            self._mesh = Mesh(self._deployment, quality)
+        return self._mesh
+
+    def add_hello(self, station: int, hello: Hello) -> None:
+        if self.hellos.get(station) != hello:
+            self.hellos[station], self.is_saved = hello, False
+            self._surveyed = self._mesh = None
+
+    def degrade(self, now_ms: int, one: int, other: int, quality: int) -> None:
+        self._cap(now_ms, one, other, quality / QUALITY_STEPS)
+
+    def note_false_alarm(self, now_ms: int, one: int, other: int) -> None:
+        self._cap(now_ms, one, other, FALSE_ALARM_SHARE * float(self.mesh.quality[one, other]))
+
+    def forgive(self, now_ms: int) -> None:
+        """A link that is not used is not measured, so what was held against it lapses."""
+        if any(until_ms <= now_ms for _, until_ms in self._poorer.values()):
+            self._poorer = {link: doubt for link, doubt in self._poorer.items() if now_ms < doubt[1]}
+            self._mesh = None
+
+    def _cap(self, now_ms: int, one: int, other: int, quality: float) -> None:
+        self._poorer[one, other], self._mesh = (quality, now_ms + DOUBTED_MS), None

@@ -1,0 +1,135 @@
+"""Hands whatever arrives from the mesh to the parts that it concerns.
+
+Readings and batches go to the intake as evidence, and only from there into an answer. Everything also says
+something of the mesh's health, which the monitor, the controller and the downlink use to steer.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.needs import Need, Needs
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.evidence.intake import Edition, Intake
+from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roll_call import RollCall
+from meshjoin.base.past.questions import Questions
+from meshjoin.base.radio import Arrival
+from meshjoin.base.results.batches import JoinedBatch
+from meshjoin.deployment import Deployment
+from meshjoin.wire import messages as m
+from meshjoin.wire.batch import Batch, read_batch
+from meshjoin.wire.bits import BitReader, Malformed
+from meshjoin.wire.plan import Mode
+
+FAILURE_MJ = 5.0  # that it takes to give a neighbour up
+
+
+@dataclass
+class Inbox:
+    deployment: Deployment
+    intake: Intake
+    subscriptions: Subscriptions
+    past: Questions
+    controller: Controller
+    monitor: Monitor
+    roll_call: RollCall
+    batteries: Batteries
+    downlink: Downlink
+    malformed: int = 0
+    joined: list[JoinedBatch] = field(default_factory=list)
+    """Those that have yet to be saved."""
+    unread: Needs = field(default_factory=dict)
+    """Readings that continue some that never came. Until they are fetched, the next cannot be read either."""
+
+    def take(self, now_ms: int, end_ms: int, sender: int, arrival: Arrival) -> None:
+        """`end_ms` is that of the latest round."""
+        index_of = self.deployment.index_of
+        facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
+        for station, fact in facts:
+            if isinstance(fact, m.Confirm):  # first, because the batch may already rest on that band
+                self.subscriptions.confirm(station, fact.issued_ms, fact.end_ms)
+        heard = {sender, *(station for station, _ in facts)}
+        for batch in [arrival.batch, *(fact for _, fact in facts if isinstance(fact, m.Packed))]:
+            try:
+                heard.update(self._open(now_ms, batch))
+            except Malformed:
+                self.malformed += 1
+        if arrival.reply:
+            answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
+            heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
+        rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
+        self.monitor.heard(now_ms, sorted(heard), rebooted)
+        for station, fact in facts:
+            try:
+                self.take_fact(now_ms, end_ms, station, fact)
+            except Malformed:  # the other facts are other nodes' words
+                self.malformed += 1
+        if arrival.reply and arrival.reply.last:
+            self.downlink.finished(now_ms, arrival.reply.issued_ms)
+
+    def take_fact(self, now_ms: int, end_ms: int, station: int, fact: m.Fact) -> None:
+        index_of, statistics = self.deployment.index_of, self.controller.statistics
+        match fact:
+            case m.Logged() | m.Bounded() | m.Hole():
+                self._take_answer(end_ms, station, fact)
+            case m.Status(values=values):
+                fits = values and len(values) <= self.deployment.width
+                statistics.note_status(now_ms, station, values if fits else None)
+            case m.Alive():
+                statistics.note_calm(now_ms, station)
+            case m.Spell(length_ms=length_ms):
+                self.monitor.spell(now_ms, station, length_ms)
+            case m.Hello():
+                self.monitor.topology.add_hello(station, fact)
+            case m.Unplaced():
+                self.controller.reconciler.on_unplaced(now_ms, station)
+            case m.Battery(level_mj=level_mj):
+                self.batteries.read_gauge(now_ms, station, level_mj)
+            case m.Degraded(neighbour=node, quality=quality) if node in index_of:
+                self.monitor.topology.degrade(now_ms, station, index_of[node], quality)
+            case m.Broken(neighbour=node, probed=probed) if node in index_of:
+                self._take_failure(now_ms, station, index_of[node], probed)
+        if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
+            self.downlink.answered(now_ms, station)
+
+    def _open(self, now_ms: int, batch: Batch | m.Packed | None) -> list[int]:
+        """Returns the stations that it shows to be alive."""
+        controller = self.controller
+        if isinstance(batch, Batch) and controller.edition:
+            return self._take_batch(now_ms, batch, controller.edition)
+        if isinstance(batch, m.Packed) and (edition := controller.editions.get(batch.checksum)):
+            unpacked = read_batch(BitReader.of(batch.data), batch.end_ms, edition.plan, None)
+            return self._take_batch(now_ms, unpacked, edition)
+        return []
+
+    def _take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> list[int]:
+        taken = self.intake.take_batch(now_ms, batch, edition)
+        coverage = taken.coverage
+        modes = {key: mode for key, (mode, _) in coverage.blocks.items()}
+        joined = tuple(key for key, mode in modes.items() if mode >= Mode.MATCHES)
+        if joined and len(coverage.covered) > 1:
+            self.joined.append(JoinedBatch(coverage.start_ms, coverage.end_ms, joined, coverage.covered))
+        self.controller.statistics.note_batch(taken, is_banded=Mode.BAND in modes.values())
+        self.unread |= dict.fromkeys(coverage.unread, Need(coverage.start_ms, coverage.end_ms, frozenset()))
+        # Its sources were alive when its round ended, which may be old news.
+        suspected_ms, called_ms = self.monitor.detector.suspected_ms, self.roll_call.called_ms or 0
+        return [s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms)]
+
+    def _take_answer(self, end_ms: int, station: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
+        controller, readings = self.controller, self.intake.take_fact(station, fact)
+        if self.past.take(station, fact):
+            readings = ()  # they say nothing of the weather now
+        is_round = fact.end_ms == end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
+        is_banded = is_round and bool(controller.plan and controller.plan.bands)
+        controller.statistics.note_readings(station, fact.start_ms, fact.end_ms, readings, is_banded)
+
+    def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
+        reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station
+        self.monitor.broken(now_ms, station, neighbour, probed)
+        reconciler.note_lost(self.downlink.broken(station, neighbour))
+        reconciler.note_broken(station, neighbour)
+        self.batteries.charge(now_ms, is_it * FAILURE_MJ * (1 + probed))

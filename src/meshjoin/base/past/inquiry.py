@@ -1,0 +1,157 @@
+"""The evidence for one question about the past: what is at hand, what is lacking, and the answer.
+
+The span is treated as one window, with the same proof as a live one. But it has a dossier of its own, which
+holds only its span and its sources. So a question about last week does not bring a week of readings into
+memory, and nothing that it learns or forgets can change a live window.
+
+The dossier starts with all that the store holds of the span. What it is then told is saved apart from the
+live readings, so no published report changes, and neither a restart nor a later question has to ask for it
+again.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.base.backfill.needs import Need, Needs
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.intake import Intake
+from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
+from meshjoin.base.evidence.views import View
+from meshjoin.base.results.answers import PROVISIONAL
+from meshjoin.base.results.windows import Standing
+from meshjoin.base.store import Store
+from meshjoin.query.boxes import Readings
+from meshjoin.query.join import Join
+from meshjoin.wire.messages import Bounded, Hole, Logged
+
+NO_BLOCK = (-1, 0)  # a key that no plan has, so that no batch vouches for anything
+
+
+class Finding(NamedTuple):
+    """As in a report on a window. Nodes are named by id."""
+
+    rows: Callable[[], pa.Table]  # works them out, on any thread. Raises QueryFailed
+    missing: dict[int, str]
+    excluded: list[int]
+    no_reading: list[int]
+
+
+class _Saved:
+    """The store as the dossier is to see it."""
+
+    def __init__(self, store: Store, end_ms: int, sources: np.ndarray) -> None:
+        self._store, self._end_ms, self._sources = store, end_ms, sources
+
+    def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]:
+        if self._sources.any():
+            for rows in self._store.readings_between(since_ms, self._end_ms, width):
+                yield rows[self._sources[rows[:, 0]] & (since_ms <= rows[:, 1]) & (rows[:, 1] < self._end_ms)]
+
+    def evidence_since(self, since_ms: int) -> Iterator[bytes]:
+        yield from self._store.evidence_since(since_ms)
+        yield from self._store.recalled_evidence(since_ms, self._end_ms)
+
+
+def sources_of(entry: Entry) -> np.ndarray:
+    """A mask of the stations."""
+    nobody = np.zeros(len(entry.deployment.stations), bool)
+    return np.logical_or.reduce([nobody, *(join.sources for join in entry.joins)])
+
+
+def unknown_ms(entry: Entry, store: Store, start_ms: int, end_ms: int) -> np.ndarray:
+    """By station: for how much of the span a source may have readings that it can still be asked for."""
+    sources = sources_of(entry)
+    ledger = Dossier(entry.deployment, _Saved(store, end_ms, np.zeros_like(sources)), start_ms).ledger
+    total_ms = np.zeros(len(sources), int)
+    for station in np.flatnonzero(sources).tolist():
+        spans = ledger.unseen(station, start_ms, end_ms)
+        total_ms[station] = sum(span.end_ms - span.start_ms for span in spans if not span.lost)
+    return total_ms
+
+
+class Inquiry:
+    def __init__(
+        self, entry: Entry, store: Store, start_ms: int, end_ms: int, intake_for: Callable[[Dossier], Intake]
+    ) -> None:
+        self._entry, self._store, self._span = entry, store, (start_ms, end_ms)
+        self._sources = sources_of(entry)
+        self._dossier = Dossier(entry.deployment, _Saved(store, end_ms, self._sources), start_ms)
+        self._intake = intake_for(self._dossier)
+
+    @property
+    def readings_held(self) -> int:
+        return len(self._view().readings.ts)
+
+    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
+        """Returns whether the fact bears on the question. Raises Malformed."""
+        start_ms, end_ms = self._span
+        if bears := bool(self._sources[station]) and fact.start_ms < end_ms and start_ms < fact.end_ms:
+            self._intake.take_fact(station, fact)
+        return bears
+
+    def save(self) -> None:
+        """Raises StoreError, and then saves the same again next time."""
+        evidence = self._dossier.unsaved()
+        for last_ms, record in evidence.records:
+            self._store.add_recalled(self._span[0], last_ms, np.column_stack(evidence.readings), record)
+        self._dossier.mark_saved()
+
+    def needs(self, standing: Standing) -> Needs:
+        """Of the sources whose logs could still change the answer."""
+        needs: Needs = {}
+        view = self._view()
+        for join, gaps in self._gaps(view, standing):
+            for station in gaps.wanted.tolist():
+                if spans := [span for span in view.lacking(station) if not span.lost]:
+                    need = Need(spans[0].start_ms, spans[-1].end_ms, frozenset([join]))
+                    needs[station] = need.along_with(needs.get(station))
+        return needs
+
+    def finding(self, standing: Standing) -> Finding:
+        """From what is at hand, naming one source of each pair that is not settled."""
+        view, joins = self._view(), self._entry.joins
+        named, was_down = np.zeros((2, len(self._sources)), bool)
+        for _, gaps in self._gaps(view, standing):
+            wanted = np.isin(np.arange(len(named)), gaps.wanted)
+            chosen = gaps.name([named, wanted & ~view.askable, wanted & ~standing.reachable, wanted])
+            assert chosen is not None, "every unsettled pair waits on one of its sources"
+            named = named | chosen
+        for join in joins:
+            was_down |= missed_by_being_down(join, view)
+        causes = np.where(named & view.askable, np.where(standing.reachable, "late", "unreachable"), "hole")
+        excluded = named & self._entry.query.is_summary
+        nodes = np.array([station.node for station in self._entry.deployment.stations])
+        return Finding(
+            partial(self._rows, view.readings, excluded, nodes[excluded].tolist()),
+            dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True)),
+            nodes[excluded].tolist(),
+            nodes[view.no_reading & self._sources & ~named].tolist(),
+        )
+
+    def _view(self) -> View:
+        return self._dossier.view(NO_BLOCK, *self._span)
+
+    def _gaps(self, view: View, standing: Standing) -> list[tuple[Join, Gaps]]:
+        """The side that leads in live queries is asked first: its word often spares its partners."""
+        reluctance = 1 + standing.is_due + 4 * ~standing.reachable
+        return [(join, gaps) for join in self._entry.joins if (gaps := find_gaps(join, view, reluctance))]
+
+    def _rows(self, readings: Readings, excluded: np.ndarray, excluded_nodes: list[int]) -> pa.Table:
+        query, answerer = self._entry.query, self._entry.answerer
+        readings = Readings(*(column[~excluded[readings.station]] for column in readings))
+        if listing := answerer.pair_listing:
+            listing.count(readings)  # which refuses more rows than fit
+            return listing.to_arrow(listing.rows(readings))
+        rows = answerer.answer(
+            readings, answerer.joins[0].partials(readings) if query.over_partials else None
+        )
+        if query.is_summary:
+            return rows.append_column(
+                PROVISIONAL, pa.array(answerer.provisional(rows, excluded_nodes), pa.bool_())
+            )
+        return rows

@@ -1,0 +1,244 @@
+"""Admits questions about the past, works on them in turn in the mesh's spare time, and keeps their answers.
+
+    waiting -> fetching -> complete, incomplete or failed        either of the first two -> cancelled
+
+A question is not a query: it is in no plan, owes no window and publishes no report. So the planner, the
+stream and the run folder know nothing of it. It has no deadline. It ends when no log could add anything, or
+when it has learnt nothing for as long as its patience, and its answer then names what it lacks.
+
+A question is on disk before it is confirmed, and so is its answer before it is shown.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import asdict, dataclass, field, replace
+from typing import Any
+
+import pyarrow as pa
+
+from meshjoin.base.backfill.needs import Needs
+from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.intake import Intake
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.topology import Topology
+from meshjoin.base.past.cost import Cost, energy_objections, estimate, size_objections
+from meshjoin.base.past.inquiry import Finding, Inquiry, unknown_ms
+from meshjoin.base.results.answers import packed
+from meshjoin.base.results.windows import Standing
+from meshjoin.base.results.workers import Workers
+from meshjoin.base.store import QueryRecord, Store, StoreError
+from meshjoin.query.model import QueryError
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sql.statement import MAX_WINDOW_MS
+from meshjoin.wire.messages import Bounded, Hole, Logged
+
+NAME = "once"
+PATIENCE_MS = 300_000  # long enough for a silent node to be probed again
+LONGEST_PAUSE_MS = 60_000  # that counts against its patience, when live windows have left it no air
+MOST_UNFINISHED = 8
+UNFINISHED = ("waiting", "fetching")
+
+
+@dataclass(frozen=True)
+class Asked:
+    """`sql` is a SELECT over the readings from `from_ms` until just before `to_ms`."""
+
+    sql: str
+    from_ms: int
+    to_ms: int
+    patience_ms: int = PATIENCE_MS
+
+
+@dataclass(frozen=True)
+class Question:
+    id: int
+    asked: Asked
+    asked_ms: int
+    tables_version: int  # of the lookup tables, as they were then
+    cost: Cost
+    warning: str | None
+    overridden: str | None
+    state: str = "waiting"
+    readings: int = 0  # that the base holds of its span and sources
+    awaited: int | None = None  # sources, while it is fetching
+    ended_ms: int | None = None
+    failure: str | None = None
+    rows: int | None = None
+    missing: list[tuple[int, str]] = field(default_factory=list)  # nodes, each with its cause
+    excluded: list[int] = field(default_factory=list)
+    no_reading: list[int] = field(default_factory=list)
+
+
+@dataclass
+class _Work:
+    inquiry: Inquiry
+    stepped_ms: int
+    progress: object = None
+    idle_ms: int = 0
+    answering: tuple[Finding, Future[pa.Table]] | None = None
+
+
+class Questions:
+    def __init__(
+        self,
+        store: Store,
+        catalog: Catalog,
+        topology: Topology,
+        batteries: Batteries,
+        intake_for: Callable[[Dossier], Intake],
+        enforces_season: bool,
+        workers: Workers,
+    ) -> None:
+        self._store, self._catalog, self._topology, self._batteries = store, catalog, topology, batteries
+        self._intake_for, self._enforces_season, self._workers = intake_for, enforces_season, workers
+        self._unfinished = [_loaded(record) for record in store.questions(unfinished=True)]
+        self._work: _Work | None = None  # on the first of them
+
+    def preview(
+        self, now_ms: int, asked: Asked, override_energy: bool = False
+    ) -> tuple[Decision, Cost | None]:
+        """Changes nothing. There is no cost if the question makes no sense."""
+        if problem := _problem_with_span(asked, now_ms):
+            return Decision(NAME, False, problem), None
+        try:
+            entry = self._entry(asked, self._catalog.tables_version)
+            objections = base_objections(entry, [])
+        except QueryError as error:
+            return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
+        unknown = unknown_ms(entry, self._store, asked.from_ms, asked.to_ms)
+        cost, joules = estimate(entry, asked.to_ms - asked.from_ms, unknown, self._topology.mesh, now_ms)
+        promised_j = sum(question.cost.hottest_j for question in self._unfinished)
+        objections += size_objections(cost)
+        objections += energy_objections(entry.deployment, self._batteries, joules, promised_j, now_ms)
+        if len(self._unfinished) >= MOST_UNFINISHED:
+            return Decision(
+                NAME, False, f"{MOST_UNFINISHED} questions are waiting: cancel one, or wait"
+            ), cost
+        return decide(NAME, objections, self._enforces_season, override_energy), cost
+
+    def ask(self, now_ms: int, asked: Asked, override_energy: bool = False) -> Question | Decision:
+        """The question, or its refusal. Asking again before it ends changes nothing. Raises StoreError."""
+        if known := next((question for question in self._unfinished if question.asked == asked), None):
+            return known
+        decision, cost = self.preview(now_ms, asked, override_energy)
+        if not decision.admitted or not cost:
+            return decision
+        number, version = self._store.next_question_id, self._catalog.tables_version
+        question = Question(number, asked, now_ms, version, cost, decision.warning, decision.overridden)
+        self._store.put_question(question.id, True, asdict(question), None)
+        self._unfinished.append(question)
+        return question
+
+    def cancel(self, now_ms: int, question_id: int) -> Question | None:
+        """One that has ended stays as it is. Raises StoreError."""
+        if (question := self.get(question_id)) and question.state in UNFINISHED:
+            self._end(now_ms, replace(question, state="cancelled"))
+        return self.get(question_id)
+
+    def get(self, question_id: int) -> Question | None:
+        if question := next((each for each in self._unfinished if each.id == question_id), None):
+            return question
+        record = self._store.question(question_id)
+        return _loaded(record) if record else None
+
+    def recent(self) -> list[Question]:
+        """Oldest first."""
+        ended = map(_loaded, self._store.questions(unfinished=False))
+        return sorted([*ended, *self._unfinished], key=lambda question: question.id)
+
+    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
+        """Returns whether the fact bears on the question in hand. Raises Malformed."""
+        return self._work is not None and self._work.inquiry.take(station, fact)
+
+    def step(self, now_ms: int, standing: Standing) -> Needs:
+        """Call it only when no live window is waiting. Returns what to ask the sources for."""
+        if self._unfinished:
+            with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
+                try:
+                    return self._step(now_ms, self._unfinished[0], standing)
+                except (QueryError, QueryFailed) as error:
+                    self._end(now_ms, replace(self._unfinished[0], state="failed", failure=str(error)))
+        return {}
+
+    def _step(self, now_ms: int, question: Question, standing: Standing) -> Needs:
+        asked = question.asked
+        if self._work is None:
+            entry = self._entry(asked, question.tables_version)
+            self._work = _Work(
+                Inquiry(entry, self._store, asked.from_ms, asked.to_ms, self._intake_for), now_ms
+            )
+        work = self._work
+        if work.answering:
+            return self._conclude(now_ms, question, work)
+        work.inquiry.save()
+        needs, readings = work.inquiry.needs(standing), work.inquiry.readings_held
+        self._unfinished[0] = question = replace(
+            question, state="fetching", readings=readings, awaited=len(needs)
+        )
+        progress = readings, {station: need[:2] for station, need in needs.items()}
+        paused_ms = min(now_ms - work.stepped_ms, LONGEST_PAUSE_MS)
+        work.idle_ms = work.idle_ms + paused_ms if progress == work.progress else 0
+        work.progress, work.stepped_ms = progress, now_ms
+        if needs and work.idle_ms < asked.patience_ms:
+            return needs
+        finding = work.inquiry.finding(standing)
+        work.answering = finding, self._workers.start((NAME, question.id), finding.rows)
+        return self._conclude(now_ms, question, work)
+
+    def _conclude(self, now_ms: int, question: Question, work: _Work) -> Needs:
+        """Once the rows have been worked out. If they cannot be stored, the next step finds them anew."""
+        if not work.answering or not work.answering[1].done():
+            return {}
+        ((_, missing, excluded, no_reading), answer), work.answering = work.answering, None
+        rows = answer.result()
+        answered = replace(
+            question,
+            state="incomplete" if missing else "complete",
+            rows=len(rows),
+            missing=list(missing.items()),
+            excluded=excluded,
+            no_reading=no_reading,
+        )
+        self._end(now_ms, answered, packed(rows))
+        return {}
+
+    def _end(self, now_ms: int, question: Question, answer: bytes | None = None) -> None:
+        self._store.put_question(
+            question.id, False, asdict(replace(question, ended_ms=now_ms, awaited=None)), answer
+        )
+        if self._unfinished[0].id == question.id:
+            self._work = None
+        self._unfinished = [each for each in self._unfinished if each.id != question.id]
+
+    def _entry(self, asked: Asked, tables_version: int) -> Entry:
+        """The question as a query with one window, which the catalog does not hold. Raises QueryError."""
+        window = f"WINDOW TUMBLING (SIZE {-(-(asked.to_ms - asked.from_ms) // 1000)} SECONDS)"
+        sql = f"CREATE QUERY {NAME} AS\n{asked.sql.rstrip().rstrip(';')}\n{window}"
+        return self._catalog.draft(
+            QueryRecord(0, NAME, sql, False, None, None, 0, tables_version=tables_version)
+        )
+
+
+def _problem_with_span(asked: Asked, now_ms: int) -> str | None:
+    if not 0 <= asked.from_ms < asked.to_ms:
+        return "the span must begin before it ends, and not before the mesh was started"
+    if asked.to_ms > now_ms:
+        return f"the span must end in the past, and it is now {now_ms // 1000:,} s"
+    if asked.to_ms - asked.from_ms > MAX_WINDOW_MS:
+        return f"the span may not be longer than {MAX_WINDOW_MS // 3_600_000} hours"
+    return None
+
+
+def _placed_in(select: str, error: QueryError) -> QueryError:
+    """The operator wrote neither the line before the SELECT nor the window after it."""
+    lines = select.rstrip().split("\n")
+    if error.line - 1 <= len(lines):
+        return QueryError(error.problem, max(error.line - 1, 1), error.column)
+    return QueryError("a question is one whole SELECT, with no window", len(lines), len(lines[-1]) + 1)
+
+
+def _loaded(record: dict[str, Any]) -> Question:
+    question, missing = Question(**record), [(node, cause) for node, cause in record["missing"]]
+    return replace(question, asked=Asked(**record["asked"]), cost=Cost(*record["cost"]), missing=missing)

@@ -1,0 +1,172 @@
+"""The base's end of the network: the same stack as a node's, with nothing above it to forward to."""
+
+from collections.abc import Callable, Iterator
+from random import Random
+from typing import NamedTuple
+
+from meshjoin.deployment import BASE, Settings
+from meshjoin.net.children import Children
+from meshjoin.net.discovery import Discovery
+from meshjoin.net.dissemination import Dissemination, plan_area_bytes
+from meshjoin.net.link import PROBE_TRIES, TRIES
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import Mac
+from meshjoin.net.transport import Transport
+from meshjoin.node.fragments import Fragments
+from meshjoin.wire import codec
+from meshjoin.wire import messages as m
+from meshjoin.wire.batch import Batch
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.frame import BROADCAST, Frame
+
+RAM_BYTES = 1 << 26
+
+
+class Arrival(NamedTuple):
+    """What one packet has brought."""
+
+    facts: list[m.Fact]
+    batch: Batch | None = None  # of the present plan
+    reply: m.Reply | None = None  # that the facts came in
+
+
+class _Shelf:
+    """Holds the query plan where a node has flash."""
+
+    def __init__(self, size_bytes: int) -> None:
+        self._bytes = bytearray(size_bytes)
+
+    def read(self, offset: int, length: int) -> bytes:
+        return bytes(self._bytes[offset : offset + length])
+
+    def write(self, offset: int, data: bytes) -> None:
+        self._bytes[offset : offset + len(data)] = data
+
+    def sync(self) -> None:
+        pass
+
+
+class Radio:
+    def __init__(
+        self,
+        settings: Settings,
+        key: bytes,
+        mac: Mac,
+        now_ms: int,
+        seed: int,
+        on_later_life: Callable[[], None],
+    ) -> None:
+        """`on_later_life` is called if a neighbour holds a plan that this base cannot have made."""
+        self._transport = transport = Transport(
+            BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
+        )
+        flash_bytes = settings.hardware.flash_bytes
+        self._plans = Dissemination(transport, _Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
+        self._discovery = Discovery(transport, lambda: self._plans.held, now_ms)
+        self._children = Children(transport)
+        self._plan: Fragments | None = None
+        self._on_later_life = on_later_life
+        self.known_checksums: set[int] = set()
+        self.last_frame_ms = now_ms
+
+    @property
+    def wake_at_ms(self) -> int:
+        return min(self._transport.wake_at_ms, self._discovery.wake_at_ms, self._children.wake_at_ms)
+
+    @property
+    def rejected_frames(self) -> int:
+        return self._transport.rejected_frames
+
+    @property
+    def is_soliciting(self) -> bool:
+        return self._discovery.is_soliciting
+
+    def hello(self) -> m.Hello:
+        return self._discovery.hello()
+
+    def due_ms(self, end_ms: int) -> int | None:
+        """Of the last child that has yet to deliver that round."""
+        return self._children.due_ms(end_ms)
+
+    def note_rejected(self) -> None:
+        self._transport.rejected_frames += 1
+
+    def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
+        self._plan = plan
+        self._plans.publish(max(now_ms // 1000, self._plans.held.stamp_s + 1), log)
+        self._discovery.pass_on(now_ms, self._plans.tail)
+
+    def flood(self, now_ms: int, hellos_over_s: int, harshness: int, calls_roll: bool = True) -> None:
+        self._discovery.start_flood(
+            now_ms,
+            m.Flood(
+                max(now_ms // 1000, self._discovery.flood.stamp_s + 1), hellos_over_s, harshness, calls_roll
+            ),
+        )
+
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:
+        self._transport.deliver(
+            now_ms, node, dispatch, PROBE_TRIES if dispatch.probe and dispatch.branch.order else TRIES
+        )
+
+    def on_timer(self, now_ms: int) -> None:
+        for part in (self._transport, self._discovery, self._children):
+            if part.wake_at_ms <= now_ms:
+                part.on_timer(now_ms)
+
+    def on_sent(self, now_ms: int, dst: int, acked: bool) -> Iterator[m.Broken]:
+        for message, tries in self._transport.on_sent(now_ms, dst, acked):
+            if isinstance(message, m.Poll) and self._children.give_up(dst):
+                self._transport.broadcast(now_ms, m.Alert(dst))
+                self._transport.broadcast(now_ms, m.Alert(dst))
+            yield m.Broken(BASE, dst, tries == PROBE_TRIES)
+        if dst == BROADCAST:
+            self._plans.serve(now_ms)
+
+    def on_frame(self, now_ms: int, frame: Frame) -> Arrival | None:
+        """None unless the frame is genuine and new."""
+        if (data := self._transport.on_frame(now_ms, frame)) is None:
+            return None
+        if frame.dst != BROADCAST:
+            self.last_frame_ms = now_ms
+        try:
+            if data:
+                return self._on_message(
+                    now_ms, frame, codec.decode(data, now_ms, self._transport.shape)
+                ) or Arrival([])
+            self._children.on_progress(now_ms, frame.src)
+        except Malformed:
+            self.note_rejected()
+        return Arrival([])
+
+    def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> Arrival | None:
+        src, plan = frame.src, self._plan
+        match message:
+            case m.Wave():
+                batch = self._children.on_wave(now_ms, src, message, plan, plan.checksum if plan else 0)
+                if isinstance(batch, Batch):
+                    return Arrival(message.notes, batch)
+                return Arrival([*message.notes, batch]) if batch else None
+            case m.Upward(facts=facts) | m.Detour(facts=facts):
+                return Arrival(facts)
+            case m.Reply(facts=facts):
+                return Arrival(facts, reply=message)
+            case m.Enrol(end_ms, due_ms):
+                self._children.enrol(now_ms, src, end_ms, due_ms)
+            case m.Survey():
+                self._discovery.on_survey(src, message)
+            case m.Solicit():
+                self._discovery.on_solicit(now_ms, src)
+            case m.Fetch():
+                self._plans.on_fetch(now_ms, message)
+            case m.Beacon(version=version):
+                self._discovery.on_beacon(
+                    now_ms, src, message._replace(flood=self._discovery.flood), frame.dst != BROADCAST
+                )
+                if version.size_bytes and version.checksum not in self.known_checksums and self.is_soliciting:
+                    self._on_later_life()
+                if frame.wants_ack and version != self._plans.held:
+                    self._transport.deliver(
+                        now_ms, src, self._discovery.beacon(now_ms)._replace(tail=self._plans.tail)
+                    )
+        return None

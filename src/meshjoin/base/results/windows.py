@@ -1,0 +1,297 @@
+"""Opens each window when it ends, proves what it can, publishes in order, and revises later.
+
+A window is published as soon as it is complete, or as soon as everything that it lacks has been found to be
+out of reach, and in any case by its deadline. If it is incomplete it stays open, and is revised when its
+sources come back. While its answer is being worked out it is left alone: what is learnt meanwhile goes into
+the next revision.
+"""
+
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.backfill.needs import Need, Needs, gathered
+from meshjoin.base.catalog import Catalog, Entry
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
+from meshjoin.base.evidence.views import View
+from meshjoin.base.results.publisher import Publisher, Statement
+from meshjoin.base.store import Report, Store, StoreError
+from meshjoin.deployment import Deployment
+from meshjoin.planner.workload import Workload
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Totals
+
+HORIZON_MS = 24 * 3_600_000
+"""How long an incomplete window is kept open for its sources to return."""
+DEADLINE_MARGIN_MS = 700
+LONGEST_UNREVISED_MS = 150_000  # one source whose fate stays open must not keep all the others named
+KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
+REVISED_AT_ONCE = 400  # windows
+
+
+class Standing(NamedTuple):
+    """How each station stands now. It decides who is waited for and who is named, never what is true."""
+
+    reachable: np.ndarray
+    cut_off: np.ndarray  # found so in this round
+    failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
+    is_due: np.ndarray  # it should have spoken unasked
+
+
+@dataclass(eq=False)
+class Window:
+    entry: Entry
+    start_ms: int
+    end_ms: int
+    latest: Report | None = None
+    gaps: list[Gaps | None] = field(default_factory=list)  # by block
+    needs: Needs = field(default_factory=dict)  # of the sources that may yet fill them
+    involved: np.ndarray | None = None  # the stations whose word could change its gaps
+    judged_at: int = -1  # the dossier's version
+    revised_ms: int = 0
+    is_answering: bool = False  # its statement is with the publisher
+
+
+class Windows:
+    def __init__(
+        self, workload: Workload, store: Store, catalog: Catalog, publisher: Publisher, now_ms: int
+    ) -> None:
+        self.back_ms = now_ms  # when the base last began to run: no deadline counts from before
+        self._deployment: Deployment = workload.deployment
+        self._workload, self._catalog, self._publisher = workload, catalog, publisher
+        self._live: dict[Entry, list[Window]] = {}
+        reports = store.open_reports(min(now_ms, store.last_reported_ms()) - HORIZON_MS - KEPT_MS)
+        self._open = {
+            Window(catalog.entry(r.query_id), r.window_start, r.window_end, r, revised_ms=now_ms): None
+            for r in reports
+        }
+        self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
+        self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
+        self._lacking: tuple[list[Needs], Needs] = [], {}  # what each live window last lacked, and all of it
+        self._answering: dict[Statement, Window] = {}
+        self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
+        self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
+
+    @property
+    def incomplete_windows(self) -> int:
+        return len(self._open)
+
+    @property
+    def is_answering(self) -> bool:
+        return bool(self._answering)
+
+    @property
+    def next_deadline_ms(self) -> int | None:
+        """Of the windows that have ended and have no report yet."""
+        return min(
+            (self._deadline_ms(windows[0]) for windows in self._live.values() if windows), default=None
+        )
+
+    def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
+        """Opens those that ended by `end_ms`, and gives those past the horizon their last word."""
+        self._catalog.retire(now_ms)
+        self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
+        for entry, windows in self._live.items():
+            size_ms, advance_ms = entry.query.size_ms, entry.query.advance_ms
+            start_ms = windows[-1].start_ms + advance_ms if windows else entry.next_start_ms
+            while start_ms + size_ms <= end_ms and self._catalog.owes(entry, start_ms):
+                windows.append(Window(entry, start_ms, start_ms + size_ms))
+                start_ms += advance_ms
+        expired = [w for w in self._open if w.end_ms <= now_ms - HORIZON_MS or w.entry.record.suspended]
+        for window in expired:
+            self._judge(window, standing)
+        self._publish(now_ms, expired, standing, is_last_word=True)
+        self.dossier.forget_before(self._floor_ms(now_ms))
+
+    def settle(self, now_ms: int, standing: Standing) -> Needs:
+        """Publishes the first reports that are ready or due. Returns what the others lack."""
+        ready, waiting = [], []
+        for entry, windows in self._live.items():
+            windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
+            is_in_turn = True
+            for window in (window for window in windows if not window.is_answering):
+                self._judge(window, standing)
+                is_settled = all(standing.cut_off[station] for station in window.needs)
+                is_in_turn = is_in_turn and (is_settled or now_ms >= self._deadline_ms(window))
+                if is_in_turn:
+                    ready.append(window)
+                else:
+                    waiting.append(window.needs)
+        self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
+        if waiting != self._lacking[0]:
+            self._lacking = waiting, gathered(chain.from_iterable(needs.items() for needs in waiting))
+        return self._lacking[1]
+
+    def catch_up(self, now_ms: int, standing: Standing) -> Needs:
+        """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
+        for station in np.flatnonzero(self.dossier.changed_at > self._seen_version).tolist():
+            self._unrevised |= self._waiting_for.get(station, {})
+        for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
+            node = self._deployment.stations[station].node  # it can now be named, in place of a partner
+            self._unrevised |= {
+                w: None
+                for w in self._waiting_for.get(station, ())
+                if w.latest and node not in w.latest.missing
+            }
+        self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
+        for window in list(self._unrevised)[-REVISED_AT_ONCE:]:
+            self._judge(window, standing)
+            is_patient = now_ms - window.revised_ms < LONGEST_UNREVISED_MS
+            if not (is_patient and any(standing.reachable[station] for station in window.needs)):
+                ready.append(window)
+        self._publish(now_ms, ready, standing)
+        return gathered(
+            (station, window.needs[station])
+            for station, windows in self._waiting_for.items()
+            for window in (windows if standing.reachable[station] else [next(reversed(windows))])
+        )
+
+    def publish_answered(self, now_ms: int, standing: Standing) -> None:
+        """Publishes the reports whose answers are ready, if the store can be written."""
+        try:
+            reports = self._publisher.publish(now_ms)
+        except StoreError:
+            return
+        for statement, report in reports.items():
+            window = self._answering.pop(statement)
+            if window in self._live.get(window.entry, ()):
+                self._live[window.entry].remove(window)
+            window.latest, window.revised_ms, window.is_answering = report or window.latest, now_ms, False
+            is_open = bool(window.latest) and not statement.final
+            self._open.update({window: None}) if is_open else self._open.pop(window, None)
+            self._index(window, is_waiting=is_open)
+            if is_open and self._has_news(window, list(window.needs)):
+                self._unrevised[window] = None
+            elif not is_open or not any(standing.reachable[station] for station in window.needs):
+                self._unrevised.pop(window, None)
+
+    def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
+        """Answers take real time, and the emulator's clock waits only for a busy loop. So in the last seconds
+        before a deadline the loop waits for them, and a fast clock cannot make a report late."""
+        allowed_ms = self._deployment.settings.deadline_ms
+        due = [
+            statement
+            for statement, window in self._answering.items()
+            if not window.latest
+            and self._deadline_ms(window) <= now_ms < max(window.end_ms, self.back_ms) + allowed_ms
+        ]
+        self._publisher.wait_for(due, at_most_ms)
+
+    def _joins(self, window: Window) -> list[tuple[Join, View]]:
+        blocks, query_id = window.entry.query.blocks, window.entry.record.id
+        return [
+            (self._workload.join(block), self.dossier.view((query_id, at), window.start_ms, window.end_ms))
+            for at, block in enumerate(blocks)
+        ]
+
+    def _judge(self, window: Window, standing: Standing) -> None:
+        """Finds the window's gaps, unless nothing has been heard from any source in them."""
+        if window.is_answering or not self._has_news(window, window.involved):
+            return
+        self._index(window, is_waiting=False)
+        window.gaps, window.judged_at, needs = [], self.dossier.version, []
+        joins = self._joins(window)
+        for join, view in joins:
+            window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
+            only = frozenset([join])
+            for station in gaps.wanted.tolist() if gaps else ():
+                if span := view.span_to_ask_for(station):
+                    # No band settles a source that has lost part of the window, so it must send its readings.
+                    needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
+        window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
+        involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
+        # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
+        sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
+        involved += [np.flatnonzero(join.sources) for join in sums]
+        window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
+        self._index(window, is_waiting=window in self._open)
+
+    def _has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
+        return stations is None or bool((self.dossier.changed_at[stations] > window.judged_at).any())
+
+    def _index(self, window: Window, is_waiting: bool) -> None:
+        for station in window.needs:
+            windows = self._waiting_for.setdefault(station, {})
+            windows.update({window: None}) if is_waiting else windows.pop(window, None)
+            if not windows:
+                del self._waiting_for[station]
+
+    def _publish(
+        self, now_ms: int, windows: list[Window], standing: Standing, is_last_word: bool = False
+    ) -> None:
+        """Does nothing if the store cannot be written."""
+        idle = (window for window in windows if not window.is_answering)
+        if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
+            with suppress(StoreError):
+                self._publisher.submit(now_ms, list(statements), self.dossier.unsaved())
+                self.dossier.mark_saved()
+                self._answering |= statements
+                for window in statements.values():
+                    window.is_answering = True
+                self.publish_answered(now_ms, standing)
+
+    def _statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
+        """None if a revision would have to name a source that may be within reach."""
+        query, stations = window.entry.query, self._deployment.stations
+        key, span, joins = (window.entry.record.id, 0), (window.start_ms, window.end_ms), self._joins(window)
+        named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
+        # A summary leaves out whoever it names, which it cannot do for a source that is inside a partial sum.
+        may_name = ~self.dossier.merged(key, *span) if query.over_partials and query.is_summary else True
+        for (join, view), gaps in zip(joins, window.gaps, strict=True):
+            was_down |= missed_by_being_down(join, view)
+            no_reading |= view.no_reading & join.sources
+            if gaps:
+                wanted = np.isin(np.arange(len(stations)), gaps.wanted)
+                is_lost |= wanted & view.has_lost
+                choices = [named, is_lost, *self._whom_to_name(window, wanted, standing, is_last_word)]
+                if (chosen := gaps.name(choice & may_name for choice in choices)) is None:
+                    return None
+                named |= chosen
+        excluded = np.flatnonzero(named).tolist() if query.is_summary else []
+        causes = np.where(
+            is_lost | ~named, "hole", np.where(standing.failed_ms >= window.start_ms, "unreachable", "late")
+        )
+        return Statement(
+            window.entry,
+            window.start_ms,
+            window.latest,
+            missing={
+                stations[station].node: str(causes[station]) for station in np.flatnonzero(named | was_down)
+            },
+            excluded=tuple(stations[station].node for station in excluded),
+            no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
+            final=is_last_word or not window.needs,
+            readings=joins[0][1].readings if joins else self.dossier.ledger.readings(*span),
+            partials=self.dossier.partials(key, joins[0][0], *span, excluded)
+            if query.over_partials
+            else None,
+        )
+
+    def _whom_to_name(
+        self, window: Window, wanted: np.ndarray, standing: Standing, is_last_word: bool
+    ) -> list[np.ndarray]:
+        """One source of each unsettled pair, from the first of these masks that has one. Where the deadline
+        leaves a choice, it is the source that was in trouble, not the partner that there was then no time to
+        ask."""
+        if window.latest:  # a revision names nobody new without proof
+            before = np.isin([station.node for station in self._deployment.stations], window.latest.missing)
+            return [wanted & (before | standing.cut_off), before, wanted & is_last_word]
+        is_long = window.end_ms - window.start_ms > self._deployment.settings.deadline_ms
+        has_failed = standing.failed_ms >= (window.start_ms if is_long else window.end_ms)
+        is_silent, is_due = has_failed & ~standing.reachable, standing.is_due
+        return [wanted & standing.cut_off, is_silent & is_due, is_silent, has_failed, wanted & is_due, wanted]
+
+    def _deadline_ms(self, window: Window) -> int:
+        allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
+        if lead_ms and window.end_ms <= self.back_ms:  # a whole backlog falls due at once, on cold sandboxes
+            lead_ms = allowed_ms
+        margin_ms = DEADLINE_MARGIN_MS + min(lead_ms, allowed_ms // 6)
+        return max(window.end_ms, self.back_ms) + allowed_ms - margin_ms
+
+    def _floor_ms(self, now_ms: int) -> int:
+        owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
+        return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS

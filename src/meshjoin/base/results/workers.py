@@ -1,0 +1,78 @@
+"""Works out answers while the base's loop goes on serving the radio: on threads, or in virtual time at once.
+
+Work is queued in lanes. A lane does one piece at a time, in order, and the lanes take turns. So a query
+with hundreds of windows to answer gets no more turns than a query with one.
+
+Only a few turns are taken at once, since each may need a sandbox process of its own. A piece of work that
+outlasts its turn goes on, and the turn passes to the next lane. So a slow query holds up only its own lane.
+"""
+
+from collections.abc import Callable, Hashable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from typing import Any, Protocol, TypeVar
+
+TURNS = 2
+TURN_S = 0.25  # ten times an ordinary answer
+MOST_AT_ONCE = 8  # which bounds the sandbox's processes, and so its memory
+
+T = TypeVar("T")
+
+
+class Workers(Protocol):
+    is_instant: bool
+
+    def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
+        """The work must touch neither the store nor anything else that the loop may change."""
+
+    def close(self) -> None: ...
+
+
+class AtOnce:
+    is_instant = True
+
+    def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
+        _fulfil(result := Future[T](), work)
+        return result
+
+    def close(self) -> None:
+        pass
+
+
+class OnThreads:
+    is_instant = False
+
+    def __init__(self) -> None:
+        self._turns = ThreadPoolExecutor(TURNS, "answer-turn")
+        self._threads = ThreadPoolExecutor(MOST_AT_ONCE, "answer")
+        self._last: dict[Hashable, Future[Any]] = {}  # by lane
+
+    def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
+        result = Future[T]()
+
+        def take_turn() -> None:
+            wait([self._threads.submit(_fulfil, result, work)], TURN_S)
+
+        def queue(_: object = None) -> None:
+            with suppress(RuntimeError):  # the base has been closed
+                self._turns.submit(take_turn)
+
+        self._last = {each: last for each, last in self._last.items() if not last.done()}
+        if lane in self._last:
+            self._last[lane].add_done_callback(queue)
+        else:
+            queue()
+        self._last[lane] = result
+        return result
+
+    def close(self) -> None:
+        """What has not been started never will be."""
+        self._turns.shutdown(wait=False, cancel_futures=True)
+        self._threads.shutdown(wait=False)
+
+
+def _fulfil(result: Future[T], work: Callable[[], T]) -> None:
+    try:
+        result.set_result(work())
+    except Exception as error:  # it is raised again on the loop, by `result()`
+        result.set_exception(error)

@@ -1,0 +1,146 @@
+"""`meshjoin query once`: ask about the past. Rows go to standard output, and all else to standard error."""
+
+from __future__ import annotations
+
+import re
+import sys
+import time
+from contextlib import suppress
+from datetime import datetime, timedelta
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.text import clock, listed, print_json, print_table
+from meshjoin.serve.errors import ApiError, Refused, Unreachable
+
+if TYPE_CHECKING:
+    from meshjoin.serve.client import Client
+    from meshjoin.serve.questions import Question, QuestionCost
+
+POLL_S = 0.5
+BASE_AWAY_S = 120.0
+UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
+TIMES = "now, a time ago (-90s, -30m, -2h, -1d), the run's clock (1:30:00, or seconds), or an ISO time"
+
+
+def once(
+    sql: Annotated[str, Argument(help="One SELECT, with no window.")],
+    start: Annotated[str, Option("--from", metavar="TIME", help=f"One of: {TIMES}.")],
+    end: Annotated[str, Option("--to", metavar="TIME", help="Readings at this time are left out.")] = "now",
+    dry_run: Annotated[bool, Option("--dry-run", help="Only show the cost and the decision.")] = False,
+    patience: Annotated[
+        float, Option(min=60, max=86_400, help="Seconds of mesh time to go on while nothing new comes.")
+    ] = 300,
+    override: Annotated[
+        bool, Option("--override-energy", help="Ask even if a battery cannot afford it.")
+    ] = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Answer a SELECT over a past span, from the store and the nodes' logs. Exits 1 unless it is complete."""
+    from meshjoin.serve.questions import Asking
+
+    with connect(run) as mesh:
+        now_ms, began = mesh.status().now_ms, mesh.deployment().start
+        from_ms, to_ms = time_ms(start, now_ms, began), time_ms(end, now_ms, began)
+        asking = Asking(sql=sql, from_ms=from_ms, to_ms=to_ms, patience_s=patience, override_energy=override)
+        preview = mesh.preview_question(asking)
+        if preview.cost:
+            _say(
+                _cost(preview.cost, from_ms, to_ms) + (f" Warning: {preview.warning}" * bool(preview.warning))
+            )
+        if dry_run and as_json:
+            print_json(preview)
+        if not preview.admitted:
+            raise Refused(f"{preview.reason}{'. --override-energy overrides this' * preview.can_override}")
+        if dry_run:
+            return
+        question = _follow(mesh, mesh.ask(asking))
+        if question.rows is None:
+            raise Refused(
+                f"the question {'failed: ' + question.failure if question.failure else 'was cancelled'}"
+            )
+        rows = list(mesh.answer(question.id))
+    if as_json:
+        print_json(question.model_dump() | {"data": rows})
+    elif rows:
+        print_table(list(rows[0]), (list(row.values()) for row in rows))
+    _say(_verdict(question))
+    raise typer.Exit(0 if question.state == "complete" else 1)
+
+
+def time_ms(text: str, now_ms: int, began: datetime | None) -> int:
+    """On the run's clock. An ISO time with no zone is in that of the run's start."""
+    if text == "now":
+        return now_ms
+    if ago := re.fullmatch(r"-(\d{1,9})([smhd])", text):
+        return max(0, now_ms - int(ago[1]) * UNIT_MS[ago[2]])
+    if re.fullmatch(r"\d{1,7}|\d{1,5}:[0-5]\d:[0-5]\d", text):
+        return 1000 * sum(int(part) * 60**place for place, part in enumerate(reversed(text.split(":"))))
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        raise typer.BadParameter(f"{text} is none of: {TIMES}") from None
+    if began is None:
+        raise typer.BadParameter("this mesh has no calendar time: use its clock, or a time ago")
+    since_ms = (moment.replace(tzinfo=moment.tzinfo or began.tzinfo) - began) // timedelta(milliseconds=1)
+    if not 0 <= since_ms <= now_ms:
+        raise typer.BadParameter(f"{text} is not between the mesh's start, {began.isoformat()}, and now")
+    return since_ms
+
+
+def _follow(mesh: Client, question: Question) -> Question:
+    """Until it ends, through restarts of the base. Ctrl-C cancels it, so that it stops costing energy."""
+    shown, heard_s = "", time.monotonic()
+    try:
+        while question.ended_ms is None:
+            if (progress := _progress(question)) != shown:
+                _say(shown := progress)
+            time.sleep(POLL_S)
+            try:
+                question, heard_s = mesh.question(question.id), time.monotonic()
+            except Unreachable:
+                if time.monotonic() - heard_s > BASE_AWAY_S:
+                    raise
+    except KeyboardInterrupt:
+        with suppress(ApiError):
+            mesh.cancel(question.id)
+        raise
+    return question
+
+
+def _cost(cost: QuestionCost, from_ms: int, to_ms: int) -> str:
+    span = f"From {clock(from_ms)} to {clock(to_ms)}"
+    text = f"{span}, {cost.sources:,} sources took about {cost.readings:,} readings."
+    if cost.hottest_node is None:
+        text += " None has to be fetched."
+    else:
+        text += (
+            f" Fetching up to {cost.readings_to_fetch:,} would take about {cost.duration_s:,.0f} s and "
+            f"{cost.radio_j:.3g} J, of which {cost.hottest_j:.2g} J at node {cost.hottest_node}."
+        )
+    if from_ms < cost.oldest_logged_ms:
+        text += f" The logs reach back only to {clock(cost.oldest_logged_ms)}, so expect holes."
+    return text
+
+
+def _progress(question: Question) -> str:
+    if question.awaited is None:
+        return f"Question {question.id} is admitted, and waits for the mesh's spare time."
+    return f"{question.readings:,} readings so far; waiting for {question.awaited:,} sources."
+
+
+def _verdict(question: Question) -> str:
+    blind = f" NO READING from {listed(question.no_reading)}." if question.no_reading else ""
+    if not question.missing:
+        return f"Complete: {question.rows:,} rows.{blind}"
+    missing = listed([f"{each.node} ({each.cause})" for each in question.missing])
+    left_out = f" All readings of {listed(question.excluded)} are left out." if question.excluded else ""
+    return f"INCOMPLETE: {question.rows:,} rows, missing {missing}.{left_out}{blind}"
+
+
+def _say(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)

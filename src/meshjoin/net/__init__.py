@@ -1,0 +1,1 @@
+"""The network stack that nodes and the base share. It should read like firmware that could be ported to C."""

@@ -1,0 +1,165 @@
+"""The receiving half of a round: which children are expected, and recovering what is lost on their links.
+
+For a short frame, an acknowledgement and the repeats that its loss causes cost more than the frame. So a
+child promises when its next wave will come, and sends it once. If it is overdue, the parent sends a NACK.
+After a few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or
+shows that the child is gone.
+"""
+
+from dataclasses import dataclass
+
+from meshjoin.net.ports import NEVER
+from meshjoin.net.transport import Transport
+from meshjoin.wire.batch import Batch, Layout, read_batch
+from meshjoin.wire.bits import BitReader
+from meshjoin.wire.codec import ROUND_BITS
+from meshjoin.wire.messages import Nack, Packed, Poll, Wave
+
+NACKS = 3
+
+
+@dataclass(slots=True)
+class _Child:
+    end_ms: int = NEVER  # of the round in which it is expected
+    due_ms: int = 0
+    rounds: int = 0  # that it last promised
+    nack_at_ms: int = NEVER
+    nacks: int = 0
+    heard_end_ms: int = 0  # of the latest round that it has delivered
+    context: Batch | None = None  # its batch of that round
+    context_bytes: int = 0
+    checksum: int = 0
+    later: tuple[int, int] | None = None  # an enrolment that has overtaken a lost wave
+    relays: bool = True  # for others than itself, as far as is known
+
+
+class Children:
+    def __init__(self, transport: Transport) -> None:
+        self.wake_at_ms = NEVER
+        self._transport = transport
+        self._children: dict[int, _Child] = {}
+
+    def next_end_ms(self, after_ms: int) -> int:
+        return min((c.end_ms for c in self._children.values() if c.end_ms > after_ms), default=NEVER)
+
+    def due_ms(self, end_ms: int) -> int | None:
+        """How long after that round's end the last child is due. None if none is expected in it."""
+        return max((c.due_ms for c in self._children.values() if c.end_ms == end_ms), default=None)
+
+    def enrol(self, now_ms: int, node: int, end_ms: int | None, due_ms: int) -> None:
+        if end_ms is None:
+            self._remove(node)
+        elif child := self._entry(now_ms, node):
+            if child.end_ms <= now_ms < end_ms and child.nack_at_ms != NEVER:
+                child.later = end_ms, due_ms
+            elif end_ms > child.heard_end_ms:
+                self._expect(child, end_ms, due_ms)
+        self._rearm()
+
+    def on_wave(
+        self, now_ms: int, node: int, wave: Wave, layout: Layout | None, checksum: int
+    ) -> Batch | Packed | None:
+        """Its batch: still packed if it is of another plan, and None if it is a repeat or cannot be read."""
+        child = self._entry(now_ms, node) or _Child()
+        if wave.packed:
+            end_ms, is_readable = wave.packed.end_ms, layout is not None and wave.packed.checksum == checksum
+            source = BitReader.of(wave.packed.data)
+        else:
+            assert wave.relative
+            round_ms = layout.round_ms if layout else NEVER
+            end_ms, source = now_ms // round_ms * round_ms, BitReader(*wave.relative[1:])
+            is_in_turn = child.heard_end_ms + round_ms == end_ms  # or it may rest on a wave that was lost
+            is_this_round = wave.relative[0] == end_ms // round_ms % (1 << ROUND_BITS)
+            is_readable = bool(child.context) and child.checksum == checksum and is_in_turn and is_this_round
+        if child.heard_end_ms >= end_ms > 0:
+            return None
+        self._transport.forget_received(node)
+        if wave.relative and not is_readable:
+            child.nack_at_ms = NEVER
+            self._transport.deliver(now_ms, node, Poll(packed=True))
+            return None
+        batch = (
+            read_batch(source, end_ms, layout, child.context if wave.relative else None)
+            if layout and is_readable
+            else None
+        )
+        later, child.later = child.later, None
+        child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
+        child.heard_end_ms, child.checksum, child.end_ms, child.nack_at_ms = end_ms, checksum, NEVER, NEVER
+        child.relays = (
+            batch is None or batch.covered.bit_count() > 1 or due_ms > self._transport.timing.exchange_ms * 4
+        )
+        if child.rounds and layout and node in self._children:
+            self._expect(child, end_ms + child.rounds * layout.round_ms, due_ms)
+            self._keep(child, batch)
+        else:
+            self._keep(child, None)
+        if later:
+            self._expect(child, *later)
+        self._rearm()
+        return batch or wave.packed
+
+    def on_progress(self, now_ms: int, node: int) -> None:
+        """A frame of a longer packet has come. After its last, what is lacking is lost."""
+        child, (received, has_last) = self._children.get(node), self._transport.received_from(node)
+        if child and child.nack_at_ms != NEVER and child.end_ms <= now_ms and received:
+            is_first_gap = has_last and not child.nacks
+            child.nack_at_ms = now_ms + (
+                0 if is_first_gap else self._transport.timing.exchange_ms * (2 - has_last)
+            )
+            child.nacks = min(child.nacks, 1)
+            self._rearm()
+
+    def on_timer(self, now_ms: int) -> None:
+        transport = self._transport
+        for node, child in self._children.items():
+            if child.nack_at_ms > now_ms:
+                continue
+            received = transport.received_from(node)[0]
+            child.nack_at_ms = now_ms + transport.timing.exchange_ms * (2 + max(child.nacks - 1, 0)) // 2
+            if transport.is_busy(node):
+                continue
+            if not transport.harshness and child.nacks < NACKS * max(
+                1, transport.neighbours.etx(node) / 2
+            ) * (2 if received else 1):
+                transport.mention(now_ms, node, Nack(received))
+                child.nacks += 1
+            else:
+                transport.deliver(now_ms, node, Poll(packed=False))
+                child.nack_at_ms = NEVER
+        self._rearm()
+
+    def give_up(self, node: int) -> bool:
+        """The poll has failed. Returns whether other nodes' rounds may have been lost with the child."""
+        child = self._children.get(node)
+        self._remove(node)
+        self._rearm()
+        return bool(child and child.relays)
+
+    def _entry(self, now_ms: int, node: int) -> _Child | None:
+        children = self._children
+        if node not in children:
+            for idle in [n for n, c in children.items() if not now_ms - 60_000 < c.end_ms < NEVER]:
+                self._remove(idle)
+            if len(children) < self._transport.memory.neighbours:
+                children[node] = _Child()
+        return children.get(node)
+
+    def _expect(self, child: _Child, end_ms: int, due_ms: int) -> None:
+        child.later = None
+        child.end_ms, child.due_ms, child.nack_at_ms, child.nacks = end_ms, due_ms, end_ms + due_ms, 0
+
+    def _keep(self, child: _Child, batch: Batch | None) -> None:
+        """Only what the next batch can refer to is kept."""
+        pool = self._transport.memory.contexts
+        pool.give_back(child.context_bytes)
+        child.context, child.context_bytes = None, 0
+        if batch and pool.take(size_bytes := (context := batch.as_context()).size_bytes):
+            child.context, child.context_bytes = context, size_bytes
+
+    def _remove(self, node: int) -> None:
+        if child := self._children.pop(node, None):
+            self._keep(child, None)
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min((child.nack_at_ms for child in self._children.values()), default=NEVER)

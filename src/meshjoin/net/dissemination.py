@@ -1,0 +1,200 @@
+"""Spreads the query plan to every node's flash, in the manner of Deluge.
+
+Beacons advertise a version. A node with an older one fetches the chunks that it lacks from one neighbour,
+which broadcasts them, so that others can take them too. The plan is a log that usually only grows, so a node
+first fetches just the end. If the checksum then fails, it fetches everything.
+"""
+
+import struct
+import zlib
+
+from meshjoin.net.neighbours import GOOD_ETX
+from meshjoin.net.ports import NEVER, Flash
+from meshjoin.net.transport import Transport
+from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS, MOST_CHUNKS_FETCHED
+from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.messages import Chunk, Fetch, Version
+
+NO_PLAN = Version(0, 0, 0)
+LARGEST_PLAN_BYTES = 32_768
+FETCH_GAP_TRIES = 24  # of silence, before asking again
+PATIENT_PAUSES = 6  # for which others' chunks can put a request off
+MOST_IDLE_FETCHES = 8  # then the node waits for another advertisement
+SERVED_AT_ONCE = 3
+TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
+CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
+_HEADER = struct.Struct(">IHII")  # the version, and a check that it was not torn
+
+
+def plan_area_bytes(flash_bytes: int) -> int:
+    """The plan lies at the start of the flash, and the log has the rest."""
+    return min(flash_bytes // 4, LARGEST_PLAN_BYTES)
+
+
+def plan_room_bytes(flash_bytes: int) -> int:
+    return plan_area_bytes(flash_bytes) - _HEADER.size
+
+
+def _header_of(version: Version) -> bytes:
+    return _HEADER.pack(*version, zlib.crc32(_HEADER.pack(*version, 0)))
+
+
+class Dissemination:
+    def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
+        self.wake_at_ms = NEVER
+        self._transport, self._flash = transport, flash
+        self._room_bytes = plan_room_bytes(flash_bytes)
+        self._chunk_bytes = transport.payload_bytes - CHUNK_HEADER_BYTES
+        stored = Version(*_HEADER.unpack(header := flash.read(0, _HEADER.size))[:-1])
+        self.held = stored if header == _header_of(stored) and self._is_intact(stored) else NO_PLAN
+        """The version that is whole in the flash."""
+        self.newest = self.held
+        """The one that is being fetched, if it is not that."""
+        self._tail_bytes = 0
+        self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
+        self._server = self._idle_fetches = self._served = self._latest_fetch_ms = 0
+
+    @property
+    def advertised(self) -> Version:
+        return self.newest if self._is_passing_on else self.held
+
+    @property
+    def doubted_server(self) -> int | None:
+        """If half the fetches brought nothing: it may hold a later plan, whose advertisement was lost."""
+        return self._server if self._lacking and self._idle_fetches == MOST_IDLE_FETCHES // 2 else None
+
+    @property
+    def _is_passing_on(self) -> bool:
+        chunks = -(-self.newest.size_bytes // self._chunk_bytes)
+        return not self._assumed and chunks - self._lacking.bit_count() >= CHUNKS_AHEAD
+
+    @property
+    def tail(self) -> bytes:
+        """What the held version has added to the one before, if that is little."""
+        size_bytes = self._tail_bytes if self.held != NO_PLAN else 0
+        return self._flash.read(_HEADER.size + self.held.size_bytes - size_bytes, size_bytes)
+
+    def read(self) -> bytes:
+        return self._flash.read(_HEADER.size, self.held.size_bytes)
+
+    def publish(self, stamp_s: int, plan: bytes) -> None:
+        """At the base."""
+        self._flash.write(_HEADER.size, plan)
+        self.newest, self._requested = Version(stamp_s, len(plan), zlib.crc32(plan)), 0
+        self._commit()
+
+    def on_version(self, now_ms: int, src: int, version: Version, tail: bytes = b"") -> bool:
+        """Returns whether this node now has something new to advertise."""
+        if (
+            version.stamp_s < self.newest.stamp_s
+            or version == self.held
+            or version.size_bytes > self._room_bytes
+        ):
+            return False
+        if (
+            version.size_bytes - len(tail) <= self.held.size_bytes < version.size_bytes
+            and version.stamp_s >= self.newest.stamp_s
+        ):
+            addition = tail[self.held.size_bytes - version.size_bytes :]
+            if zlib.crc32(addition, self.held.checksum) == version.checksum:
+                self._flash.write(_HEADER.size + self.held.size_bytes, addition)
+                self.newest, self._requested = version, 0
+                self._commit()
+                return True
+        if version != self.newest:
+            self.newest, self._requested, self._idle_fetches = version, 0, MOST_IDLE_FETCHES
+            if self._is_intact(version):
+                self._commit()
+                return True
+            kept = (
+                self.held.size_bytes // self._chunk_bytes if self.held.size_bytes < version.size_bytes else 0
+            )
+            self._assumed = (1 << kept) - 1
+            self._lacking = (1 << -(-version.size_bytes // self._chunk_bytes)) - 1 ^ self._assumed
+        self._consider(now_ms, src)
+        return False
+
+    def on_timer(self, now_ms: int) -> None:
+        self.wake_at_ms = NEVER
+        if self._lacking and self._idle_fetches < MOST_IDLE_FETCHES:
+            first = (self._lacking & -self._lacking).bit_length() - 1
+            fetch = Fetch(first, (self._lacking >> first) % (1 << MOST_CHUNKS_FETCHED))
+            self._transport.mention(now_ms, self._server, fetch)
+            self._idle_fetches += 1
+            self.wake_at_ms = now_ms + self._pause_ms() * self._idle_fetches
+            self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
+
+    def on_fetch(self, now_ms: int, fetch: Fetch) -> None:
+        chunks = -(-self.newest.size_bytes // self._chunk_bytes)
+        self._requested |= (fetch.chunks << fetch.first) % (1 << chunks)
+        self.serve(now_ms)
+
+    def on_chunk(self, now_ms: int, src: int, chunk: Chunk) -> bool:
+        """Returns whether this node now has something new to advertise."""
+        if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS):
+            return False
+        bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
+        if self._lacking and self.wake_at_ms != NEVER:  # a request would only take air from the chunks
+            self.wake_at_ms = max(self.wake_at_ms, min(now_ms + self._pause_ms(), self._latest_fetch_ms))
+        if not self._lacking & bit:
+            self._requested &= ~bit  # whoever wanted it has probably heard it too
+        if not self._lacking & bit or offset + len(chunk.data) > self.newest.size_bytes:
+            return False
+        shared = chunk.data[: max(self.held.size_bytes - offset, 0)]
+        if self._flash.read(_HEADER.size + offset, len(shared)) != shared:
+            self.held, self._tail_bytes = NO_PLAN, 0
+        self._flash.write(_HEADER.size + offset, chunk.data)
+        self._flash.sync()
+        was_passing_on, self._lacking = self._is_passing_on, self._lacking ^ bit
+        self._consider(now_ms, src)
+        if self._transport.neighbours.entry(src).etx < 2 * GOOD_ETX or src == self._server:
+            self._idle_fetches, self.wake_at_ms = 0, now_ms + self._pause_ms()
+        self.serve(now_ms)
+        if self._lacking:
+            return self._is_passing_on and not was_passing_on
+        if self._is_intact(self.newest):
+            self._commit()
+            return True
+        self._lacking, self._assumed = (1 << -(-self.newest.size_bytes // self._chunk_bytes)) - 1, 0
+        return False
+
+    def serve(self, now_ms: int) -> None:
+        """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved."""
+        if not self._requested or self._transport.is_busy(BROADCAST):
+            return
+        for _ in range(SERVED_AT_ONCE):
+            if not (ready := self._requested & ~self._lacking & ~self._assumed):
+                return
+            ahead = ready >> self._served << self._served or ready
+            self._served = number = (ahead & -ahead).bit_length() - 1
+            self._requested ^= 1 << number
+            offset = number * self._chunk_bytes
+            data = self._flash.read(
+                _HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset)
+            )
+            self._transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data))
+
+    def _consider(self, now_ms: int, holder: int) -> None:
+        """A neighbour with the plan becomes the server if its link is better or the present one is silent."""
+        neighbours = self._transport.neighbours
+        etx = neighbours.entry(self._server).etx
+        if self._idle_fetches > 2 or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5):
+            self._server, self._idle_fetches = holder, 0
+            self.wake_at_ms = now_ms + self._pause_ms()
+
+    def _pause_ms(self) -> int:
+        """Much longer on a poor link, so that a better one has time to turn up."""
+        etx = self._transport.neighbours.entry(self._server).etx
+        gap_ms = int(FETCH_GAP_TRIES * self._transport.timing.try_ms * max(etx / GOOD_ETX, 1) ** 2 / 2)
+        return gap_ms + self._transport.random.randrange(gap_ms)
+
+    def _is_intact(self, version: Version) -> bool:
+        fits = 0 < version.size_bytes <= self._room_bytes
+        return fits and zlib.crc32(self._flash.read(_HEADER.size, version.size_bytes)) == version.checksum
+
+    def _commit(self) -> None:
+        added_bytes = self.newest.size_bytes - self.held.size_bytes
+        self._tail_bytes = added_bytes if 0 < added_bytes <= TAIL_FRAMES * self._chunk_bytes else 0
+        self.held, self._lacking, self._assumed, self.wake_at_ms = self.newest, 0, 0, NEVER
+        self._flash.write(0, _header_of(self.held))
+        self._flash.sync()

@@ -1,0 +1,234 @@
+"""Packets to a neighbour, over frames that get lost. It knows nothing of what packets hold.
+
+A packet that fits one frame has no header. The frames of a longer one have consecutive counters, and a byte
+each with their number. `send` has every frame acknowledged, and backs off between tries, so that together
+they outlast a bad spell. `send_once` asks for no acknowledgement, and leaves recovery to the receiver's
+NACKs. A repeat is the very same sealed frame, so the replay filter also drops the copies that lost
+acknowledgements cause.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from meshjoin.net.neighbours import GOOD_ETX, Neighbours
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import NEVER, Mac
+from meshjoin.net.timing import PACKET_LIFE_MS, PROBE_MS, SPELLS_MS
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.seal import COUNT_BITS, Seal
+
+MAX_FRAMES = 48
+TRIES = 7
+"""On a good link, and more in proportion on a poor one. At 15% loss each way they all fail once in 8,000
+frames, and take 1.3 s."""
+PROBE_TRIES = 11
+"""When a verdict rests on the failure: once in a million frames, and 5 s."""
+FRAMES_IN_FLIGHT = 8
+FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
+HARSH_PAUSE_MS = 250  # at most, where spells are known to end
+_MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
+_ASSEMBLY_BYTES = 8  # kept with each partial packet: its sender, first counter and length
+_PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
+
+
+@dataclass(slots=True)
+class _Packet:
+    data: bytes
+    about: object
+    tries: int
+    expires_ms: int
+
+
+@dataclass(slots=True)
+class _Flow:
+    """What is on its way to one neighbour."""
+
+    packets: deque[_Packet] = field(default_factory=deque)
+    unacknowledged: list[Frame] = field(default_factory=list)  # of the first packet
+    with_radio: deque[Frame] = field(default_factory=deque)
+    failures: int = 0  # since the last acknowledgement
+    failing_since_ms: int = 0
+    retry_ms: int = NEVER
+
+
+@dataclass(slots=True)
+class _Assembly:
+    first_count: int
+    frames: dict[int, bytes] = field(default_factory=dict)
+    total: int | None = None
+    size_bytes: int = 0
+
+
+def part_of(payload: bytes) -> tuple[int, bool] | None:
+    """Its number in a longer packet, and whether it is the last. None if it is a whole packet."""
+    return (payload[0] & _NUMBER, bool(payload[0] & _LAST)) if payload[0] & _MORE else None
+
+
+class Link:
+    def __init__(
+        self, seal: Seal, mac: Mac, payload_bytes: int, memory: Memory, neighbours: Neighbours
+    ) -> None:
+        self.wake_at_ms = NEVER
+        self.rejected_frames = 0
+        self.harshness, self.harsh_until_ms = 0, 0
+        self.longest_spell_ms = 0
+        """That a link has recovered from, of those that would have been too long in calm air."""
+        self.payload_bytes = payload_bytes
+        self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
+        self._flows: dict[int, _Flow] = {}
+        self._assemblies: dict[tuple[int, bool], _Assembly] = {}  # by sender and mode, oldest first
+
+    def send(self, now_ms: int, dst: int, data: bytes, about: object, tries: int = TRIES) -> bool:
+        """False if there is no room for it. `about` is handed back if the neighbour has to be given up."""
+        fits = len(data) <= MAX_FRAMES * (self.payload_bytes - 1)
+        if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES):
+            return False
+        flow = self._flows.setdefault(dst, _Flow())
+        flow.packets.append(_Packet(data, about, tries, now_ms + PACKET_LIFE_MS))
+        if len(flow.packets) == 1 and not flow.with_radio:
+            self._go_on(now_ms, dst, flow)
+        return True
+
+    def send_once(self, now_ms: int, dst: int, data: bytes) -> list[Frame]:
+        frames = self._frames(now_ms, dst, data, wants_ack=False)
+        self.repeat(frames)
+        return frames
+
+    def repeat(self, frames: list[Frame]) -> None:
+        for frame in frames:
+            self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)
+            self._mac.transmit(frame)
+
+    def harshness_at(self, now_ms: int) -> int:
+        self.harshness *= now_ms < self.harsh_until_ms
+        return self.harshness
+
+    def is_busy(self, dst: int) -> bool:
+        return dst in self._flows
+
+    def received_from(self, src: int) -> tuple[int, bool]:
+        """Which frames of an unacknowledged packet have come, as bits, and whether its last is among them."""
+        assembly = self._assemblies.get((src, False))
+        return (
+            (sum(1 << number for number in assembly.frames), assembly.total is not None)
+            if assembly
+            else (0, False)
+        )
+
+    def forget_received(self, src: int) -> None:
+        self._drop((src, False))
+
+    def on_sent(self, now_ms: int, dst: int, acked: bool) -> list[tuple[object, int]]:
+        """If `dst` has to be given up: what each of its packets was about, and the tries it was given."""
+        flow = self._flows.get(dst)
+        if flow is None or not flow.with_radio:
+            return []
+        frame = flow.with_radio.popleft()
+        if acked and frame in flow.unacknowledged:
+            flow.unacknowledged.remove(frame)
+            if flow.failures >= TRIES and self.harshness_at(now_ms):
+                self.longest_spell_ms = max(self.longest_spell_ms, now_ms - flow.failing_since_ms)
+            # Tries in one bad spell say nothing of the link's quality.
+            self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if self.harshness else TRIES))
+            flow.failures = 0
+            if not flow.unacknowledged:
+                self._release(flow)
+        elif frame.wants_ack and not any(other.wants_ack for other in flow.with_radio):
+            flow.failing_since_ms = flow.failing_since_ms if flow.failures else now_ms
+            flow.failures += 1
+        if flow.with_radio or flow.retry_ms != NEVER:
+            return []
+        return self._retry_or_give_up(now_ms, dst, flow) if flow.failures else self._go_on(now_ms, dst, flow)
+
+    def on_timer(self, now_ms: int) -> None:
+        for dst, flow in list(self._flows.items()):
+            if flow.retry_ms <= now_ms:
+                flow.retry_ms = NEVER
+                if not flow.with_radio:
+                    self._go_on(now_ms, dst, flow)
+        self.wake_at_ms = min((flow.retry_ms for flow in self._flows.values()), default=NEVER)
+
+    def on_frame(self, now_ms: int, frame: Frame) -> bytes | None:
+        """The packet that this frame completes, if any. Empty if it is new, but part of an unfinished one."""
+        payload = self._seal.open(now_ms, frame)
+        if payload is None:
+            self.rejected_frames += 1
+            return None
+        if not self._seal.is_new(now_ms, frame):
+            return None
+        since_ms = self._neighbours.on_heard(now_ms, frame.src)
+        if since_ms is not None and since_ms < SPELLS_MS[1]:  # it was given up too soon
+            self.longest_spell_ms = max(self.longest_spell_ms, SPELLS_MS[self.harshness] + 100)
+        return self._assemble(frame, payload) if payload[0] & _MORE else payload
+
+    def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
+        effort = int(flow.failures / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
+        harshness = self.harshness_at(now_ms)
+
+        def is_worth_a_try(packet: _Packet) -> bool:
+            patience_ms = SPELLS_MS[harshness] + PROBE_MS * (packet.tries > TRIES) if harshness else 0
+            return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
+
+        if is_worth_a_try(flow.packets[0]):
+            longest_ms = HARSH_PAUSE_MS if harshness else LONGEST_PAUSE_MS
+            flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
+            self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
+            return []
+        self._neighbours.on_failure(now_ms, dst)
+        given_up = []
+        while flow.packets and not is_worth_a_try(flow.packets[0]):
+            given_up.append((flow.packets[0].about, flow.packets[0].tries))
+            self._release(flow)
+        self._go_on(now_ms, dst, flow)
+        return given_up
+
+    def _go_on(self, now_ms: int, dst: int, flow: _Flow) -> list:
+        while flow.packets and flow.packets[0].expires_ms <= now_ms:
+            self._release(flow)
+        if not flow.packets:
+            del self._flows[dst]
+            return []
+        if not flow.unacknowledged:
+            flow.unacknowledged = self._frames(now_ms, dst, flow.packets[0].data, wants_ack=True)
+        self.repeat(flow.unacknowledged[: 1 if flow.failures > 1 else FRAMES_IN_FLIGHT])
+        return []
+
+    def _release(self, flow: _Flow) -> None:
+        self._memory.queue.give_back(len(flow.packets.popleft().data) + _PACKET_BYTES)
+        flow.unacknowledged = []
+
+    def _frames(self, now_ms: int, dst: int, data: bytes, wants_ack: bool) -> list[Frame]:
+        payloads, room = [data], self.payload_bytes - 1
+        if len(data) > self.payload_bytes:
+            payloads = [
+                bytes([_MORE | _LAST * (at + room >= len(data)) | at // room]) + data[at : at + room]
+                for at in range(0, len(data), room)
+            ]
+        return [
+            self._seal.close(now_ms, dst, payload, wants_ack and dst != BROADCAST) for payload in payloads
+        ]
+
+    def _assemble(self, frame: Frame, payload: bytes) -> bytes:
+        key, number = (frame.src, frame.wants_ack), payload[0] & _NUMBER
+        first_count = (frame.counter - number) % (1 << COUNT_BITS)
+        if key in self._assemblies and self._assemblies[key].first_count != first_count:
+            self._drop(key)
+        while not self._memory.reassembly.take(
+            size_bytes := len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies), may_borrow=True
+        ):
+            if not self._assemblies:
+                return b""
+            self._drop(next(iter(self._assemblies)))
+        assembly = self._assemblies.setdefault(key, _Assembly(first_count))
+        assembly.frames[number] = payload[1:]
+        assembly.size_bytes += size_bytes
+        if payload[0] & _LAST:
+            assembly.total = number + 1
+        if sorted(assembly.frames) != list(range(assembly.total or 0)):
+            return b""
+        self._drop(key)
+        return b"".join(assembly.frames[number] for number in range(len(assembly.frames)))
+
+    def _drop(self, key: tuple[int, bool]) -> None:
+        if assembly := self._assemblies.pop(key, None):
+            self._memory.reassembly.give_back(assembly.size_bytes)

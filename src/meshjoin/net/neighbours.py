@@ -1,0 +1,122 @@
+"""The link estimator, and the gradient that leads to the base without any plan.
+
+A link's cost is its ETX, the expected number of transmissions for an acknowledged frame. The survey gives a
+first figure, and every acknowledged frame corrects it. A node's cost is the least, over its neighbours, of
+link and advertised cost, so its backup parents are simply the next best. Every detour carries its sender's
+cost, and so a dead end teaches the nodes before it. What failures teach is forgotten after a while.
+"""
+
+from dataclasses import dataclass
+
+from meshjoin.deployment import BASE
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, QUALITY_STEPS
+
+GOOD_ETX = 1.6
+UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this node
+WORST_ETX = 24.0
+ETX_MEMORY = 12  # frames
+SHUNNED_MS = 50_000
+SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
+STALE_ETX = 3.0  # added for a neighbour that took no part in the latest flood
+
+
+@dataclass(slots=True)
+class Neighbour:
+    etx: float = UNTRIED_ETX
+    heard: int = 0  # of QUALITY_STEPS frames
+    cost: int = NO_ROUTE
+    flood_s: int = 0  # in which it advertised that cost
+    raised_cost: int = 0  # that it has shown since, and until when that is believed
+    raised_until_ms: int = 0
+    failed_until_ms: int = 0
+    alerted_until_ms: int = 0  # an alert about it has been passed on
+    alerts_wanted: int = 0  # copies of that alert yet to be heard, for this node to keep quiet
+    failures: int = 0  # since it last acknowledged anything
+
+
+class Neighbours:
+    def __init__(self, node: int, capacity: int) -> None:
+        self.table: dict[int, Neighbour] = {}
+        self.flood_s = 0
+        self._is_base = node == BASE
+        self._capacity = capacity
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.table) >= self._capacity
+
+    def entry(self, node: int) -> Neighbour:
+        """In a full table, the newcomer takes the place of the worst link."""
+        if node not in self.table:
+            if self.is_full:
+                del self.table[max(self.table, key=lambda n: (self.table[n].etx, -self.table[n].heard))]
+            self.table[node] = Neighbour()
+        return self.table[node]
+
+    def etx(self, node: int) -> float:
+        """With no estimate, the link is taken to be as good as whoever chose it believed."""
+        known = self.table.get(node)
+        return known.etx if known and known.etx != UNTRIED_ETX else GOOD_ETX
+
+    def on_heard(self, now_ms: int, node: int) -> int | None:
+        """If it had been given up: how long ago."""
+        known = self.table.get(node)
+        if not (known and known.failed_until_ms):
+            return None
+        failed_ms, known.failed_until_ms = known.failed_until_ms - SHUNNED_MS, 0
+        return now_ms - failed_ms
+
+    def on_delivered(self, node: int, tries: int) -> None:
+        known = self.entry(node)
+        known.etx = self.etx(node) + (tries - self.etx(node)) / ETX_MEMORY
+        known.failed_until_ms = known.failures = 0
+
+    def on_failure(self, now_ms: int, node: int) -> None:
+        known = self.entry(node)
+        known.failures, known.failed_until_ms = min(known.failures + 1, 8), now_ms + SHUNNED_MS
+
+    def on_beacon(self, node: int, cost: int, flood_s: int) -> None:
+        known = self.entry(node)
+        known.cost, known.flood_s, known.raised_until_ms = cost, flood_s, 0
+
+    def on_detour(self, now_ms: int, node: int, cost: int) -> None:
+        known = self.entry(node)
+        known.raised_cost, known.raised_until_ms = cost, now_ms + SHUNNED_MS
+
+    def has_failed(self, now_ms: int, node: int) -> bool:
+        return node in self.table and now_ms < self.table[node].failed_until_ms
+
+    def cost_of(self, now_ms: int, node: int) -> int:
+        known = self.table[node]
+        return max(known.cost, known.raised_cost) if now_ms < known.raised_until_ms else known.cost
+
+    def best(self, now_ms: int, even_if_failed: bool = False) -> tuple[int, int | None]:
+        """This node's cost, and the neighbour that gives it."""
+        least, best = (0, None) if self._is_base else (NO_ROUTE, None)
+        for node, known in self.table.items():
+            if known.cost < least and (even_if_failed or now_ms >= known.failed_until_ms):
+                cost = self._cost_by(now_ms, node)
+                if cost < least:
+                    least, best = cost, node
+        return least, best
+
+    def nearly_best(self, now_ms: int) -> list[int]:
+        """The neighbours that are nearer the base, by a way that costs at most one transmission more."""
+        least = self.best(now_ms)[0]
+        return [
+            node
+            for node, known in self.table.items()
+            if now_ms >= known.failed_until_ms
+            and self.cost_of(now_ms, node) + COST_STEPS // 2 < least
+            and self._cost_by(now_ms, node) <= least + int(SPARE_ETX * COST_STEPS) < NO_ROUTE
+        ]
+
+    def _cost_by(self, now_ms: int, node: int) -> int:
+        known = self.table[node]
+        etx = known.etx + known.failures + (STALE_ETX if known.flood_s < self.flood_s else 0)
+        return self.cost_of(now_ms, node) + round(COST_STEPS * etx)
+
+    def heard(self, most: int) -> tuple[tuple[int, int], ...]:
+        """The neighbours that come in best, and how well."""
+        counts = sorted((-min(known.heard, QUALITY_STEPS), node) for node, known in self.table.items())
+        return tuple(sorted((node, -count) for count, node in counts[:most] if 4 * -count > QUALITY_STEPS))

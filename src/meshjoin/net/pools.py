@@ -1,0 +1,71 @@
+"""A node's memory as an itemised sum.
+
+Everything that grows is charged to one pool, at its packed size, before it is kept. No pool holds the only
+copy of anything: whatever a full pool turns away, the base can still fetch from the source's log.
+
+    pool         holds                                               when it is full
+    registers    timers, the parent, the band, the log's head        (its size is fixed)
+    neighbours   link estimates, replay windows, expected children   the worst or oldest is forgotten
+    reassembly   packets that are partly received                    it borrows; then the oldest goes
+    queue        packets, facts and replies on their way             the newcomer is dropped
+    tuples       the batch that is being joined                      it goes on, to be held further along
+    contexts     the previous batch on each link                     batches are sent in full
+
+The query plan lies in flash, and is read from there.
+"""
+
+from typing import NamedTuple
+
+REGISTER_BYTES = 320
+NEIGHBOUR_BYTES = 40
+MOST_NEIGHBOURS = 64
+SMALLEST_RAM_BYTES = 2_048
+POOL_PERCENTS = (15, 40, 20, 25)  # of the rest: reassembly, queue, tuples and contexts
+
+
+class Budget(NamedTuple):
+    """The size of each pool. The planner and admission use the same sums."""
+
+    neighbours: int  # a count
+    reassembly_bytes: int
+    queue_bytes: int
+    tuples_bytes: int
+    contexts_bytes: int
+
+    @classmethod
+    def of(cls, ram_bytes: int) -> "Budget":
+        neighbours = min(MOST_NEIGHBOURS, ram_bytes // 5 // NEIGHBOUR_BYTES)
+        rest = ram_bytes - REGISTER_BYTES - neighbours * NEIGHBOUR_BYTES
+        return cls(neighbours, *(rest * percent // 100 for percent in POOL_PERCENTS))
+
+
+class Pool:
+    def __init__(self, memory: "Memory", capacity_bytes: int) -> None:
+        self._memory = memory
+        self.capacity_bytes = capacity_bytes
+        self.used_bytes = 0
+
+    def take(self, size_bytes: int, may_borrow: bool = False) -> bool:
+        """It can borrow only what the other pools are not using, and no more than the queue could hold."""
+        memory = self._memory
+        most_bytes = memory.queue.capacity_bytes if may_borrow else self.capacity_bytes
+        if size_bytes > min(most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):
+            return False
+        self.used_bytes += size_bytes
+        memory.used_bytes += size_bytes
+        if memory.used_bytes > memory.peak_bytes:
+            memory.peak_bytes = memory.used_bytes
+        return True
+
+    def give_back(self, size_bytes: int) -> None:
+        self.used_bytes -= size_bytes
+        self._memory.used_bytes -= size_bytes
+
+
+class Memory:
+    def __init__(self, ram_bytes: int) -> None:
+        budget = Budget.of(ram_bytes)
+        self.ram_bytes, self.neighbours = ram_bytes, budget.neighbours
+        # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
+        self.used_bytes = self.peak_bytes = REGISTER_BYTES + budget.neighbours * NEIGHBOUR_BYTES
+        self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])

@@ -1,0 +1,50 @@
+"""The times that follow from the radio's bit rate and latency. How much the air loses is measured instead."""
+
+from typing import NamedTuple
+
+from meshjoin.deployment import Settings
+from meshjoin.wire.series import Shape
+
+PACKET_LIFE_MS = 30_000
+"""Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
+HARSH_MS = 1_200_000
+"""For how long a flood's word holds that links fail in spells."""
+SPELLS_MS = (1_400, 3_500, 7_000)
+"""By the air's harshness: how long a working link may stay silent. The base chooses from what nodes
+have measured."""
+PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
+
+
+class Timing(NamedTuple):
+    try_ms: int  # one full frame and its acknowledgement, in clear air
+    survey_ms: int  # from time 0, every node counts its neighbours' beacons for this long
+
+    @classmethod
+    def of(cls, settings: Settings) -> "Timing":
+        radio = settings.radio
+        try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) // 1000
+        return cls(try_ms, max(10_000, min(settings.warmup_ms // 15, 40_000)))
+
+    @property
+    def exchange_ms(self) -> int:
+        """A short frame and the frame that answers it."""
+        return 2 * self.try_ms
+
+    def give_up_ms(self, harshness: int, is_probe: bool = False) -> int:
+        """About how long it takes to give a neighbour up."""
+        return SPELLS_MS[harshness] + 8 * self.try_ms + (PROBE_MS + 20 * self.try_ms) * is_probe
+
+    @property
+    def surveyed_ms(self) -> int:
+        """By when neighbours have also told each other their counts."""
+        return self.survey_ms * 3 // 2
+
+
+def usual_shape(settings: Settings) -> Shape:
+    """For a series whose table a relay cannot know: the first table's."""
+    table = next(iter(settings.tables.values()))
+    return Shape(table.period_ms, len(table.columns))
+
+
+def next_multiple(after_ms: int, of_ms: int) -> int:
+    return (after_ms // of_ms + 1) * of_ms

@@ -1,0 +1,57 @@
+"""Messages to a neighbour: the link layer and the codec, put together."""
+
+from random import Random
+
+from meshjoin.deployment import Settings
+from meshjoin.net.link import TRIES, Link
+from meshjoin.net.neighbours import Neighbours
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import Mac
+from meshjoin.net.timing import Timing, usual_shape
+from meshjoin.wire import codec
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import Message
+from meshjoin.wire.seal import COUNT_BITS, Seal
+
+FRESH_TRIES = 240  # a slow radio's frames wait longer, and so must stay good for longer
+
+
+class Transport(Link):
+    """One node's end of all its links, with what every layer above needs to know of the node."""
+
+    def __init__(
+        self,
+        node: int,
+        settings: Settings,
+        key: bytes,
+        mac: Mac,
+        memory: Memory,
+        random: Random,
+        booted_ms: int = 0,
+    ) -> None:
+        self.node, self.memory, self.random = node, memory, random
+        self.timing, self.shape = Timing.of(settings), usual_shape(settings)
+        self.neighbours = Neighbours(node, memory.neighbours)
+        seal = Seal(
+            node,
+            key,
+            random.getrandbits(COUNT_BITS),
+            memory.neighbours,
+            booted_ms,
+            FRESH_TRIES * self.timing.try_ms,
+        )
+        super().__init__(seal, mac, settings.radio.payload_bytes, memory, self.neighbours)
+
+    def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:
+        """With acknowledgements. False if there is no room for it."""
+        return self.send(now_ms, dst, codec.encode(message, now_ms), message, tries)
+
+    def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
+        return self.timing.give_up_ms(self.harshness_at(now_ms), is_probe)
+
+    def mention(self, now_ms: int, dst: int, message: Message) -> list[Frame]:
+        """Once, with no acknowledgement."""
+        return self.send_once(now_ms, dst, codec.encode(message, now_ms))
+
+    def broadcast(self, now_ms: int, message: Message) -> None:
+        self.mention(now_ms, BROADCAST, message)

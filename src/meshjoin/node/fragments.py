@@ -1,0 +1,264 @@
+"""The query plan, made ready to run: who each source's partners are, and which predicates a reading passes.
+
+All of it is a pure function of the plan's bytes, which lie in the node's flash. What is remembered here only
+spares the time of working it out again, as an index on flash would.
+"""
+
+from collections.abc import Callable
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+from meshjoin.deployment import Settings, Values
+from meshjoin.query.code import Predicate, Program, Row, row_lengths
+from meshjoin.wire import plan as records
+from meshjoin.wire.batch import Output, Readings
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
+from meshjoin.wire.series import Shape
+from meshjoin.wire.sets import members
+
+REMEMBERED = 20_000
+LONGEST_ROUND_MS = 86_400_000
+FOLDS = 3
+
+
+class Function(NamedTuple):
+    """Code, and for each source the start of its rows: a time of zero, and the static values it uses."""
+
+    run: Callable[[Row, Row], Any]
+    statics: list[Row]
+
+
+class Role(NamedTuple):
+    """One side of one fragment."""
+
+    number: int
+    side: int
+    fragment: Fragment
+
+
+class Operand(NamedTuple):
+    """One source's round, as the join sees it."""
+
+    awaits: int  # the sources that it could match in the mesh
+    passing: dict[tuple[int, int], dict[int, list[Values]]]  # by fragment and side, then by window
+
+
+class _Pairs:
+    """The pairs of sources that pass one static predicate."""
+
+    def __init__(self, program: bytes, statics: tuple[Row, ...], sides: tuple[range, ...]) -> None:
+        self._holds, self._statics, self._sides = Predicate(program).holds, statics, sides
+        self._partners: dict[tuple[int, int], int] = {}
+
+    def partners(self, side: int, source: int) -> int:
+        """With one table, a source that passes is its own partner."""
+        if (side, source) not in self._partners:
+            holds, rows, own = self._holds, self._statics, self._statics[source]
+            others = self._sides[1 - side] if len(self._sides) == 2 else (source,)
+            found = (
+                (o for o in others if holds(rows[o], own))
+                if side
+                else (o for o in others if holds(own, rows[o]))
+            )
+            self._partners[side, source] = sum(1 << other for other in found)
+        return self._partners[side, source]
+
+
+_pairs = lru_cache(maxsize=256)(_Pairs)
+
+
+def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
+    """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
+    round_ms, numbers, peaks = plan.selection
+    sound = [0 < round_ms <= LONGEST_ROUND_MS, len(plan.directory.nodes) == len(shapes)]
+    sound += [round_ms % peak.window_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
+    for fragment in (plan.fragments[number] for number in numbers):
+        columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
+        sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
+        uses = [(fragment.static, 0, 0), *((own, n, n) for own, n in zip(fragment.own, columns, strict=True))]
+        if fragment.mode >= Mode.MATCHES:
+            sound.append(round_ms % window_ms == 0 or (len(columns) == 1 and window_ms % round_ms == 0))
+            uses += [(code, columns[0], columns[-1]) for _, code in ((0, fragment.joint), *fragment.terms)]
+        for number, left, right in uses:
+            (statics, program) = plan.codes[number]
+            needs = row_lengths(program)
+            sound.append(max(needs[0] - left, needs[1] - right) <= 1 + len(statics))
+    if not all(sound):
+        raise ValueError("the plan could not run")
+
+
+class Fragments:
+    def __init__(self, log: bytes, shapes: tuple[Shape, ...]) -> None:
+        """Raises Malformed."""
+        try:
+            _check(plan := records.decode(log), shapes)
+            self._load(plan, shapes)
+        except (ValueError, IndexError, ZeroDivisionError) as error:
+            raise Malformed("the plan does not hold together") from error
+        self._periods: dict[int, set[int]] = {}
+        self._own_passed = lru_cache(maxsize=REMEMBERED)(self._try_own)
+        self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
+        self.outputs = lru_cache(maxsize=2)(self._outputs)
+        self._operands: dict[int, tuple[Readings, Operand]] = {}  # by source: the latest
+
+    def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
+        self.checksum, self.round_ms = plan.checksum, plan.selection.round_ms
+        self.nodes = [node for nodes in plan.directory.nodes for node in nodes]
+        self.size = len(self.nodes)
+        self.number_of = {node: number for number, node in enumerate(self.nodes)}
+        self.table_of = [table for table, nodes in enumerate(plan.directory.nodes) for _ in nodes]
+        self.peaks = {peak.table: peak for peak in plan.selection.peaks}
+        self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
+        self._shapes = [
+            Shape(self.peaks[t].window_ms, 1) if t in self.peaks else s for t, s in enumerate(shapes)
+        ]
+        ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
+        spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
+
+        @lru_cache
+        def statics(columns: tuple[int, ...]) -> list[Row]:
+            return list(
+                zip([0] * self.size, *(plan.columns[column].values for column in columns), strict=True)
+            )
+
+        def function(number: int, is_predicate: bool = True) -> Function:
+            columns, program = plan.codes[number]
+            return Function(
+                Predicate(program).holds if is_predicate else Program(program).run, statics(columns)
+            )
+
+        self._leading_tables = {
+            table for f in self.running.values() for side, table in enumerate(f.tables) if f.lead == side
+        }
+        self._roles: list[list[Role]] = [[] for _ in shapes]
+        self._pairs, self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}, {}
+        for number, fragment in self.running.items():
+            static, sides = plan.codes[fragment.static], tuple(spans[table] for table in fragment.tables)
+            self._pairs[number] = _pairs(static.program, tuple(statics(static.columns)), sides)
+            for side, table in enumerate(fragment.tables):
+                self._roles[table].append(Role(number, side, fragment))
+                self._own[number, side] = function(fragment.own[side])
+            if fragment.mode >= Mode.MATCHES:
+                self.joint[number] = function(fragment.joint)
+                self.terms[number] = [(fold, function(code, False)) for fold, code in fragment.terms]
+            if fragment.mode >= Mode.FLAGS:
+                keys, firsts = statics(fragment.keys), {}  # type: ignore[var-annotated]
+                is_grouped = fragment.mode == Mode.TOTALS
+                groups = {s: firsts.setdefault(keys[s], s) if is_grouped else s for s in sides[fragment.side]}
+                self.groups[number], self._among[number] = groups, sum(1 << g for g in set(groups.values()))
+        alike: dict[tuple, int] = {}
+        self._alike = [  # for each source, the first that has the same static values in its own predicates
+            alike.setdefault((table, *(self._own[r[:2]].statics[s] for r in self._roles[table])), s)
+            for s, table in enumerate(self.table_of)
+        ]
+
+    def shape_of(self, source: int) -> Shape:
+        return self._shapes[self.table_of[source]]
+
+    def roles(self, source: int) -> list[Role]:
+        """Of its table. It takes part only in those in which it has partners."""
+        return self._roles[self.table_of[source]]
+
+    def partners(self, role: Role, source: int) -> int:
+        return self._pairs[role.number].partners(role.side, source)
+
+    def windows(self, fragment: Fragment, end_ms: int) -> range:
+        """The starts of the fragment's windows that end in this round."""
+        size_ms = fragment.window_ms
+        return range((end_ms - self.round_ms) // size_ms * size_ms, end_ms - size_ms + 1, size_ms)
+
+    def _outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
+        return [
+            (
+                (number, start_ms),
+                self._among[number],
+                (1 + len(fragment.terms)) * (fragment.mode == Mode.TOTALS),
+            )
+            for number, fragment in self.running.items()
+            if fragment.mode >= Mode.FLAGS
+            for start_ms in self.windows(fragment, end_ms)
+        ]
+
+    def periods_ms(self, source: int) -> set[int]:
+        """At multiples of which the source speaks without being woken."""
+        if source not in self._periods:
+            self._periods[source] = periods = set()
+            for role in self.roles(source):
+                period_ms = max(self.round_ms, role.fragment.window_ms)
+                if (
+                    period_ms not in periods
+                    and role.fragment.lead in (NO_LEAD, role.side)
+                    and self.partners(role, source)
+                ):
+                    periods.add(period_ms)
+        return self._periods[source]
+
+    def passes(self, source: int, values: Values) -> tuple[Role, ...]:
+        """The roles in which the source has partners, and this reading passes its own predicate."""
+        passed = self._own_passed(self._alike[source], values)
+        return self._taking_part(source, passed)[0] if passed else ()
+
+    def followers(self, source: int, values: Values) -> int:
+        """The partners that must be awake while the source measures this."""
+        if self.table_of[source] not in self._leading_tables:
+            return 0
+        passed = self._own_passed(self._alike[source], values)
+        return self._taking_part(source, passed)[1] if passed else 0
+
+    def _try_own(self, source: int, values: Values) -> int:
+        """A bit for each of its roles in which this reading passes its own predicate."""
+        return sum(
+            1 << at
+            for at, role in enumerate(self.roles(source))
+            if (own := self._own[role[:2]]).run(row := own.statics[source] + values, row)
+        )
+
+    def _take_part(self, source: int, passed: int) -> tuple[tuple[Role, ...], int]:
+        """Those of these roles in which it has partners, and the partners of the ones that it leads."""
+        roles, followers = [], 0
+        for role in map(self.roles(source).__getitem__, members(passed)):
+            if partners := self.partners(role, source):
+                roles.append(role)
+                followers |= partners if role.fragment.lead == role.side else 0
+        return tuple(roles), followers
+
+    def thinned(self, source: int, readings: Readings) -> Readings:
+        """All that the plan needs of them. A peak stands at the start of its window."""
+        peak, best = self.peaks.get(self.table_of[source]), {}  # type: ignore[var-annotated]
+        if not peak:
+            return readings
+        for ts, values in readings:
+            start_ms = ts - ts % peak.window_ms
+            best[start_ms] = (max if peak.sign > 0 else min)(values, best.get(start_ms, values))
+        return tuple(best.items())
+
+    def operand(self, source: int, readings: Readings) -> Operand:
+        latest = self._operands.get(source)
+        if latest is None or latest[0] is not readings:
+            operand = latest[1] if latest and latest[0] == readings else self._operand(source, readings)
+            self._operands[source] = latest = readings, operand
+        return latest[1]
+
+    def _operand(self, source: int, readings: Readings) -> Operand:
+        awaits, passing = 0, {}  # type: ignore[var-annotated]
+        for ts, values in readings:
+            for role in self.passes(source, values):
+                number, side, fragment = role
+                if fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2:
+                    if (number, side) not in passing:
+                        awaits |= self.partners(role, source)
+                        passing[number, side] = {}
+                    passing[number, side].setdefault(ts - ts % fragment.window_ms, []).append(values)
+        return Operand(awaits, passing)
+
+    def partners_in(self, number: int, side: int, source: int) -> int:
+        return self._pairs[number].partners(side, source)
+
+
+_load = lru_cache(maxsize=8)(Fragments)
+
+
+def load(log: bytes, settings: Settings) -> Fragments:
+    """Raises Malformed."""
+    return _load(log, tuple(Shape(table.period_ms, len(table.columns)) for table in settings.tables.values()))

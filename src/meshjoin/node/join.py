@@ -1,0 +1,159 @@
+"""The path join: one operator, which every node runs on whatever passes through it.
+
+A source starts a batch of its own. Where two batches meet, the tuples that one holds are joined with their
+partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined
+exactly once, at the first node that has both, whatever the shape of the tree, and only results go further.
+Batches that share a source are never merged, and so nothing can count twice.
+"""
+
+from collections.abc import Callable, Iterable
+from operator import add
+from typing import cast
+
+from meshjoin.deployment import Values
+from meshjoin.node.fragments import Fragments
+from meshjoin.wire import band
+from meshjoin.wire.batch import Batch, Groups, Readings
+from meshjoin.wire.plan import Mode
+from meshjoin.wire.sets import members
+
+FOLDS: tuple[Callable[[int, int], int], ...] = (add, min, max)
+
+
+def start_batch(
+    plan: Fragments, source: int, end_ms: int, log: Readings, held_band: band.Band | None
+) -> Batch:
+    """`log` has all the source's readings of every window that ends in this round."""
+    own, start_ms = 1 << source, end_ms - plan.round_ms
+    readings = plan.thinned(source, tuple(reading for reading in log if reading[0] >= start_ms))
+    batch = Batch(end_ms, covered=own, blank=0 if readings else own)
+    if _must_ship(plan, source, [values for _, values in readings], held_band):
+        batch.wanted = own
+    for ts, values in log:
+        for number, _, fragment in plan.passes(source, values):
+            if fragment.mode >= Mode.FLAGS and len(fragment.tables) == 1:
+                window_ms = ts - ts % fragment.window_ms
+                if window_ms in plan.windows(fragment, end_ms):
+                    _join_window(plan, batch, (number, window_ms), (source, source), [values], [values])
+    batch.held, batch.tuples = own, {source: readings}
+    _join(plan, batch, source, readings, own, only_side=0)
+    _release(plan, batch)
+    return batch
+
+
+def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
+    """Adds `other` to `batch`. They must be of one round, and cover different sources."""
+    assert batch.end_ms == other.end_ms and not batch.covered & other.covered
+    fewer, more = sorted((batch.held, other.held), key=int.bit_count)
+    batch.covered |= other.covered
+    batch.blank |= other.blank
+    batch.held |= other.held
+    batch.wanted |= other.wanted
+    batch.tuples |= other.tuples
+    for output, flags in other.flags.items():
+        batch.flags[output] = batch.flags.get(output, 0) | flags
+    for output, groups in other.totals.items():
+        folds = [fold for fold, _ in plan.terms[output[0]]]
+        for group, row in groups.items():
+            add_row(batch.totals.setdefault(output, {}), group, row, folds)
+    for source in members(fewer):
+        _join(plan, batch, source, _held(batch, source), more)
+    _release(plan, batch)
+
+
+def add_row(groups: Groups, group: int, row: tuple[int, ...], folds: Iterable[int]) -> None:
+    if before := groups.get(group):
+        terms = (
+            FOLDS[fold](one, other) for fold, one, other in zip(folds, before[1:], row[1:], strict=False)
+        )
+        row = (before[0] + row[0], *terms)
+    groups[group] = row
+
+
+def _must_ship(plan: Fragments, source: int, readings: list[Values], held_band: band.Band | None) -> bool:
+    """For the fragments that are joined at the base."""
+    modes = {role.fragment.mode for values in readings for role in plan.passes(source, values)}
+    if held_band is None:
+        return Mode.FILTER in modes or Mode.BAND in modes
+    return Mode.FILTER in modes or not band.contains(held_band, band.around(readings))
+
+
+def _held(batch: Batch, source: int) -> Readings:
+    """A held tuple is always decoded. Only those that are just passing through stay as a `Series`."""
+    return cast(Readings, batch.tuples[source])
+
+
+def _join(
+    plan: Fragments, batch: Batch, source: int, readings: Readings, among: int, only_side: int | None = None
+) -> None:
+    """Joins one source's tuple with those of its partners that are among these held ones."""
+    operand = plan.operand(source, readings)
+    if not operand.awaits & among:
+        return
+    for (number, side), windows in operand.passing.items():
+        if only_side not in (None, side):
+            continue
+        only_marks = plan.running[number].mode == Mode.MATCHES
+        for partner in members(plan.partners_in(number, side, source) & among):
+            pair = 1 << source | 1 << partner
+            if only_marks and batch.wanted & pair == pair:
+                continue
+            theirs = plan.operand(partner, _held(batch, partner)).passing.get((number, 1 - side), {})
+            for window_ms in windows.keys() & theirs.keys():
+                if side:
+                    _join_window(
+                        plan,
+                        batch,
+                        (number, window_ms),
+                        (partner, source),
+                        theirs[window_ms],
+                        windows[window_ms],
+                    )
+                else:
+                    _join_window(
+                        plan,
+                        batch,
+                        (number, window_ms),
+                        (source, partner),
+                        windows[window_ms],
+                        theirs[window_ms],
+                    )
+
+
+def _join_window(
+    plan: Fragments,
+    batch: Batch,
+    output: tuple[int, int],
+    pair: tuple[int, int],
+    lefts: list[Values],
+    rights: list[Values],
+) -> None:
+    number, (left, right) = output[0], pair
+    fragment, (holds, statics) = plan.running[number], plan.joint[number]
+    matches = ((a, b) for a in lefts for b in rights if holds(statics[left] + a, statics[right] + b))
+    if fragment.mode != Mode.TOTALS:
+        if next(matches, None) is None:
+            return
+        if fragment.mode == Mode.MATCHES:
+            batch.wanted |= 1 << left | 1 << right
+        else:
+            batch.flags[output] = batch.flags.get(output, 0) | 1 << pair[fragment.side]
+    elif found := list(matches):
+        terms = plan.terms[number]
+        row = (
+            len(found),
+            *(
+                (sum, min, max)[fold](run(rows[left] + a, rows[right] + b) for a, b in found)
+                for fold, (run, rows) in terms
+            ),
+        )
+        group = plan.groups[number][pair[fragment.side]]
+        add_row(batch.totals.setdefault(output, {}), group, row, (fold for fold, _ in terms))
+
+
+def _release(plan: Fragments, batch: Batch) -> None:
+    for source in members(batch.held):
+        if not plan.operand(source, _held(batch, source)).awaits & ~batch.covered:
+            batch.held ^= 1 << source
+            if not batch.wanted >> source & 1:
+                del batch.tuples[source]

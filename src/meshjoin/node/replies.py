@@ -1,0 +1,78 @@
+"""Passes a dispatch down its source route, and gathers the replies on their way back (an echo).
+
+A node waits for the branches that owe a reply, and sends all that they said in one packet. A branch that
+cannot be reached is reported in its place. Whatever comes late, or cannot go back the way it came, takes a
+detour.
+"""
+
+from dataclasses import dataclass, field
+
+from meshjoin.net.link import PROBE_TRIES, TRIES
+from meshjoin.net.ports import NEVER
+from meshjoin.net.transport import Transport
+from meshjoin.node.detours import PACKET_FRAMES, Detours
+from meshjoin.wire.facts import held_bytes, size_bytes
+from meshjoin.wire.messages import Dispatch, Fact, Reply
+
+TRIES_PER_HOP = 5  # down and back, with some losses
+_ECHO_BYTES = 32
+
+
+@dataclass(slots=True)
+class _Echo:
+    upstream: int
+    awaited: set[int]
+    until_ms: int
+    facts: list[Fact] = field(default_factory=list)
+    size_bytes: int = 0
+
+
+class Replies:
+    def __init__(self, transport: Transport, detours: Detours) -> None:
+        self.wake_at_ms = NEVER
+        self._transport, self._detours, self._pool = transport, detours, transport.memory.queue
+        self._packet_bytes = min(PACKET_FRAMES * transport.payload_bytes // 2, self._pool.capacity_bytes // 8)
+        self._echoes: dict[int, _Echo] = {}  # by the time at which the dispatch was issued
+
+    def pass_on(self, now_ms: int, src: int, dispatch: Dispatch, own: list[Fact]) -> None:
+        transport, branch, awaited = self._transport, dispatch.branch, set()
+        for node, onward in branch.onward.items():
+            tries = PROBE_TRIES if dispatch.probe and onward.order else TRIES
+            if (
+                transport.deliver(now_ms, node, dispatch._replace(branch=onward), tries)
+                and onward.wants_reply
+            ):
+                awaited.add(node)
+        if branch.wants_reply and dispatch.issued_ms not in self._echoes and self._pool.take(_ECHO_BYTES):
+            hop_ms = TRIES_PER_HOP * transport.timing.try_ms * (1 + transport.harshness)
+            wait_ms = transport.give_up_ms(now_ms, dispatch.probe) + hop_ms * branch.height
+            self._echoes[dispatch.issued_ms] = _Echo(src, awaited, now_ms + wait_ms)
+        self.add(now_ms, None, Reply(dispatch.issued_ms, False, own))
+
+    def add(self, now_ms: int, src: int | None, reply: Reply) -> None:
+        echo, reply_bytes = self._echoes.get(reply.issued_ms), sum(map(size_bytes, reply.facts))
+        if echo is None:
+            self._detours.post(now_ms, reply.facts)
+            return
+        if self._pool.take(sum(map(held_bytes, reply.facts))):
+            echo.facts += reply.facts
+            echo.size_bytes += reply_bytes
+        if reply.last:
+            echo.awaited.discard(src)  # type: ignore[arg-type]
+        if not echo.awaited or echo.size_bytes >= self._packet_bytes:
+            self._flush(now_ms, reply.issued_ms, last=not echo.awaited)
+        self._rearm()
+
+    def on_timer(self, now_ms: int) -> None:
+        for issued_ms in [issued_ms for issued_ms, echo in self._echoes.items() if echo.until_ms <= now_ms]:
+            self._flush(now_ms, issued_ms, last=True)
+        self._rearm()
+
+    def _flush(self, now_ms: int, issued_ms: int, last: bool) -> None:
+        echo = self._echoes.pop(issued_ms) if last else self._echoes[issued_ms]
+        self._pool.give_back(sum(map(held_bytes, echo.facts)) + _ECHO_BYTES * last)
+        self._transport.deliver(now_ms, echo.upstream, Reply(issued_ms, last, echo.facts))
+        echo.facts, echo.size_bytes = [], 0
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min((echo.until_ms for echo in self._echoes.values()), default=NEVER)

@@ -1,0 +1,147 @@
+"""Writes the placed blocks as the query plan that nodes hold, by appending to the one that they have."""
+
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.workload import Workload
+from meshjoin.query.algebra import conjunction, conjuncts, fields, on_left
+from meshjoin.query.compile import compile_predicate, static_columns_of
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Block, Flags, Matches, Totals
+from meshjoin.query.model import TRUE, Expr, Time
+from meshjoin.wire import plan as wire
+from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
+
+_encoded = lru_cache(maxsize=256, typed=True)(wire.encode)
+"""A column takes milliseconds to code, and admission writes the whole plan afresh for each query."""
+
+
+class Compiled(NamedTuple):
+    log: bytes
+    """Empty if not even the smallest plan fits a node's flash. The base then has to ask for everything."""
+    serves: Mapping[BlockKey, tuple[int, ...]]
+    """The fragments that stand for each block."""
+
+
+def compile_plan(
+    workload: Workload,
+    placed: Mapping[BlockKey, Placement],
+    round_ms: int,
+    peaks: tuple[Peak, ...],
+    previous: bytes,
+) -> Compiled:
+    """If the log would outgrow the flash it is written afresh, and if need be with every reading sent."""
+    return _compile(workload, tuple(placed.items()), round_ms, peaks, previous)
+
+
+@lru_cache(maxsize=2)
+def _compile(
+    workload: Workload,
+    placed: tuple[tuple[BlockKey, Placement], ...],
+    round_ms: int,
+    peaks: tuple[Peak, ...],
+    previous: bytes,
+) -> Compiled:
+    """Remembered, because after most rounds nothing has changed."""
+    room_bytes = plan_room_bytes(workload.deployment.settings.hardware.flash_bytes)
+    for log, is_minimal in ((previous, False), (b"", False), (b"", True)):
+        writer = _Writer(workload, log)
+        serves = {
+            key: writer.ship_tables(each.block) if is_minimal else (writer.fragment(each),)
+            for key, each in placed
+        }
+        running = tuple(sorted({number for numbers in serves.values() for number in numbers}))
+        writer.select(Selection(round_ms, running, () if is_minimal else peaks))
+        if len(writer.log) <= room_bytes:
+            return Compiled(bytes(writer.log), serves)
+    return Compiled(b"", {})
+
+
+def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:
+    """Of the query plan for these blocks, written afresh."""
+    writer = _Writer(workload, b"")
+    writer.select(Selection(round_ms, tuple(sorted({writer.fragment(each) for each in placed.values()})), ()))
+    return len(writer.log)
+
+
+class _Writer:
+    """Gives each record its number, and appends it if it is new."""
+
+    def __init__(self, workload: Workload, log: bytes) -> None:
+        self._workload, self._tables = workload, list(workload.deployment.settings.tables)
+        stations = workload.deployment.stations
+        directory = Directory(tuple(tuple(stations[i].node for i in table) for table in workload.directory))
+        plan = wire.decode(log) if log else None
+        plan = plan if plan and plan.directory == directory else None
+        self.log = bytearray(log if plan else wire.encode(directory))
+        self._selection = plan and plan.selection
+        lists: tuple[Sequence[Record], ...] = (
+            (plan.columns, plan.codes, plan.fragments) if plan else ([], [], [])
+        )
+        self._numbers = {
+            kind: {record: number for number, record in enumerate(records)}
+            for kind, records in zip((Column, Code, Fragment), lists, strict=True)
+        }
+
+    def select(self, selection: Selection) -> None:
+        if selection != self._selection:
+            self.log += wire.encode(selection)
+
+    def ship_tables(self, block: Block) -> tuple[int, ...]:
+        true = self._number(Code((), compile_predicate(TRUE, ())))
+        tables = (self._tables.index(name) for name in block.tables)
+        return tuple(self._number(Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables)
+
+    def fragment(self, placement: Placement) -> int:
+        block, mode = placement.block, placement.mode
+        join, result = self._workload.join(block), block.result
+        own = [TRUE if placement.is_unfiltered else on_left(each) for each in block.own[: len(block.tables)]]
+        fragment = Fragment(
+            mode,
+            tuple(self._tables.index(name) for name in block.tables),
+            self._code(join, block.static),
+            tuple(self._code(join, _timeless(each)) for each in own),
+            placement.lead,
+        )
+        if mode >= Mode.MATCHES:
+            fragment = fragment._replace(
+                joint=self._code(join, _timeless(block.joint)), window_ms=placement.window_ms
+            )
+        if mode >= Mode.FLAGS and not isinstance(result, Matches):
+            fragment = fragment._replace(side=result.side, keys=self._keys(join, result, placement.by_source))
+        if mode == Mode.TOTALS and isinstance(result, Totals):
+            fragment = fragment._replace(
+                terms=tuple((t.fold, self._code(join, t.expr)) for t in result.terms)
+            )
+        return self._number(fragment)
+
+    def _keys(self, join: Join, result: Flags | Totals, by_source: bool) -> tuple[int, ...]:
+        if isinstance(result, Flags):
+            return ()
+        if by_source or "node" in result.keys:
+            return (self._number(Column(tuple(range(len(self._workload.station_of))))),)
+        return tuple(self._column(join, name) for name in result.keys)
+
+    def _code(self, join: Join, expr: Expr) -> int:
+        names = static_columns_of(expr)
+        return self._number(
+            Code(tuple(self._column(join, name) for name in names), compile_predicate(expr, names))
+        )
+
+    def _column(self, join: Join, name: str) -> int:
+        return self._number(Column(tuple(join.static_array(name)[self._workload.station_of].tolist())))
+
+    def _number(self, record: Record) -> int:
+        numbers: dict = self._numbers[type(record)]
+        if record not in numbers:
+            numbers[record] = len(numbers)
+            self.log += _encoded(record)
+        return numbers[record]
+
+
+def _timeless(predicate: Expr) -> Expr:
+    """Nodes ignore a reading's time. A weaker predicate only sends more, and the base applies all of it."""
+    return conjunction(*(c for c in conjuncts(predicate) if not any(isinstance(f, Time) for f in fields(c))))

@@ -1,0 +1,208 @@
+"""What some queries would cost each node, over a season like the past one, without laying a tree for them.
+
+Each snapshot of history is taken for one round, and priced as `tree` prices a link. The planner moves its
+paths as nodes wear, so a season is spent on many trees. They are stood in for by a mixture of shortest-path
+trees, each of which avoids the nodes that those before it have strained (the Frank-Wolfe method). Such
+trees do not pass through partners as laid ones do, so how far a tuple is held is estimated from the
+distance to its partners.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from meshjoin.deployment import BASE
+from meshjoin.node.collection import LARGEST_BATCH_FRAMES
+from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost
+from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, Observed, full_bits, load_of
+from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
+from meshjoin.planner.placement import BlockKey, Placement, peaks
+from meshjoin.planner.season import in_any
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
+from meshjoin.wire.plan import NO_LEAD, Mode
+from meshjoin.wire.sets import members
+
+SAMPLED_ROUNDS = 24  # that stand for the season
+WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
+STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
+MIXED_TREES = 12
+SPARING = 12.0  # how many times dearer the most strained node is made than an idle one, for the next tree
+UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
+HOP_RANGES = 0.7  # the ground that a hop covers, in radio ranges
+
+
+@dataclass(frozen=True)
+class Traffic:
+    """What the sources put into some rounds. Arrays are by [station, round]."""
+
+    round_ms: int
+    speaks: np.ndarray
+    shipped_bits: np.ndarray  # that go all the way to the base
+    held_bits: np.ndarray  # of a tuple that is held until it has met its partners
+    held_hops: np.ndarray
+    groups: np.ndarray  # by [group, station]: the sources of one partial aggregate
+    group_bits: np.ndarray  # by [group, round]
+
+    def usual(self) -> "Traffic":
+        """A few rounds, evenly spread from the calmest to the busiest."""
+        return self._at((np.arange(SAMPLED_ROUNDS) + 0.5) / SAMPLED_ROUNDS)
+
+    def worst(self) -> "Traffic":
+        """A snapshot shows one reading of a source. A round holds many, and any may stray and match."""
+        round_ = self._at(np.array([WORST_WEATHER]))
+        strayed_bits = STRAYING_SHARE * self.shipped_bits.max(axis=1, keepdims=True)
+        shipped_bits = np.maximum(round_.shipped_bits, strayed_bits)
+        return replace(round_, shipped_bits=shipped_bits, speaks=round_.speaks | (shipped_bits > 0))
+
+    def _at(self, quantiles: np.ndarray) -> "Traffic":
+        ranked = np.argsort((self.shipped_bits + self.held_bits + self.speaks).sum(axis=0), kind="stable")
+        chosen = ranked[(quantiles * len(ranked)).astype(int)]
+        names = ("speaks", "shipped_bits", "held_bits", "held_hops", "group_bits")
+        return replace(self, **{name: getattr(self, name)[:, chosen] for name in names})
+
+
+class Cost(NamedTuple):
+    """By station, in the mean round."""
+
+    energy_mj: np.ndarray
+    air_ms: np.ndarray  # for which its own frames, its children's and its parent's keep each other waiting
+    wave_ms: float  # from the farthest source, as each node waits for its children
+
+
+def traffic_of(
+    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
+) -> Traffic:
+    """A round for each snapshot of history."""
+    deployment, placements = workload.deployment, list(dict.fromkeys(placed.values()))
+    size, hop_m = len(deployment.stations), HOP_RANGES * deployment.settings.radio.range_m
+    length = max((len(workload.profile(each.block).sends) for each in placements), default=1)
+    speaks, shipped, summarised = np.zeros((3, length, size), bool)
+    held_hops = np.zeros((length, size), np.uint8)
+    for each in placements:
+        join, profile = workload.join(each.block), workload.profile(each.block)
+        sides = profile.members
+        awake = [sides[side] if each.lead in (NO_LEAD, side) else profile.woken[side] for side in (0, 1)]
+        passes = (profile.passes[0] & awake[0]) | (profile.passes[1] & awake[1])
+        # A pane that is longer than a round is spoken of only as it ends.
+        is_due = np.arange(length)[:, None] % max(each.window_ms // round_ms, 1) == 0
+        speaks |= _stretched(np.broadcast_to(awake[0] | awake[1], passes.shape), length) & is_due
+        if each.mode >= Mode.FLAGS:
+            summarised |= _stretched(profile.sends, length)
+        elif each.is_unfiltered:
+            shipped |= join.sources
+        else:
+            shipped |= _stretched(passes if each.mode == Mode.FILTER else profile.sends, length)
+        if each.mode >= Mode.MATCHES and len(each.block.tables) == 2:
+            hops, pair_hops = np.zeros(size), np.ceil(workload.pair_lengths_m(each.block) / hop_m)
+            for side in (join.left, join.right):
+                np.maximum.at(hops, side, np.clip(pair_hops, 1, 255))
+            held_hops = np.maximum(held_hops, _stretched(passes, length) * hops.astype(np.uint8))
+    series_bits = _series_bits(workload, queries, placed, round_ms)
+    row_bits, groups, group_bits = _summaries(workload, placed, round_ms)
+    held_bits = ((held_hops > 0) & ~shipped) * series_bits
+    shipped_bits = shipped * series_bits + summarised * row_bits + UNJOINED_SHARE * held_bits
+    group_bits = (groups.astype(np.float32) @ summarised.T > 0) * group_bits[:, None]
+    held_bits *= 1 - UNJOINED_SHARE
+    return Traffic(round_ms, speaks.T, shipped_bits.T, held_bits.T, held_hops.T, groups, group_bits)
+
+
+def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
+    radio, nodes = mesh.deployment.settings.radio, np.flatnonzero(parent != NO_PARENT)
+    children = csr_array((np.ones(len(nodes)), (parent[nodes], nodes)), shape=(mesh.size, mesh.size))
+    subtrees, bits = _subtrees(parent), np.zeros(traffic.held_bits.shape)
+    for hop in reversed(range(int(traffic.held_hops.max()))):
+        bits = children @ bits + traffic.held_bits * (traffic.held_hops > hop)
+    speaks = subtrees @ traffic.speaks > 0
+    bits += subtrees @ traffic.shipped_bits + (subtrees @ traffic.groups.T > 0) @ traffic.group_bits
+    bits = speaks * (bits + WAVE_BITS)
+    frames = (speaks * np.maximum(bits / frame_bits(radio) + 0.4, 1)).mean(axis=1)
+    bits = bits.mean(axis=1)
+    ways = np.column_stack([mesh.quality[nodes, parent[nodes]], mesh.quality[parent[nodes], nodes]])
+    kinds, kind = np.unique(np.maximum(ways.round(2), 0.01), axis=0, return_inverse=True)
+    link = np.zeros((4, mesh.size))
+    if len(nodes):
+        link[:, nodes] = np.array([link_cost(radio, *each) for each in kinds.tolist()])[kind.ravel()].T
+    send_mj, hear_mj = frames * link[0] + bits * link[1], frames * link[2] + bits * link[3]
+    # Both ends pay while the link is on the air, one at the sender's power and one at the receiver's.
+    link_ms = 1000 * (send_mj + hear_mj) / (radio.tx_mw + radio.rx_mw)
+    energy_mj = send_mj + children @ hear_mj
+    energy_mj[BASE] = 0
+    # A batch that outgrows a node goes on in parts, which do not wait for each other.
+    longest_ms = LARGEST_BATCH_FRAMES * radio.airtime_us(radio.payload_bytes) / 1000
+    hop_ms = np.minimum(link_ms, longest_ms) + radio.hop_latency_ms * speaks.mean(axis=1)
+    air_ms = link_ms + children @ link_ms + children.T @ link_ms
+    return Cost(energy_mj, air_ms, float(sums_to_root(parent, hop_ms).max()))
+
+
+def mixtures(mesh: Mesh, traffic: Traffic) -> Iterator[Cost]:
+    """The cost on one tree, then on two in turn, and so on. Each is one that the planner could have."""
+    deployment = mesh.deployment
+    battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
+    idle_mj = deployment.settings.hardware.idle_mw * traffic.round_ms / 1000
+    yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic))
+    for trees in range(2, MIXED_TREES + 1):
+        strain = ((mixed.energy_mj + idle_mj) / battery_j)[1:]
+        heat = (strain - strain.min()) / max(np.ptp(strain), 1e-12)
+        parent = mesh.tree(BASE, mesh.priced(np.append(0, 1 + SPARING * heat**3)))[1]
+        cost = cost_on(mesh, parent, traffic)
+        mixed = Cost(*(mean + (new - mean) / trees for mean, new in zip(mixed, cost, strict=True)))  # type: ignore[operator,arg-type]
+        yield mixed
+
+
+def season_days(mesh: Mesh, energy_mj: np.ndarray, round_ms: int) -> np.ndarray:
+    """By station, if every round cost this much."""
+    return days_left(mesh.deployment, energy_mj / round_ms * 1000)
+
+
+def spread_mj(mesh: Mesh, traffic: Traffic) -> np.ndarray:
+    """By station, on the mixture on which the first battery lasts longest."""
+    spent = (cost.energy_mj for cost in mixtures(mesh, traffic))
+    return max(spent, key=lambda energy_mj: season_days(mesh, energy_mj, traffic.round_ms).min())
+
+
+def _stretched(mask: np.ndarray, length: int) -> np.ndarray:
+    return mask if len(mask) == length else in_any([mask, np.zeros((length, mask.shape[1]), bool)])
+
+
+def _series_bits(
+    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
+) -> np.ndarray:
+    """By station, for a round. Where its peaks are enough, a source sends one value for each window."""
+    bits = full_bits(workload.deployment, round_ms)
+    if any(each.mode >= Mode.FLAGS for each in placed.values()):
+        for peak in peaks(workload, queries, placed, round_ms):
+            bits[workload.directory[peak.table]] = SERIES_BITS + VALUE_BITS * round_ms / peak.window_ms
+    return bits
+
+
+def _summaries(
+    workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """By station, the bits of its own flags and totals. Then the groups that share totals, and theirs."""
+    size = len(workload.deployment.stations)
+    summaries = {key: each for key, each in placed.items() if each.mode >= Mode.FLAGS}
+    if not summaries:
+        return np.zeros(size), np.zeros((0, size), bool), np.zeros(0)
+    everyone = replace(Observed.nothing(workload), spoke=np.ones(size, bool))
+    load = load_of(workload, summaries, round_ms, everyone)
+    groups = np.zeros((len(load.groups), size), bool)
+    for row, (group, _) in zip(groups, load.groups, strict=True):
+        row[list(members(group))] = True
+    return load.base_bits, groups, np.array([bits for _, bits in load.groups])
+
+
+def _subtrees(parent: np.ndarray) -> csr_array:
+    """Entry [a, b] is 1 if what b sends crosses the link above a."""
+    below = above = np.flatnonzero(parent != NO_PARENT)
+    rows, columns = [above], [below]
+    while len(below):
+        goes_on = parent[parent[above]] != NO_PARENT
+        below, above = below[goes_on], parent[above[goes_on]]
+        rows.append(above)
+        columns.append(below)
+    entries = np.concatenate(rows), np.concatenate(columns)
+    return csr_array((np.ones(len(entries[0])), entries), shape=(len(parent), len(parent)))

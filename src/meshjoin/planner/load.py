@@ -1,0 +1,137 @@
+"""What a round asks of the tree: who speaks, whose tuples are held until they meet, and what goes on.
+
+It is the weather of the moment, with some weight on that which may come: a source that is dormant or calm now
+counts for a fraction of what it would send. So the tree is ready for a storm that it has not seen.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshjoin.deployment import Deployment
+from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.workload import Workload
+from meshjoin.query.boxes import Boxes
+from meshjoin.query.logical import Totals
+from meshjoin.wire.plan import NO_LEAD, Mode
+
+IDLE_WEIGHT = 0.2
+SERIES_BITS = 3  # to frame a source's series
+VALUE_BITS = 4.0  # for a value, until some have been seen
+FLAG_BITS = 0.6  # that a source adds to each window's flags: only changes are sent
+TERM_BITS, COUNT_BITS = 16, 6
+USUAL_SHARE = 0.5  # the tree is laid for the joins that are active this often, beside the most active one
+LONGEST_PAIR_RANGES = 2  # and for their pairs up to this length, unless they are active now
+
+
+@dataclass(frozen=True)
+class Observed:
+    """By station: what the base has lately seen. All of it only steers energy."""
+
+    spoke: np.ndarray
+    values: np.ndarray  # the latest known, or else typical ones
+    shipped_bits: np.ndarray  # in a round, for the base
+    series_bits: np.ndarray  # that a round of its readings takes, or NaN
+
+    @classmethod
+    def nothing(cls, workload: Workload) -> "Observed":
+        size = len(workload.deployment.stations)
+        return cls(np.zeros(size, bool), workload.season.typical, np.zeros(size), np.full(size, np.nan))
+
+
+@dataclass(frozen=True)
+class Load:
+    """Arrays are by station, and sets of stations are the bits of an integer."""
+
+    speaks: np.ndarray  # 1, IDLE_WEIGHT or 0
+    base_bits: np.ndarray  # that go all the way
+    partners: list[int]  # that its tuple is held for. The relation is symmetric
+    holding: int  # those whose tuples are held now
+    tuple_bits: float
+    groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
+
+
+def full_bits(deployment: Deployment, span_ms: int) -> np.ndarray:
+    """By station: the size of all its readings over a span, at its table's usual rate."""
+    tables = deployment.settings.tables.values()
+    size = {t.name: SERIES_BITS + VALUE_BITS * len(t.columns) * span_ms / t.period_ms for t in tables}
+    return np.array([size.get(station.kind, 0.0) for station in deployment.stations])
+
+
+def leads_of(workload: Workload, placed: Mapping[BlockKey, Placement]) -> np.ndarray:
+    """By station: whether it speaks without being woken."""
+    leads = np.zeros(len(workload.deployment.stations), bool)
+    for placement in placed.values():
+        join = workload.join(placement.block)
+        for side, stations in enumerate((join.left, join.right)):
+            leads[stations] |= placement.lead in (NO_LEAD, side)
+    return leads
+
+
+def load_of(
+    workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int, observed: Observed
+) -> Load:
+    deployment, placements = workload.deployment, list(dict.fromkeys(placed.values()))
+    size, is_active = len(deployment.stations), observed.spoke | leads_of(workload, placed)
+    series_bits = full_bits(deployment, round_ms)
+    if (is_seen := ~np.isnan(observed.series_bits)).any():
+        series_bits = np.where(is_seen, observed.series_bits, series_bits)
+    sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
+    groups: dict[int, float] = {}
+    for block, mode, _, window_ms, by_source, _ in placements:
+        join, profile = workload.join(block), workload.profile(block)
+        sources |= join.sources
+        if mode <= Mode.MATCHES:
+            expected = np.maximum(
+                expected, profile.passing_share if mode == Mode.FILTER else profile.sending_share
+            )
+            continue
+        side = block.result.side  # type: ignore[union-attr]
+        members, windows = np.unique((join.left, join.right)[side]), round_ms / window_ms
+        row_bits = windows * (
+            COUNT_BITS + TERM_BITS * len(block.result.terms)
+            if isinstance(block.result, Totals)
+            else FLAG_BITS
+        )
+        if not isinstance(block.result, Totals) or by_source or "node" in block.result.keys:
+            base_bits[members] += row_bits * np.where(is_active[members], 1, IDLE_WEIGHT)
+            continue
+        keys = np.column_stack([np.zeros(size), *map(join.static_array, block.result.keys)])[members]
+        for key in np.unique(keys, axis=0):
+            group = _set_of(members[(keys == key).all(axis=1)])
+            groups[group] = groups.get(group, 0) + row_bits
+    base_bits += expected * series_bits * (IDLE_WEIGHT if observed.spoke.any() else 1)
+    partners, holding = _partners(workload, placements, observed, is_active)
+    holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
+    tuple_bits = float(series_bits[holding if holding.any() else sources].mean()) if sources.any() else 0.0
+    speaks = np.where(is_active, 1, IDLE_WEIGHT) * sources
+    return Load(
+        speaks, base_bits, partners, _set_of(np.flatnonzero(holding)), tuple_bits, tuple(groups.items())
+    )
+
+
+def _partners(
+    workload: Workload, placements: list[Placement], observed: Observed, is_active: np.ndarray
+) -> tuple[list[int], np.ndarray]:
+    size, now = len(is_active), Boxes(observed.values, observed.values)
+    blocks = [each.block for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
+    activity = [workload.profile(block).activity for block in blocks]
+    paired, holding = np.zeros((size, size), bool), np.zeros(size, bool)
+    for block, share in zip(blocks, activity, strict=True):
+        join = workload.join(block)
+        is_live = (join.may_pass(0, now) & is_active)[join.left] & (join.may_pass(1, now) & is_active)[
+            join.right
+        ]
+        is_short = (
+            workload.pair_lengths_m(block) <= LONGEST_PAIR_RANGES * workload.deployment.settings.radio.range_m
+        )
+        chosen = is_live | (is_short & (share >= USUAL_SHARE * max(activity)))
+        paired[join.left[chosen], join.right[chosen]] = True
+        holding[join.left[is_live]] = holding[join.right[is_live]] = True
+    rows = np.packbits(paired | paired.T, axis=1, bitorder="little")
+    return [int.from_bytes(row.tobytes(), "little") for row in rows], holding
+
+
+def _set_of(stations: np.ndarray) -> int:
+    return sum(1 << station for station in stations.tolist())

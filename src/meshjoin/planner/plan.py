@@ -1,0 +1,184 @@
+"""Planning, as a pure function from a snapshot of what the base knows to the plan that the mesh should have.
+
+    pass        decides                                               module
+    rounds      how often the mesh speaks                             rounds
+    placement   where each block is joined, and who may sleep         placement
+    compiling   the query plan that nodes hold                        compiler
+    bands       for the blocks that are joined at the base            bounds
+    paths       the tree, for all the queries together                load, tree, shapes
+
+A plan can waste energy, but it can never change an answer: the base proves each window from what arrives.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from enum import Enum
+from random import Random
+
+import numpy as np
+
+from meshjoin.deployment import BASE
+from meshjoin.net.timing import Timing
+from meshjoin.planner import rounds, shapes
+from meshjoin.planner.bounds import Bands
+from meshjoin.planner.compiler import Compiled, compile_plan
+from meshjoin.planner.load import Load, Observed, leads_of, load_of
+from meshjoin.planner.mesh import Mesh, route
+from meshjoin.planner.outlook import Outlook
+from meshjoin.planner.placement import BlockKey, Placement, peaks, place
+from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.tree import USABLE_ETX, Tree
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.plan import Mode
+
+HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
+LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
+REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
+DISPATCH_MJ = 2.6  # that it costs each node on its way
+MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
+ANNEALING_PASSES = 24
+WAVE_SHARE = 0.26  # of the time to the deadline, that the deepest path may take
+TRIES_PER_LEVEL = 5  # that a wave is given for each hop
+
+
+class Effort(Enum):
+    """How far the tree may change, and how many milliseconds planning may take for each node of the mesh."""
+
+    KEEP = 0.5  # only mend it
+    ADJUST = 1.5  # the few moves that repay their orders
+    SKETCH = 5.0  # a first tree
+    LAY = 30.0  # search afresh, whatever the orders cost
+
+
+@dataclass(frozen=True)
+class Plan:
+    round_ms: int
+    placed: Mapping[BlockKey, Placement]
+    compiled: Compiled
+    leads: np.ndarray  # by station, like all that follow
+    bands: Bands | None  # None for a source that bands have no need of
+    parent: list[int] | None  # once there is a mesh
+    energy_mj: np.ndarray  # in a round, as modelled
+    price: np.ndarray  # of a millijoule
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """Arrays are by station. Nothing in it is changed once it has been taken."""
+
+    now_ms: int
+    strategy: Strategy
+    queries: Mapping[int, Query]
+    is_hurried: bool  # rounds have lately come near their deadlines
+    effort: Effort
+    quality: np.ndarray | None  # of the links, once they have been surveyed
+    shunned: frozenset[int]
+    spent_mj: np.ndarray
+    observed: Observed
+    outlook: Outlook
+    end_ms: int  # of the latest round
+    log: bytes  # these three are what the mesh has been told so far
+    parent: list[int] | None
+    bands: Bands
+
+
+def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
+    deployment, queries = workload.deployment, snapshot.queries
+    round_ms = rounds.round_ms(deployment.settings, list(queries.values()), snapshot.is_hurried)
+    placed = place(workload, queries, snapshot.strategy, round_ms)
+    is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
+    thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
+    compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)
+    leads, size = leads_of(workload, placed), len(deployment.stations)
+    plan = Plan(
+        round_ms,
+        placed,
+        compiled,
+        leads,
+        _bands(workload, snapshot, placed, leads),
+        None,
+        np.zeros(size),
+        np.ones(size),
+    )
+    if snapshot.quality is None:
+        return plan
+    tree = _tree(
+        Mesh(deployment, snapshot.quality),
+        snapshot,
+        load_of(workload, placed, round_ms, snapshot.observed),
+        round_ms,
+    )
+    return replace(plan, parent=tree.parent, energy_mj=tree.energy_mj, price=tree.price)
+
+
+def _bands(
+    workload: Workload, snapshot: Snapshot, placed: Mapping[BlockKey, Placement], leads: np.ndarray
+) -> Bands | None:
+    joins = tuple(
+        dict.fromkeys(workload.join(each.block) for each in placed.values() if each.mode == Mode.BAND)
+    )
+    if not joins or not snapshot.observed.spoke.any():
+        return None
+    awake = snapshot.observed.spoke | leads
+    held = [
+        (band or NOTHING) if is_awake else None for band, is_awake in zip(snapshot.bands, awake, strict=True)
+    ]
+    return workload.bounds(joins, tuple(leads.tolist())).revise(held, snapshot.outlook, snapshot.end_ms)
+
+
+def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
+    settings, strategy, effort, shunned = (
+        mesh.deployment.settings,
+        snapshot.strategy,
+        snapshot.effort,
+        snapshot.shunned,
+    )
+    burden_mj = snapshot.spent_mj / HORIZON_ROUNDS + settings.hardware.idle_mw * round_ms / 1000
+    left_ms = rounds.time_left_ms(
+        settings, list(snapshot.queries.values()), rounds.round_ms(settings, list(snapshot.queries.values()))
+    )
+    affordable = int(
+        WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms)
+    )
+    affordable //= 1 + (snapshot.is_hurried and effort in (Effort.SKETCH, Effort.LAY))
+    deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
+
+    def tree_of(parent: list[int]) -> Tree:
+        return Tree(mesh, parent, load, burden_mj, shunned, deepest)
+
+    is_fresh = snapshot.parent is None or effort in (Effort.SKETCH, Effort.LAY)
+    if strategy in (Strategy.CENTROID, Strategy.REGION) and is_fresh:
+        gathering = shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION)
+        return tree_of(shapes.shortened(mesh, gathering, shunned, USABLE_ETX, deepest + 1))
+    sound = shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
+    tree = tree_of(shapes.shortened(mesh, sound, shunned, USABLE_ETX, deepest + 1))
+    random = Random(snapshot.now_ms)
+    if is_fresh:
+        tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)
+        tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
+        tree.improve(range(1, mesh.size), 0.0)
+    elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
+        ranked = tree.hottest_first()
+        others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
+        mended, price = list(tree.parent), tree.price
+        gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], LEAST_GAIN_MJ)
+        gain_mj += tree.reroute(
+            random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), LEAST_GAIN_MJ
+        )
+        moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
+        if moved and gain_mj * REPAID_ROUNDS < _dispatch_mj(mesh, price, moved):
+            return tree_of(mended)
+    return tree
+
+
+def _dispatch_mj(mesh: Mesh, price: np.ndarray, targets: list[int]) -> float:
+    """What an order to each of these nodes would add to the objective. Wear outlasts the present price."""
+    price = np.maximum(
+        price, np.isin(np.arange(mesh.size), mesh.usable(USABLE_ETX)[BASE]) * np.sort(price)[-8:].mean() / 2
+    )
+    parent = mesh.tree(BASE, mesh.priced(price))[1]
+    return DISPATCH_MJ * float(
+        price[list({hop for target in targets for hop in route(parent, target)[:-1]})].sum()
+    )

@@ -1,0 +1,346 @@
+"""The collection tree, which is also the join's path: who sends to whom, so that the first battery dies last.
+
+A link carries the results of the subtree below it, and the tuples of those of its sources that still have a
+partner outside it. So a tree that passes through partners is a cheap one, and the search finds such paths
+without being told. The objective is a round's total energy plus a soft maximum of *strain*: what a node will
+have spent by the end of a horizon, relative to its battery. As strain includes the past, paths move off nodes
+as they wear.
+
+The search moves one subtree at a time to its best parent, or, while annealing, to a good one at random.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+from random import Random
+
+import numpy as np
+
+from meshjoin.deployment import BASE
+from meshjoin.planner.energy import HOTTEST_WORTH, WAVE_BITS, LinkCost, frame_bits, link_costs
+from meshjoin.planner.load import IDLE_WEIGHT, Load
+from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
+from meshjoin.wire.sets import members
+
+SOFTNESS = 0.18  # of the busiest node's round: nodes within about this much of the hottest also count
+USABLE_ETX = 6.0
+FIRST_TEMPERATURE_MJ, LAST_TEMPERATURE_MJ = 0.5, 0.03
+DIVERSION_PRICE = 3.0  # of what a node sends, for taking it along on another's new route
+TUPLES_UPHEAVAL, BITS_UPHEAVAL = 0.3, 0.004  # as shares of an order
+IDLE_ROUTE_MJ = 1e-3  # for each hop: a node that carries nothing takes a short route
+
+_Change = tuple[int, int, int, float, float, float]
+"""Of one node: itself, and its subtree, held set, bits for the base, and its link's cost at either end."""
+
+
+class Tree:
+    """A tree with its cost, kept up to date as subtrees are moved."""
+
+    def __init__(
+        self,
+        mesh: Mesh,
+        parent: list[int],
+        load: Load,
+        burden_mj: np.ndarray,
+        shunned: Collection[int],
+        deepest: int,
+    ) -> None:
+        """`burden_mj` is each node's strain before this round's traffic. `shunned` nodes relay nothing."""
+        deployment, size = mesh.deployment, mesh.size
+        self.parent = list(parent)
+        self._mesh, self._load, self._shunned, self._deepest = mesh, load, set(shunned), deepest
+        self._frame_bits = frame_bits(deployment.settings.radio)
+        battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
+        self._weakness, self._burden_mj = np.median(battery_j) / battery_j, burden_mj
+        self._sure, self._maybe = (
+            sum(1 << n for n in np.flatnonzero(s).tolist()) for s in (load.speaks == 1, load.speaks > 0)
+        )
+        self._link_cost = link_costs(deployment.settings.radio)
+        self._links: dict[tuple[int, int], LinkCost] = {}
+        self._children: list[list[int]] = [[] for _ in range(size)]
+        self._subtree, self._held = [1 << node for node in range(size)], [1 << node for node in range(size)]
+        self._base_bits, self._height = load.base_bits.tolist(), [0] * size
+        self._send, self._hear, self.energy = [0.0] * size, [0.0] * size, [0.0] * size
+        for node in np.argsort(-depths(np.array(parent)), kind="stable").tolist():
+            outside = ~self._subtree[node]
+            self._held[node] = sum(
+                1 << source for source in members(self._held[node]) if load.partners[source] & outside
+            )
+            if (above := parent[node]) != NO_PARENT:
+                self._children[above].append(node)
+                self._subtree[above] |= self._subtree[node]
+                self._held[above] |= self._held[node]
+                self._base_bits[above] += self._base_bits[node]
+                self._height[above] = max(self._height[above], self._height[node] + 1)
+                self._apply(
+                    self._priced(node, above, self._subtree[node], self._held[node], self._base_bits[node]),
+                    above,
+                )
+        self._rescale()
+
+    @property
+    def energy_mj(self) -> np.ndarray:
+        """By station, in a round. The base has mains power."""
+        return np.array([0.0, *self.energy[1:]])
+
+    @property
+    def score(self) -> float:
+        energy_mj = self.energy_mj
+        return float(
+            energy_mj.sum() + HOTTEST_WORTH * ((energy_mj + self._burden_mj) * self._weakness)[1:].max()
+        )
+
+    @property
+    def price(self) -> np.ndarray:
+        """By station: how much the objective rises with each millijoule spent there."""
+        self._rescale()
+        return self._prices(1.0)
+
+    def bits(self, node: int) -> tuple[int, float]:
+        """On the link above a node: the tuples that are still held, and all the bits."""
+        return self._held[node].bit_count(), self._bits(
+            self._subtree[node], self._held[node], self._base_bits[node]
+        )
+
+    def anneal(self, passes: int, random: Random) -> None:
+        nodes = list(range(1, self._mesh.size))
+        for step in range(passes):
+            progress = step / max(passes - 1, 1)
+            temperature_mj = FIRST_TEMPERATURE_MJ * (LAST_TEMPERATURE_MJ / FIRST_TEMPERATURE_MJ) ** progress
+            random.shuffle(nodes)
+            self.improve(nodes, 0.0, temperature_mj, random, SOFTNESS * (2 - 1.3 * progress))
+
+    def improve(
+        self,
+        nodes: Iterable[int],
+        least_gain_mj: float,
+        temperature_mj: float = 0,
+        random: Random | None = None,
+        softness: float = SOFTNESS,
+    ) -> float:
+        """Returns how much the objective has fallen."""
+        gain_mj = 0.0
+        for count, node in enumerate(nodes):
+            if count % 50 == 0:
+                self._rescale(softness)
+            if self.parent[node] == NO_PARENT or node in self._shunned:
+                continue
+            moves = [(-least_gain_mj * self._upheaval(node), self.parent[node], []), *self._moves(node)]
+            if random:
+                moves = [
+                    (rise + temperature_mj * math.log(random.expovariate(1)), to, changed)
+                    for rise, to, changed in moves
+                ]
+            rise_mj, new_parent, changes = min(moves, key=lambda move: move[0])
+            if changes:
+                self._move(node, new_parent, changes)
+                gain_mj -= rise_mj
+        return gain_mj
+
+    def reroute(self, nodes: Iterable[int], least_gain_mj: float) -> float:
+        """Tries each of these subtrees on the whole route that is cheapest for its load, which no single
+        move would find when the way round a hot spot is long. Returns how much the objective has fallen."""
+        mesh, gain_mj = self._mesh, 0.0
+        is_barred = (mesh.tries > USABLE_ETX) | np.isin(mesh.src, list(self._shunned))
+        for node in nodes:
+            if self.parent[node] == NO_PARENT or not (load_mj := self._send[node] + self._hear[node]):
+                continue
+            self._rescale()
+            price, below = self._prices(load_mj / 2), members(self._subtree[node] ^ 1 << node)
+            is_kept = np.array(self.parent)[mesh.dst] == mesh.src
+            cost = mesh.priced(price) + ~is_kept * np.array(self._send)[mesh.dst] / load_mj * DIVERSION_PRICE
+            onward = mesh.tree(BASE, np.where(is_barred | np.isin(mesh.dst, below), np.inf, cost))[1]
+            undo, rise_mj = [], 0.0
+            for hop in route(onward, node)[-2::-1]:
+                if self.parent[hop] not in (NO_PARENT, onward[hop]):
+                    if not (moves := self._moves(hop, [int(onward[hop])])):
+                        break
+                    undo.append((hop, self.parent[hop]))
+                    rise_mj += moves[0][0] + least_gain_mj * self._upheaval(hop)
+                    self._move(hop, *moves[0][1:])
+            if rise_mj < 0:
+                gain_mj += len(undo) * least_gain_mj - rise_mj
+                continue
+            for hop, before in reversed(undo):
+                self._move(hop, *self._moves(hop, [before], is_forced=True)[0][1:])
+        return gain_mj
+
+    def hottest_first(self) -> list[int]:
+        """All nodes, by how much a move could matter: the load they put on a strained part of the tree."""
+        price, weight = self.price, np.zeros(self._mesh.size)
+        for node in np.argsort(depths(np.array(self.parent)), kind="stable").tolist():
+            if (above := self.parent[node]) != NO_PARENT:
+                weight[node] = weight[above] + price[node]
+        return np.argsort(-weight * np.array(self._send), kind="stable").tolist()
+
+    def _moves(
+        self, node: int, others: list[int] | None = None, is_forced: bool = False
+    ) -> list[tuple[float, int, list[_Change]]]:
+        """For each other parent that it could have: the rise in the objective, and what would change."""
+        parent, partners, moved, moved_bits = (
+            self.parent,
+            self._load.partners,
+            self._subtree[node],
+            self._base_bits[node],
+        )
+        held = members(self._held[node])
+        awaiting = 0
+        for source in held:
+            awaiting |= partners[source]
+        awaiting &= ~moved
+        old_route = route(parent, node)
+        level = {above: at for at, above in enumerate(old_route)}
+        # Taking the subtree away changes its old route, up to wherever the new one joins that.
+        removals: list[_Change] = []
+        rises, heard_less = [0.0, 0.0], [0.0, self._hear[node]]
+        additions: dict[int, _Change] = {}  # the new routes run together, and so share most of their changes
+        moves = []
+        for other in others or self._mesh.usable(USABLE_ETX)[node]:
+            if other == parent[node] or (other in self._shunned and not is_forced) or moved >> other & 1:
+                continue
+            branch = [other]
+            while branch[-1] not in level and branch[-1] != NO_PARENT:
+                branch.append(parent[branch[-1]])
+            meeting = branch.pop()
+            if meeting == NO_PARENT:
+                continue
+            depth = len(branch) + len(old_route) - level[meeting]
+            if depth + self._height[node] > self._deepest and depth >= len(old_route) and not is_forced:
+                continue
+            while len(rises) <= level[meeting]:
+                at = old_route[len(rises) - 1]
+                left = self._subtree[at] ^ moved
+                change = self._priced(
+                    at, parent[at], left, (self._held[at] | awaiting) & left, self._base_bits[at] - moved_bits
+                )
+                removals.append(change)
+                rises.append(rises[-1] + self._rise(at, change[4] - self._send[at] - heard_less[-1]))
+                heard_less.append(self._hear[at] - change[5])
+            changes = [self._priced(node, other, moved, self._held[node], moved_bits)]
+            rise, heard_more = self._rise(node, changes[0][4] - self._send[node]), changes[0][5]
+            for at in branch:
+                if at not in additions:
+                    subtree, still_held = self._subtree[at] | moved, self._held[at] | self._held[node]
+                    if awaiting & subtree:
+                        outside = ~subtree
+                        for source in (*held, *members(self._held[at] & awaiting)):
+                            if not partners[source] & outside:
+                                still_held ^= 1 << source
+                    additions[at] = self._priced(
+                        at, parent[at], subtree, still_held, self._base_bits[at] + moved_bits
+                    )
+                changes.append(change := additions[at])
+                rise += self._rise(at, change[4] - self._send[at] + heard_more)
+                heard_more = change[5] - self._hear[at]
+            rise += rises[level[meeting]] + self._rise(meeting, heard_more - heard_less[level[meeting]])
+            moves.append(
+                (
+                    rise + IDLE_ROUTE_MJ * (depth + 1 - len(old_route)),
+                    other,
+                    changes + removals[: level[meeting] - 1],
+                )
+            )
+        return moves
+
+    def _move(self, node: int, new_parent: int, changes: list[_Change]) -> None:
+        old_parent = self.parent[node]
+        self.energy[old_parent] -= self._hear[node]
+        self._hear[node], self.parent[node] = 0.0, new_parent
+        self._children[old_parent].remove(node)
+        self._children[new_parent].append(node)
+        for change in changes:
+            self._apply(change, self.parent[change[0]])
+        for above in (old_parent, new_parent):
+            while above != NO_PARENT:
+                height = max([self._height[child] + 1 for child in self._children[above]], default=0)
+                if height == self._height[above]:
+                    break
+                self._height[above], above = height, self.parent[above]
+
+    def _apply(self, change: _Change, above: int) -> None:
+        (
+            node,
+            self._subtree[change[0]],
+            self._held[change[0]],
+            self._base_bits[change[0]],
+            send_mj,
+            hear_mj,
+        ) = change
+        self.energy[node] += send_mj - self._send[node]
+        self.energy[above] += hear_mj - self._hear[node]
+        self._send[node], self._hear[node] = send_mj, hear_mj
+
+    def _bits(self, subtree: int, held: int, base_bits: float) -> float:
+        load = self._load
+        if held:
+            base_bits += load.tuple_bits * (
+                IDLE_WEIGHT * held.bit_count() + (1 - IDLE_WEIGHT) * (held & load.holding).bit_count()
+            )
+        for group, group_bits in load.groups:
+            if subtree & group:
+                base_bits += group_bits
+        return base_bits
+
+    def _priced(self, node: int, above: int, subtree: int, held: int, base_bits: float) -> _Change:
+        if not subtree & self._maybe:
+            return node, subtree, held, base_bits, 0.0, 0.0
+        speaks = 1.0 if subtree & self._sure else IDLE_WEIGHT
+        bits = self._bits(subtree, held, base_bits) + speaks * WAVE_BITS
+        frames = bits / self._frame_bits + 0.4
+        frames = frames if frames > 1 else speaks
+        send_frame, send_bit, hear_frame, hear_bit = self._links.get((node, above)) or self._link(node, above)
+        return (
+            node,
+            subtree,
+            held,
+            base_bits,
+            frames * send_frame + bits * send_bit,
+            frames * hear_frame + bits * hear_bit,
+        )
+
+    def _link(self, node: int, above: int) -> LinkCost:
+        forward, back = float(self._mesh.quality[node, above]), float(self._mesh.quality[above, node])
+        self._links[node, above] = cost = self._link_cost(forward, back)
+        return cost
+
+    def _rescale(self, softness: float = SOFTNESS) -> None:
+        """Heat is exp(strain), in a unit in which that of all the working nodes adds up to one."""
+        energy_mj = self.energy_mj
+        scale_mj = softness * max(energy_mj.max(), 1.0)
+        strain = (energy_mj + self._burden_mj) * self._weakness / scale_mj
+        is_working = energy_mj > 1e-6
+        is_working[list(self._shunned)] = False
+        level = np.logaddexp.reduce(strain[is_working]) if is_working.any() else strain.max()
+        self._heat = self._burden_mj * self._weakness / scale_mj - level, self._weakness / scale_mj
+        self._offset, self._slope = (each.tolist() for each in self._heat)
+        self._worth_mj = float(HOTTEST_WORTH * scale_mj)
+
+    def _upheaval(self, node: int) -> float:
+        """A move costs its order, and for a round the tuples that move have nothing to be coded against."""
+        return (
+            1
+            + TUPLES_UPHEAVAL * (self._held[node] & self._load.holding).bit_count()
+            + BITS_UPHEAVAL * self._base_bits[node]
+        )
+
+    def _prices(self, step_mj: float) -> np.ndarray:
+        offset, slope = self._heat
+
+        def cost(energy_mj: np.ndarray) -> np.ndarray:
+            heat = offset + slope * energy_mj
+            return energy_mj + self._worth_mj * np.where(heat < 0, np.exp(np.minimum(heat, 0)), 1 + heat)
+
+        energy_mj = np.array(self.energy)
+        return np.where(
+            np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj
+        )
+
+    def _rise(self, node: int, more_mj: float) -> float:
+        """Past the hottest node, the soft maximum grows in a straight line."""
+        if node == BASE or not more_mj:
+            return 0.0
+        offset, slope, before_mj = self._offset[node], self._slope[node], self.energy[node]
+        after_mj = before_mj + more_mj
+        before, after = offset + slope * before_mj, offset + slope * after_mj
+        return (after_mj + self._worth_mj * (math.exp(after) if after < 0 else 1 + after)) - (
+            before_mj + self._worth_mj * (math.exp(before) if before < 0 else 1 + before)
+        )

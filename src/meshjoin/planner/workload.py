@@ -1,0 +1,67 @@
+"""What can be known of a query's blocks before they run.
+
+All of it follows from the deployment, and is only remembered here.
+"""
+
+from functools import cached_property, lru_cache
+
+import numpy as np
+
+from meshjoin.deployment import Deployment
+from meshjoin.planner.bounds import Bounds, failing_bands
+from meshjoin.planner.mesh import positions
+from meshjoin.planner.season import Profile, Season
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Block
+from meshjoin.wire.band import Band
+
+REMEMBERED_BLOCKS = 512
+REMEMBERED_SETS = 1_024  # of joins. After wide damage, nearly every source is lacking in a set of its own
+CURVE_BITS = 12
+
+
+class Workload:
+    def __init__(self, deployment: Deployment) -> None:
+        self.deployment = deployment
+        self.season = Season(deployment)
+        self.join = lru_cache(REMEMBERED_BLOCKS)(self._join)
+        self.profile = lru_cache(REMEMBERED_BLOCKS)(self._profile)
+        self.pair_lengths_m = lru_cache(REMEMBERED_BLOCKS)(self._pair_lengths_m)
+        self.failing_bands = lru_cache(REMEMBERED_SETS)(self._failing_bands)
+        self.bounds = lru_cache(2)(self._bounds)
+
+    @cached_property
+    def directory(self) -> list[list[int]]:
+        """For each table, its stations along a Hilbert curve, so that near sources have near numbers."""
+        places = positions(self.deployment)
+        places = places - places.min(axis=0)
+        x, y = (places * ((1 << CURVE_BITS) - 1) // max(places.max(), 1)).T
+        distance = np.zeros(len(x), np.int64)
+        for bit in reversed(range(CURVE_BITS)):
+            right, up, last = x >> bit & 1, y >> bit & 1, (1 << CURVE_BITS) - 1
+            distance = distance << 2 | (3 * right) ^ up
+            x, y = np.where(right > up, last - x, x), np.where(right > up, last - y, y)
+            x, y = np.where(up, x, y), np.where(up, y, x)
+        stations, order = self.deployment.stations, np.argsort(distance, kind="stable").tolist()
+        return [[i for i in order if stations[i].kind == table] for table in self.deployment.settings.tables]
+
+    @cached_property
+    def station_of(self) -> np.ndarray:
+        """By a source's number in the directory."""
+        return np.array([station for table in self.directory for station in table], int)
+
+    def _pair_lengths_m(self, block: Block) -> np.ndarray:
+        join, places = self.join(block), positions(self.deployment)
+        return np.hypot(*(places[join.left] - places[join.right]).T)
+
+    def _join(self, block: Block) -> Join:
+        return Join(block, self.deployment)
+
+    def _profile(self, block: Block) -> Profile:
+        return self.season.profile(self.join(block))
+
+    def _failing_bands(self, joins: frozenset[Join]) -> list[Band]:
+        return failing_bands(self.deployment, list(joins), self.season.typical)
+
+    def _bounds(self, joins: tuple[Join, ...], leads: tuple[bool, ...]) -> Bounds:
+        return Bounds(self.deployment, joins, np.array(leads), self.season.typical)

@@ -1,0 +1,97 @@
+"""Questions about the past: what one would cost, asking it, its progress and its answer."""
+
+from dataclasses import asdict
+from typing import Annotated
+
+from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request
+
+from meshjoin.base.catalog import Decision
+from meshjoin.base.past import questions
+from meshjoin.serve.downloads import plain_rows
+from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
+from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.queries import HOW_TO_OVERRIDE, REFUSED
+from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS
+
+router = APIRouter(tags=["questions about the past"])
+
+UNKNOWN = problems(http_404="No question has this id.")
+
+
+def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
+    if question := backend.host.call(lambda base, _: base.past.get(number)):
+        return _described(question)
+    raise HTTPException(404, f"there is no question {number}")
+
+
+Identified = Annotated[Question, Depends(_identified)]
+
+
+@router.post("/preview/question", dependencies=[OPERATOR])
+def preview_question(backend: Served, body: Asking) -> QuestionPreview:
+    """The cost and the decision that a question would get. It changes nothing."""
+    decision, cost = backend.host.call(
+        lambda base, now_ms: base.past.preview(now_ms, _asked(body), body.override_energy)
+    )
+    return QuestionPreview.model_validate(decision._asdict() | {"cost": cost and cost._asdict()})
+
+
+@router.post("/questions", status_code=201, dependencies=[OPERATOR], responses=REFUSED)
+def ask_question(request: Request, backend: Served, body: Asking) -> Question:
+    """Safe to repeat: while a question is unfinished, asking it again gives the same one."""
+    outcome = backend.host.call(
+        lambda base, now_ms: base.past.ask(now_ms, _asked(body), body.override_energy)
+    )
+    if isinstance(outcome, Decision):
+        raise HTTPException(409, f"{outcome.reason}{HOW_TO_OVERRIDE if outcome.can_override else ''}")
+    if outcome.overridden:
+        request.state.audited = {"question": outcome.id, "overridden": outcome.overridden}
+    return _described(outcome)
+
+
+@router.get("/questions")
+def list_questions(backend: Served) -> list[Question]:
+    """The unfinished ones and the latest hundred others, oldest first."""
+    return [_described(question) for question in backend.host.call(lambda base, _: base.past.recent())]
+
+
+@router.get("/questions/{number}", responses=UNKNOWN)
+def get_question(question: Identified) -> Question:
+    return question
+
+
+@router.post("/questions/{number}/cancel", dependencies=[OPERATOR], responses=UNKNOWN)
+def cancel_question(backend: Served, question: Identified) -> Question:
+    """One that has already ended stays as it is."""
+    backend.host.call(lambda base, now_ms: base.past.cancel(now_ms, question.id))
+    return _identified(backend, question.id)
+
+
+@router.get("/questions/{number}/rows", responses=UNKNOWN | problems(http_409="It has not been answered."))
+def get_answer(
+    backend: Served,
+    question: Identified,
+    offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
+    limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
+) -> Answer:
+    """The rows of an answer never change, and nor does their order."""
+    if question.rows is None:
+        raise HTTPException(409, f"question {question.id} has no answer: its state is {question.state}")
+    table = backend.archive.answer_to(question.id)
+    return Answer(
+        question=question,
+        columns=table.column_names,
+        rows=plain_rows(table.slice(min(offset, len(table)), limit)),
+        next_offset=offset + limit if offset + limit < len(table) else None,
+    )
+
+
+def _asked(body: Asking) -> questions.Asked:
+    return questions.Asked(body.sql, body.from_ms, body.to_ms, round(1000 * body.patience_s))
+
+
+def _described(question: questions.Question) -> Question:
+    missing = [{"node": node, "cause": cause} for node, cause in question.missing]
+    return Question.model_validate(
+        asdict(question) | asdict(question.asked) | {"cost": question.cost._asdict(), "missing": missing}
+    )

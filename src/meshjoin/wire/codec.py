@@ -1,0 +1,245 @@
+"""Messages to bytes and back.
+
+The first bit of a message is always zero, which leaves the link layer a way to mark the frames of a longer
+packet. The second is set for a wave, by far the commonest message. The others have four more for their kind.
+"""
+
+from functools import lru_cache
+
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.wire import messages as m
+from meshjoin.wire.band import read_band, write_band
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
+from meshjoin.wire.facts import (
+    NODE_ORDER,
+    read_facts,
+    read_heard,
+    read_span,
+    write_facts,
+    write_heard,
+    write_span,
+)
+from meshjoin.wire.frame import CLOCK_SKEW_MS
+from meshjoin.wire.series import Shape
+
+ROUND_BITS = 2
+STAMP_BITS = 13
+PLAN_CHECK_BITS = 4
+CHUNK_STAMP_BITS = 6
+CHUNK_NUMBER_BITS = 12
+CHUNK_HEADER_BYTES = 3
+MOST_CHUNKS_FETCHED = 256
+MOST_HOPS = 128
+
+_KINDS = (
+    m.Enrol, m.Nack, m.Poll, m.Upward, m.Detour, m.Alert, m.Wake, m.Survey, m.Solicit, m.Beacon, m.Fetch,
+    m.Chunk, m.Dispatch, m.Reply,
+)  # fmt: skip
+_NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
+_TIMELESS = {_NUMBERS[kind] for kind in (m.Survey, m.Beacon, m.Chunk, m.Nack)}
+
+
+def encode(message: m.Message, now_ms: int) -> bytes:
+    out = BitWriter()
+    if isinstance(message, m.Wave):
+        out.put(1, 2)
+        _write_wave(out, message, now_ms)
+        return out.to_bytes()
+    out.put(_NUMBERS[type(message)], 6)
+    match message:
+        case m.Enrol(end_ms, due_ms):
+            if out.flag(end_ms is not None):
+                out.golomb((end_ms or 0) // 1000 % (1 << 17), 17)
+                out.golomb(due_ms // m.DUE_STEP_MS, 6)
+        case m.Nack(received):
+            out.golomb(received)
+        case m.Poll(packed):
+            out.flag(packed)
+        case m.Upward(hops, facts):
+            out.golomb(hops, 3)
+            write_facts(out, facts, now_ms)
+        case m.Detour(cost, climbs, facts):
+            out.golomb(cost, 6)
+            out.golomb(climbs)
+            write_facts(out, facts, now_ms)
+        case m.Alert(node):
+            out.golomb(node, NODE_ORDER)
+        case m.Survey(heard, is_cut_short):
+            if out.flag(heard is not None):
+                out.flag(is_cut_short)
+                write_heard(out, heard or ())
+        case m.Beacon(cost, flood, version, tail):
+            for number, order in zip((cost, *flood, *version[:2]), _BEACON_ORDERS, strict=True):
+                out.golomb(number, order)
+            out.put(version.checksum, 32)
+            return out.to_bytes() + tail
+        case m.Fetch(first, chunks):
+            out.golomb(first, 4)
+            out.blob(chunks.to_bytes(-(-chunks.bit_length() // 8)))
+        case m.Chunk(stamp_s, number, data):
+            out.put(stamp_s % (1 << CHUNK_STAMP_BITS), CHUNK_STAMP_BITS)
+            out.put(number, CHUNK_NUMBER_BITS)
+            return out.to_bytes() + data
+        case m.Dispatch(issued_ms, plan_check, probe, branch):
+            _write_stamp(out, issued_ms)
+            out.put(plan_check, PLAN_CHECK_BITS)
+            out.flag(probe)
+            _write_branch(out, branch, issued_ms // 1000 * 1000, [])
+        case m.Reply(issued_ms, last, facts):
+            _write_stamp(out, issued_ms)
+            out.flag(last)
+            write_facts(out, facts, now_ms)
+    return out.to_bytes()
+
+
+_BEACON_ORDERS = (6, 12, 0, 0, 0, 12, 10)
+
+
+def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
+    """Raises Malformed."""
+    return _decode_broadcast(data) if data and data[0] >> 2 in _TIMELESS else _decode(data, now_ms, shape)
+
+
+@lru_cache(maxsize=256)
+def _decode_broadcast(data: bytes) -> m.Message:
+    """Remembered, because in a simulation every neighbour decodes the same bytes."""
+    return _decode(data, 0, Shape(1, 1))
+
+
+def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
+    source = BitReader.of(data)
+    if source.take(2):
+        return _read_wave(source, now_ms, shape)
+    number = source.take(4)
+    if number >= len(_KINDS):
+        raise Malformed("no such kind of message")
+    match _KINDS[number]:
+        case m.Chunk:
+            return m.Chunk(
+                source.take(CHUNK_STAMP_BITS), source.take(CHUNK_NUMBER_BITS), data[CHUNK_HEADER_BYTES:]
+            )
+        case m.Enrol:
+            if not source.flag():
+                return m.Enrol(None)
+            end_s = unwrap(source.golomb(17), 17, now_ms // 1000 + (1 << 17) - 600)
+            return m.Enrol(1000 * end_s, source.golomb(6) * m.DUE_STEP_MS)
+        case m.Nack:
+            return m.Nack(source.golomb())
+        case m.Poll:
+            return m.Poll(source.flag())
+        case m.Upward:
+            return m.Upward(source.golomb(3), read_facts(source, now_ms, shape))
+        case m.Detour:
+            return m.Detour(source.golomb(6), source.golomb(), read_facts(source, now_ms, shape))
+        case m.Alert:
+            return m.Alert(source.golomb(NODE_ORDER))
+        case m.Survey:
+            if not source.flag():
+                return m.Survey(None)
+            is_cut_short = source.flag()
+            return m.Survey(read_heard(source), is_cut_short)
+        case m.Beacon:
+            cost, flood_s, over_s, harshness, calls_roll, plan_s, size_bytes = (
+                source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
+            )
+            flood, checksum = m.Flood(flood_s, over_s, harshness, bool(calls_roll)), source.take(32)
+            tail = data[len(data) - source.left // 8 :]
+            return m.Beacon(cost, flood, m.Version(plan_s, size_bytes, checksum), tail)
+        case m.Fetch:
+            return m.Fetch(source.count(4, 1 << CHUNK_NUMBER_BITS), int.from_bytes(source.blob()))
+        case m.Dispatch:
+            issued_ms, plan_check, probe = (
+                _read_stamp(source, now_ms),
+                source.take(PLAN_CHECK_BITS),
+                source.flag(),
+            )
+            return m.Dispatch(
+                issued_ms, plan_check, probe, _read_branch(source, issued_ms // 1000 * 1000, [], 0)
+            )
+        case m.Reply:
+            return m.Reply(_read_stamp(source, now_ms), source.flag(), read_facts(source, now_ms, shape))
+    return m.Wake() if _KINDS[number] is m.Wake else m.Solicit()
+
+
+def _write_wave(out: BitWriter, wave: m.Wave, now_ms: int) -> None:
+    if out.flag(wave.promise) and wave.promise:
+        out.golomb(wave.promise[0])
+        out.golomb(wave.promise[1] // m.DUE_STEP_MS, 6)
+    write_facts(out, [*wave.notes, wave.packed] if wave.packed else wave.notes, now_ms)
+    if wave.relative:
+        number, bits, length = wave.relative
+        out.put(number % (1 << ROUND_BITS), ROUND_BITS)
+        out.put(bits, length)
+
+
+def _read_wave(source: BitReader, now_ms: int, shape: Shape) -> m.Wave:
+    promise = (source.golomb(), source.golomb(6) * m.DUE_STEP_MS) if source.flag() else None
+    facts = read_facts(source, now_ms, shape)
+    packed = next((fact for fact in facts if isinstance(fact, m.Packed)), None)
+    if packed:
+        return m.Wave(promise, [fact for fact in facts if fact is not packed], packed)
+    return m.Wave(promise, facts, None, (source.take(ROUND_BITS), source.bits, source.left))
+
+
+def _write_stamp(out: BitWriter, issued_ms: int) -> None:
+    out.put(issued_ms // m.STAMP_STEP_MS % (1 << STAMP_BITS), STAMP_BITS)
+
+
+def _read_stamp(source: BitReader, now_ms: int) -> int:
+    latest = (now_ms + CLOCK_SKEW_MS) // m.STAMP_STEP_MS
+    return unwrap(source.take(STAMP_BITS), STAMP_BITS, latest) * m.STAMP_STEP_MS
+
+
+def _write_branch(out: BitWriter, branch: m.Branch, reference_ms: int, spelt: list[m.Order]) -> None:
+    """Apart from its parent, an order is spelt out once, and from then on given by its number."""
+    if out.flag(branch.order) and branch.order:
+        if out.flag(branch.order.parent is not None):
+            out.golomb(branch.order.parent or 0, NODE_ORDER)
+        order = branch.order._replace(parent=None)
+        if order in spelt:
+            out.put(spelt.index(order), len(spelt).bit_length())
+        else:
+            out.put(len(spelt), len(spelt).bit_length())
+            spelt.append(order)
+            _write_order(out, order, reference_ms)
+    for node, onward in branch.onward.items():
+        out.put(1, 1)
+        out.golomb(node, NODE_ORDER)
+        _write_branch(out, onward, reference_ms, spelt)
+    out.put(0, 1)
+
+
+def _read_branch(source: BitReader, reference_ms: int, spelt: list[m.Order], depth: int) -> m.Branch:
+    order, onward = None, {}
+    if source.flag():
+        parent = source.count(NODE_ORDER, MAX_NODE_ID) if source.flag() else None
+        number = source.take(len(spelt).bit_length())
+        if number >= len(spelt):
+            number = len(spelt)
+            spelt.append(_read_order(source, reference_ms))
+        order = spelt[number]._replace(parent=parent)
+    while source.flag():
+        if depth == MOST_HOPS:
+            raise Malformed("route too long")
+        node = source.count(NODE_ORDER, MAX_NODE_ID)
+        onward[node] = _read_branch(source, reference_ms, spelt, depth + 1)
+    return m.Branch(order, onward)
+
+
+def _write_order(out: BitWriter, order: m.Order, reference_ms: int) -> None:
+    if out.flag(order.awake is not None):
+        out.flag(order.awake)
+    if out.flag(order.band is not None):
+        write_band(out, order.band or ())
+    if out.flag(order.request) and order.request:
+        write_span(out, order.request.start_ms, order.request.end_ms, reference_ms)
+        write_band(out, order.request.band)
+    out.flag(order.ping)
+    out.flag(order.introduce)
+
+
+def _read_order(source: BitReader, reference_ms: int) -> m.Order:
+    awake = source.flag() if source.flag() else None
+    band = read_band(source) if source.flag() else None
+    request = m.Request(*read_span(source, reference_ms), read_band(source)) if source.flag() else None
+    return m.Order(None, awake, band, request, source.flag(), source.flag())

@@ -1,0 +1,224 @@
+"""The code of a list of facts.
+
+They are sorted, and those of one kind and span share a heading. Times are sent as whole seconds before a
+reference, whose low bits come first, and with milliseconds only where there are any.
+"""
+
+from itertools import groupby
+
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.wire import series
+from meshjoin.wire.band import read_band, write_band
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
+from meshjoin.wire.frame import CLOCK_SKEW_MS
+from meshjoin.wire.messages import (
+    Alive,
+    Battery,
+    Bounded,
+    Broken,
+    Confirm,
+    Degraded,
+    Fact,
+    Hello,
+    Hole,
+    Logged,
+    Packed,
+    Spell,
+    Status,
+    Unplaced,
+)
+from meshjoin.wire.series import MAX_COLUMNS, Shape
+from meshjoin.wire.sets import gap_order
+
+NODE_ORDER = 10
+BATTERY_STEP_MJ = 2
+MOST_FACTS = 4_096
+SECONDS_BITS = 7  # of the reference: no packet is read as much as two minutes after it was written
+
+_KINDS = (
+    Logged,
+    Bounded,
+    Hole,
+    Confirm,
+    Packed,
+    Hello,
+    Unplaced,
+    Broken,
+    Degraded,
+    Battery,
+    Alive,
+    Status,
+    Spell,
+)
+_NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
+_TIMED = _KINDS.index(Packed) + 1  # the kinds before this have times
+
+
+def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:
+    ordered = sorted(facts, key=lambda fact: (_heading(fact), fact.node))
+    has_reference = False
+    for heading, alike in groupby(ordered, _heading):
+        group, at = list(alike), 0
+        out.put(1 << 4 | heading[0], 5)
+        if heading[0] < _TIMED:
+            if not has_reference:
+                out.put(now_ms // 1000 % (1 << SECONDS_BITS), SECONDS_BITS)
+                has_reference = True
+            _write_heading(out, group[0], now_ms // 1000 * 1000)
+        out.golomb(len(group) - 1)
+        order = gap_order(len(group), 2 << NODE_ORDER)
+        for fact in group:
+            out.golomb(fact.node - at, order)
+            at = fact.node
+            _write_body(out, fact)
+    out.put(0, 1)
+
+
+def read_facts(source: BitReader, now_ms: int, shape: Shape) -> list[Fact]:
+    facts: list[Fact] = []
+    reference_ms = None
+    while source.flag():
+        number = source.take(4)
+        if number >= len(_KINDS):
+            raise Malformed("no such kind of fact")
+        heading: tuple = ()
+        if number < _TIMED:
+            if reference_ms is None:
+                latest_s = (now_ms + CLOCK_SKEW_MS) // 1000
+                reference_ms = 1000 * unwrap(source.take(SECONDS_BITS), SECONDS_BITS, latest_s)
+            heading = _read_heading(source, _KINDS[number], reference_ms)
+        count, node = source.count(0, MOST_FACTS) + 1, 0
+        order = gap_order(count, 2 << NODE_ORDER)
+        for _ in range(count):
+            node += source.count(order, MAX_NODE_ID)
+            facts.append(_read_body(source, _KINDS[number], node, heading, shape))
+    return facts
+
+
+def size_bytes(fact: Fact) -> int:
+    """Roughly, among others of its kind."""
+    match fact:
+        case Logged():
+            return 3 + fact.series.length // 8
+        case Packed():
+            return 4 + len(fact.data)
+        case Hello():
+            return 3 + 3 * len(fact.heard) // 2
+        case Alive() | Unplaced() | Bounded():
+            return 2
+    return 5
+
+
+def held_bytes(fact: Fact) -> int:
+    """What it takes of a node's RAM while it waits: it shares no heading there, and has an expiry."""
+    columns = len(getattr(fact, "band", None) or getattr(fact, "values", None) or ())
+    return size_bytes(fact) + 5 + 8 * (_NUMBERS[type(fact)] < _TIMED) + 5 * columns
+
+
+def write_span(out: BitWriter, start_ms: int, end_ms: int, reference_ms: int) -> None:
+    for span_ms in (reference_ms - end_ms, end_ms - start_ms):
+        out.signed(span_ms // 1000, 6)
+        if out.flag(span_ms % 1000):
+            out.put(span_ms % 1000, 10)
+
+
+def read_span(source: BitReader, reference_ms: int, may_run_back: bool = False) -> tuple[int, int]:
+    age_ms, length_ms = (1000 * source.signed(6) + (source.flag() and source.take(10)) for _ in range(2))
+    if length_ms < 0 and not may_run_back:
+        raise Malformed("a span ends before it starts")
+    return reference_ms - age_ms - length_ms, reference_ms - age_ms
+
+
+def write_heard(out: BitWriter, heard: tuple[tuple[int, int], ...]) -> None:
+    out.golomb(len(heard), 4)
+    at, order = 0, gap_order(len(heard), 1 << NODE_ORDER)
+    for node, quality in sorted(heard):
+        out.golomb(node - at, order)
+        out.put(quality - 1, 4)
+        at = node
+
+
+def read_heard(source: BitReader) -> tuple[tuple[int, int], ...]:
+    heard, node, count = [], 0, source.count(4, MOST_FACTS)
+    for _ in range(count):
+        node += source.golomb(gap_order(count, 1 << NODE_ORDER))
+        heard.append((node, source.take(4) + 1))
+    return tuple(heard)
+
+
+def _heading(fact: Fact) -> tuple:
+    number = _NUMBERS[type(fact)]
+    return (
+        (number,)
+        if number >= _TIMED
+        else (number, *fact[1:4])
+        if type(fact) is Bounded
+        else (number, *fact[1:3])
+    )
+
+
+def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
+    if isinstance(fact, Packed):
+        out.signed((reference_ms - fact.end_ms) // 1000, 4)
+        out.put(fact.checksum, 32)
+        return
+    write_span(out, fact[1], fact[2], reference_ms)  # type: ignore[arg-type, misc]
+    if isinstance(fact, Bounded):
+        write_band(out, fact.band)
+
+
+def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
+    if kind is Packed:
+        return reference_ms - 1000 * source.signed(4), source.take(32)
+    span = read_span(source, reference_ms, kind is Confirm)  # a band may come just after its first round ends
+    return (*span, read_band(source)) if kind is Bounded else span
+
+
+def _write_body(out: BitWriter, fact: Fact) -> None:
+    match fact:
+        case Logged():
+            out.put(*fact.series)
+        case Hole():
+            out.flag(fact.rebooted)
+        case Packed():
+            out.blob(fact.data)
+        case Hello():
+            out.flag(fact.surveyed)
+            write_heard(out, fact.heard)
+        case Broken():
+            out.golomb(fact.neighbour, NODE_ORDER)
+            out.flag(fact.probed)
+        case Degraded():
+            out.golomb(fact.neighbour, NODE_ORDER)
+            out.put(fact.quality - 1, 4)
+        case Battery():
+            out.golomb(fact.level_mj // BATTERY_STEP_MJ, 24)
+        case Spell():
+            out.golomb(fact.length_ms // 100, 5)
+        case Status():
+            out.golomb(len(fact.values or ()), 1)
+            for value in fact.values or ():
+                out.signed(value, 8)
+
+
+def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: Shape) -> Fact:
+    body: tuple = ()
+    if kind is Logged:
+        body = (series.read(source, heading[1] - heading[0], shape),)
+    elif kind is Hole:
+        body = (source.flag(),)
+    elif kind is Packed:
+        body = (source.blob(),)
+    elif kind is Hello:
+        body = source.flag(), read_heard(source)
+    elif kind is Broken:
+        body = source.golomb(NODE_ORDER), source.flag()
+    elif kind is Degraded:
+        body = source.golomb(NODE_ORDER), source.take(4) + 1
+    elif kind is Battery:
+        body = (source.golomb(24) * BATTERY_STEP_MJ,)
+    elif kind is Spell:
+        body = (100 * source.golomb(5),)
+    elif kind is Status:
+        body = (tuple(source.signed(8) for _ in range(source.count(1, MAX_COLUMNS))) or None,)
+    return kind(node, *heading, *body)

@@ -1,0 +1,170 @@
+"""The query plan as every node holds it: a directory of the sources, and the fragments that they run.
+
+It is written as a log of records that only grows, so a new query costs the mesh a few bytes, and its
+checksum names it. A source's number and a fragment's mean something only beside that checksum, which is
+why no base, however much it has forgotten, can mistake another plan's numbers for its own.
+"""
+
+import zlib
+from collections.abc import Sequence
+from enum import IntEnum
+from itertools import accumulate, pairwise
+from typing import NamedTuple
+
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, zigzag
+
+MOST_ITEMS = 4_096  # of any one list in a record
+NO_LEAD = 2
+
+
+class Mode(IntEnum):
+    """What a fragment sends to the base."""
+
+    FILTER = 0  # the readings of any source that passes its own predicate
+    BAND = 1  # the same, or if the source has been given a band, when it leaves that
+    MATCHES = 2  # the readings of any source that has a match
+    FLAGS = 3  # which sources of one side have a match
+    TOTALS = 4  # partial aggregates over the matches
+
+
+class Code(NamedTuple):
+    """A program for `query.code`, and the directory's columns that its rows carry."""
+
+    columns: tuple[int, ...]
+    program: bytes
+
+
+class Fragment(NamedTuple):
+    """One or two tables, by their place in the settings. Predicates and terms are numbers of `Code`s."""
+
+    mode: Mode
+    tables: tuple[int, ...]
+    static: int
+    own: tuple[int, ...]
+    lead: int  # the side that always speaks, and wakes the other when it passes its predicate; or NO_LEAD
+    joint: int = 0
+    window_ms: int = 0  # it divides the round, or with one table may be a multiple of it
+    side: int = 0  # whose flags or groups
+    keys: tuple[int, ...] = ()  # the columns that make a group
+    terms: tuple[tuple[int, int], ...] = ()  # fold and code
+
+
+class Peak(NamedTuple):
+    """All that any fragment needs of this table is its highest (sign 1) or lowest reading in each window."""
+
+    table: int
+    sign: int
+    window_ms: int
+
+
+class Selection(NamedTuple):
+    """What runs now."""
+
+    round_ms: int
+    fragments: tuple[int, ...]
+    peaks: tuple[Peak, ...] = ()
+
+
+class Directory(NamedTuple):
+    """The sources' node ids, table by table. A source's number is its place in all of them together."""
+
+    nodes: tuple[tuple[int, ...], ...]
+
+
+class Column(NamedTuple):
+    """One static value for each source."""
+
+    values: tuple[int, ...]
+
+
+Record = Directory | Column | Code | Fragment | Selection
+_KINDS = (Directory, Column, Code, Fragment, Selection)
+
+
+class QueryPlan(NamedTuple):
+    checksum: int
+    directory: Directory
+    columns: list[Column]
+    codes: list[Code]
+    fragments: list[Fragment]
+    selection: Selection
+
+
+def encode(record: Record) -> bytes:
+    out = BitWriter()
+    out.put(_KINDS.index(type(record)), 3)
+    match record:
+        case Directory(tables):
+            width = max((node.bit_length() for nodes in tables for node in nodes), default=0)
+            _write_list(out, [width, *map(len, tables)])
+            for node in (node for nodes in tables for node in nodes):
+                out.put(node, width)
+        case Column(values):
+            steps = [zigzag(later - earlier) for earlier, later in pairwise((0, *values))]
+            order = min(range(32), key=lambda order: sum(golomb_bits(step, order) for step in steps))
+            _write_list(out, [order, len(steps)])
+            for step in steps:
+                out.golomb(step, order)
+        case Code(columns, program):
+            _write_list(out, columns)
+            out.blob(program)
+        case Fragment():
+            _write_list(out, [record.mode, record.static, record.lead, record.joint, record.side])
+            out.golomb(record.window_ms // 1000, 4)
+            for numbers in (record.tables, record.own, record.keys, sum(record.terms, ())):
+                _write_list(out, numbers)
+        case Selection(round_ms, fragments, peaks):
+            out.golomb(round_ms // 1000, 6)
+            _write_list(out, [later - earlier - 1 for earlier, later in pairwise((-1, *fragments))], 0)
+            _write_list(out, [n for p in peaks for n in (p.table, p.sign + 1, p.window_ms // 1000)])
+    return out.to_bytes()
+
+
+def decode(log: bytes) -> QueryPlan:
+    """Raises Malformed."""
+    source, records = BitReader.of(log), {kind: [] for kind in _KINDS}  # type: ignore[var-annotated]
+    while source.left:
+        record = _read_record(source)
+        records[type(record)].append(record)
+        source.take(source.left % 8)
+    directories, columns, codes, fragments, selections = records.values()
+    if len(directories) != 1 or not selections:
+        raise Malformed("a plan needs one directory and a selection")
+    return QueryPlan(zlib.crc32(log), directories[0], columns, codes, fragments, selections[-1])
+
+
+def _read_record(source: BitReader) -> Record:
+    try:
+        kind = _KINDS[source.take(3)]
+        if kind is Directory:
+            width, *sizes = _read_list(source)
+            if sum(sizes) > MAX_NODE_ID:
+                raise Malformed("too many sources")
+            return Directory(tuple(tuple(source.take(width) for _ in range(size)) for size in sizes))
+        if kind is Column:
+            order, size = _read_list(source)
+            return Column(tuple(accumulate(source.signed(order) for _ in range(size))))
+        if kind is Code:
+            return Code(_read_list(source), source.blob())
+        if kind is Fragment:
+            (mode, static, lead, joint, side), window_ms = _read_list(source), 1000 * source.golomb(4)
+            tables, own, keys, terms = (_read_list(source) for _ in range(4))
+            folds = tuple(zip(terms[::2], terms[1::2], strict=True))
+            return Fragment(Mode(mode), tables, static, own, lead, joint, window_ms, side, keys, folds)
+        round_ms, skips, peaks = 1000 * source.golomb(6), _read_list(source, 0), _read_list(source)
+        triples = zip(peaks[::3], peaks[1::3], peaks[2::3], strict=True)
+        fragments = tuple(end - 1 for end in accumulate(skip + 1 for skip in skips))
+        return Selection(round_ms, fragments, tuple(Peak(t, s - 1, 1000 * w) for t, s, w in triples))
+    except (ValueError, IndexError) as error:
+        raise Malformed("not a record of a plan") from error
+
+
+def _write_list(out: BitWriter, numbers: Sequence[int], order: int = 2) -> None:
+    out.golomb(len(numbers), 1)
+    for number in numbers:
+        out.golomb(number, order)
+
+
+def _read_list(source: BitReader, order: int = 2) -> tuple[int, ...]:
+    return tuple(source.golomb(order) for _ in range(source.count(1, MOST_ITEMS)))

@@ -1,0 +1,94 @@
+import numpy as np
+
+from meshjoin.base.catalog import CatalogApi
+from meshjoin.base.control.controller import Controller, MeshState
+from meshjoin.base.control.runner import Delayed
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.plan import Effort
+from meshjoin.planner.strategy import Strategy
+from tests.base.offline import END_MS, KEY, Offline
+from tests.stories.mesh import FLASH_FLOOD, TOTAL, query
+
+COLUMNS = "relay relay", "rain soil soil"
+GAUGE, PROBES = 3, {4, 5}
+
+
+def controller_of(base):
+    runner = Delayed(base.workload)
+    return Controller(base.workload, base.store, base.catalog, Strategy.AUTO, runner, base.subscriptions)
+
+
+def replanned(base, controller, is_collecting=False):
+    """Early in a round. Returns whether the nodes have a new edition to fetch."""
+    size = len(base.deployment.stations)
+    mesh = MeshState(Mesh.mapped(base.deployment).quality, np.ones(size, bool), np.zeros(size))
+    controller.replan(END_MS + 1_000, END_MS, mesh, Effort.ADJUST)
+    assert not controller.take_up_plan(END_MS + 1_000, END_MS, is_collecting), "planning takes time"
+    return controller.take_up_plan(END_MS + 5_000, END_MS, is_collecting)
+
+
+def running(tmp_path, sql=TOTAL):
+    base = Offline(tmp_path, COLUMNS, sql)
+    controller = controller_of(base)
+    assert replanned(base, controller)
+    return base, controller
+
+
+def submit(base, sql):
+    CatalogApi(base.catalog, lambda query, others: [], False).submit(END_MS, sql)
+
+
+def test_a_new_query_makes_a_new_edition_and_batches_of_the_old_one_can_still_be_read(tmp_path):
+    base, controller = running(tmp_path)
+    first = controller.edition
+    assert not replanned(base, controller) and not controller.is_out_of_date
+    submit(base, FLASH_FLOOD)
+    assert controller.is_out_of_date and replanned(base, controller)
+    assert controller.editions[first.plan.checksum].serves.keys() == {KEY}
+    assert controller.edition.serves.keys() == {KEY, (2, 0)}
+
+
+def test_the_same_question_under_another_name_costs_the_mesh_nothing(tmp_path):
+    base, controller = running(tmp_path, FLASH_FLOOD)
+    submit(base, query("again"))
+    assert not replanned(base, controller) and controller.edition.serves.keys() == {KEY, (2, 0)}
+
+
+def test_an_edition_waits_until_the_round_has_been_collected(tmp_path):
+    base, controller = running(tmp_path)
+    submit(base, FLASH_FLOOD)
+    assert not replanned(base, controller, is_collecting=True)
+    assert controller.take_up_plan(END_MS + 6_000, END_MS, is_collecting=False)
+
+
+def test_after_a_restart_the_mesh_keeps_its_plan_and_its_tree(tmp_path):
+    base, before = running(tmp_path)
+    base.restart()
+    after = controller_of(base)
+    assert after.parent == before.parent
+    replanned(base, after)
+    assert after.edition.plan.checksum == before.edition.plan.checksum
+
+
+def test_a_full_disk_does_not_stop_a_plan(tmp_path, disk):
+    base = Offline(tmp_path, COLUMNS, TOTAL)
+    disk.fill()
+    assert replanned(base, controller_of(base))
+
+
+def test_the_followers_of_a_wet_gauge_are_woken_and_those_of_a_dry_one_are_not(tmp_path):
+    base, controller = running(tmp_path)
+    for tenths, woken in ((0, set()), (90, PROBES)):
+        controller.statistics.note_status(END_MS, GAUGE, (tenths,))
+        controller.end_round(END_MS, np.ones(len(base.deployment.stations), bool))
+        assert {station for station, order in controller.reconciler.owed.items() if order.awake} == woken
+
+
+def test_one_late_round_is_forgiven_and_two_in_a_row_make_the_rounds_shorter(tmp_path):
+    base, controller = running(tmp_path)
+    usual_ms, lengths_ms = controller.round_ms, []
+    for end_ms in (END_MS - usual_ms, END_MS):
+        controller.note_late(end_ms + 500, end_ms)
+        replanned(base, controller)
+        lengths_ms.append(controller.round_ms)
+    assert lengths_ms[0] == usual_ms > lengths_ms[1]

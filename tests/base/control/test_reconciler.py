@@ -1,0 +1,89 @@
+from types import SimpleNamespace
+
+import numpy as np
+
+from meshjoin.base.control.reconciler import Reconciler
+from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.wire.band import everything
+from meshjoin.wire.messages import Order
+from tests.base.health.road import DEPLOYMENT, GAUGE, PROBE, SIZE
+
+TREE = [-1, 0, 0, 1, 2, 3, 3]
+BAND = ((0, 80),)
+EVERYONE, NOBODY = np.ones(SIZE, bool), np.zeros(SIZE, bool)
+LEADS, FOLLOWERS = np.arange(SIZE) == GAUGE, np.arange(SIZE) == PROBE
+
+
+def plan(parent=TREE, band=None):
+    return SimpleNamespace(parent=parent, bands=band and [band if s == GAUGE else None for s in range(SIZE)])
+
+
+def sent(reconciler, issued_ms=1_000):
+    orders = dict(reconciler.owed)
+    reconciler.note_sent(issued_ms, orders)
+    return orders
+
+
+def settled():
+    subscriptions = Subscriptions([everything(1)] * SIZE, is_first_life=True)
+    reconciler = Reconciler(DEPLOYMENT, subscriptions, None)
+    reconciler.follow(plan(), 0, NOBODY)
+    assert sent(reconciler) == {station: Order(parent=TREE[station]) for station in range(1, SIZE)}
+    return reconciler, subscriptions
+
+
+def test_only_what_has_changed_is_owed_and_it_is_owed_again_if_it_was_lost():
+    reconciler, _ = settled()
+    reconciler.follow(plan([*TREE[:PROBE], 4]), 0, NOBODY)
+    orders = sent(reconciler)
+    assert orders == {PROBE: Order(parent=4)} and not reconciler.owed
+    reconciler.note_lost(orders)
+    assert sent(reconciler) == orders
+    reconciler.note_broken(PROBE, 3)
+    assert sent(reconciler) == orders, "it still tries the parent that it was told to leave"
+
+
+def test_a_base_that_has_restarted_tells_everyone_again():
+    _, subscriptions = settled()
+    assert Reconciler(DEPLOYMENT, subscriptions, TREE).owed.keys() == set(range(1, SIZE))
+
+
+def test_a_band_is_on_record_from_the_moment_that_it_is_sent():
+    reconciler, subscriptions = settled()
+    reconciler.follow(plan(band=BAND), 0, NOBODY)
+    ask = Order(ping=True)
+    orders = reconciler.added_to({GAUGE: ask, PROBE: ask})
+    assert orders == {GAUGE: Order(band=BAND, ping=True), PROBE: ask}
+    reconciler.note_sent(2_000, orders)
+    assert subscriptions.meant(60_100, GAUGE, 60_000) == BAND
+
+
+def test_a_new_band_is_repeated_until_the_source_confirms_it():
+    reconciler, subscriptions = settled()
+    for issued_ms, band in ((2_000, ((0, 500),)), (3_000, BAND)):
+        reconciler.follow(plan(band=band), 0, NOBODY)
+        sent(reconciler, issued_ms)
+    reconciler.follow(plan(band=BAND), 60_000, EVERYONE)
+    assert sent(reconciler, 61_000) == {GAUGE: Order(band=BAND)}
+    subscriptions.confirm(GAUGE, 61_000, 120_000)
+    reconciler.follow(plan(band=BAND), 120_000, EVERYONE)
+    assert not reconciler.owed
+
+
+def test_a_node_that_has_rebooted_gets_its_place_back_and_one_in_a_loop_its_whole_route():
+    reconciler, _ = settled()
+    reconciler.on_unplaced(400_000, GAUGE)
+    assert sent(reconciler).keys() == {GAUGE}
+    reconciler.on_unplaced(430_000, GAUGE)
+    assert sent(reconciler).keys() == {GAUGE, 3, 1}
+
+
+def test_a_follower_is_woken_at_once_and_sent_to_sleep_only_after_some_idle_rounds():
+    reconciler, _ = settled()
+    reconciler.wake_and_sleep(needed=FOLLOWERS, spoke=LEADS, leads=LEADS)
+    assert sent(reconciler) == {PROBE: Order(awake=True)}
+    orders = []
+    while len(orders) < 20 and not any(orders):
+        reconciler.wake_and_sleep(needed=NOBODY, spoke=LEADS | FOLLOWERS, leads=LEADS)
+        orders.append(sent(reconciler))
+    assert len(orders) > 1 and orders[-1] == {PROBE: Order(awake=False)}

@@ -1,0 +1,39 @@
+import multiprocessing
+import time
+
+from meshjoin.base.control.runner import Delayed, Subprocess
+from meshjoin.planner.plan import Effort, make_plan
+from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
+from tests.stories.mesh import TOTAL
+
+
+def delay_ms(effort):
+    runner, snapshot = Delayed(WORKLOAD), snapshot_of(TOTAL, effort=effort)
+    runner.start(snapshot)
+    found_ms = next(ms for ms in range(60_000) if runner.poll(snapshot.now_ms + ms))
+    assert runner.poll(snapshot.now_ms + 60_000) is None, "a plan is handed over once"
+    return found_ms
+
+
+def test_in_virtual_time_a_plan_takes_effect_only_after_a_delay_that_grows_with_its_effort():
+    assert 0 < delay_ms(Effort.KEEP) < delay_ms(Effort.LAY)
+
+
+def test_another_process_makes_the_same_plan_even_if_it_is_killed_at_first():
+    others, runner, snapshot = (
+        set(multiprocessing.active_children()),
+        Subprocess(DEPLOYMENT),
+        snapshot_of(TOTAL),
+    )
+    try:
+        runner.start(snapshot)
+        assert runner.poll(0) is None
+        [planner] = set(multiprocessing.active_children()) - others
+        planner.kill()
+        until_s = time.monotonic() + 60
+        while (plan := runner.poll(0)) is None and time.monotonic() < until_s:
+            time.sleep(0.02)
+    finally:
+        runner.close()
+    here = make_plan(WORKLOAD, snapshot)
+    assert plan and (plan.parent, plan.compiled) == (here.parent, here.compiled)

@@ -1,0 +1,63 @@
+import pytest
+
+from meshjoin.base.results.publisher import Publisher
+from tests.base.offline import KEY, MIDDLE_MS, START_MS, Offline
+from tests.stories.mesh import TOTAL
+
+FIELD = ("rain rain soil soil",)
+WINDOW = START_MS, MIDDLE_MS
+
+
+def pairs(base, excluded=()):
+    join = base.workload.join(base.catalog.owing[0].query.blocks[0])
+    return sum(row[0] for row in base.dossier.partials(KEY, join, *WINDOW, excluded)().values())
+
+
+@pytest.mark.parametrize(
+    "batches",
+    [
+        [(1, 2, 3, 4)],
+        [(1, 3), (2, 4)],
+        [(1,), (2,), (3, 4)],
+        [(1, 3), (1, 2, 3), (4,), (4,)],
+        [(1, 3, 4)],
+        [],
+    ],
+    ids=str,
+)
+def test_each_pair_counts_once_whether_the_mesh_or_the_base_joined_it(tmp_path, batches):
+    base = Offline(tmp_path, FIELD, TOTAL)
+    for nodes in batches:
+        base.take_batch(nodes)
+    for node in base.sources:  # so the base has the readings of pairs that were joined already, too
+        base.take_log(node)
+    assert pairs(base) == 4 * 9
+
+
+def test_a_source_can_be_left_out_unless_it_is_inside_a_sum(tmp_path):
+    base = Offline(tmp_path, FIELD, TOTAL)
+    base.take_batch([1, 3, 4])
+    base.take_log(2)
+    assert base.dossier.merged(KEY, *WINDOW).nonzero()[0].tolist() == [1, 3, 4]
+    assert pairs(base, excluded=[2]) == 2 * 9
+
+
+def test_what_was_saved_survives_a_restart_and_the_rest_is_lacking_again(tmp_path):
+    base = Offline(tmp_path, FIELD, TOTAL)
+    base.take_batch([1, 3, 4])
+    Publisher(base.store, base.catalog).submit(base.now_ms, [], base.dossier.unsaved())
+    base.dossier.mark_saved()
+    base.take_batch([2])
+    base.restart()
+    view = base.dossier.view(KEY, *WINDOW)
+    assert [node for node in base.sources if view.lacking(node)] == [2] and pairs(base) == 2 * 9
+    base.take_log(2)
+    assert pairs(base) == 4 * 9
+
+
+def test_what_is_not_yet_saved_survives_a_floor_that_moves_back(tmp_path):
+    base = Offline(tmp_path, FIELD, TOTAL)
+    base.take_batch([1, 3, 4])
+    base.take_log(2)
+    base.dossier.forget_before(base.dossier.ledger.floor_ms - 1)
+    assert pairs(base) == 4 * 9

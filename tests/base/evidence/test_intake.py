@@ -1,0 +1,100 @@
+import pytest
+
+from meshjoin.net.timing import usual_shape
+from meshjoin.wire import series
+from meshjoin.wire.band import everything
+from meshjoin.wire.batch import Batch
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.messages import Hole, Logged
+from meshjoin.wire.series import Shape
+from tests.base.offline import END_MS, KEY, MIDDLE_MS, START_MS, Offline
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL
+
+PAIR = ("rain soil soil",)
+GAUGE, PROBE, OTHER = 1, 2, 3
+
+
+def test_a_plans_numbers_become_stations_and_blocks(tmp_path):
+    base = Offline(tmp_path, ("soil soil rain",), TOTAL)
+    coverage = base.take_batch(base.sources).coverage
+    assert sorted(coverage.covered) == base.sources
+    assert {output: [*rows.values()] for output, rows in coverage.results.items()} == {
+        (KEY, start_ms): [(18, 18 * 1_060)] for start_ms in (START_MS, MIDDLE_MS)
+    }
+
+
+@pytest.mark.parametrize("has_round_before", [True, False])
+def test_readings_that_continue_others_are_read_only_if_the_base_has_those(tmp_path, has_round_before):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.measure(lambda kind, node, ts: 1_000 + ts // 10_000)
+    edition = base.edition()
+    if has_round_before:
+        base.take_batch(base.sources)
+    taken = base.take_batch(base.sources, edition, END_MS + 60_000, before=base.joined(base.sources, edition))
+    logged = {node: base.log(node, END_MS, END_MS + 60_000) for node in base.sources}
+    unread = sorted(taken.coverage.unread)
+    assert (taken.readings, unread) == ((logged, []) if has_round_before else ({}, base.sources))
+    assert bool(base.dossier.view(KEY, END_MS, END_MS + 30_000).lacking(GAUGE)) != has_round_before
+
+
+def test_a_peak_never_enters_the_ledger_where_another_query_would_take_it_for_a_reading(tmp_path):
+    base = Offline(tmp_path, PAIR, FLAGS)
+    assert base.take_batch([GAUGE]).coverage.peaks == {GAUGE: ((START_MS, (90,)), (MIDDLE_MS, (90,)))}
+    assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
+    assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
+
+
+def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.logs[OTHER] = []
+    assert base.take_batch(base.sources).blank == [OTHER]
+    assert not base.dossier.ledger.unseen(OTHER, START_MS, END_MS)
+
+
+def test_a_batch_that_ends_off_its_plans_rounds_does_not_cut_a_window_in_two(tmp_path):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.intake.take_batch(base.now_ms, Batch(END_MS + 15_000), base.edition())
+    for node in base.sources:
+        base.take_log(node)
+    base.step()
+    assert [base.rows(report) for report in base.reports()] == [base.truth(base.reports()[0])] * 2
+
+
+def test_after_a_restart_silence_behind_a_band_says_nothing(tmp_path):
+    base, band = Offline(tmp_path, PAIR, FLASH_FLOOD), ((0, 100),)
+    base.subscriptions.give(GAUGE, 0, band)
+    assert base.take_batch([GAUGE], base.edition("at-base"), bands={GAUGE: band}).coverage.bands == {
+        GAUGE: band
+    }
+    base.restart()
+    taken = base.take_batch([GAUGE], base.edition("at-base"), bands={GAUGE: band})
+    assert taken.coverage.bands == {GAUGE: everything(1)}
+
+
+@pytest.mark.parametrize(
+    ("start_ms", "end_ms", "rebooted", "was_away", "has_lost_readings"),
+    [
+        (200_000, 799_000, True, False, False),  # too short for a flash to have been put back
+        (200_000, 801_000, True, False, True),
+        (200_000, 801_000, True, True, False),  # it was seen to be away throughout
+        (200_000, 2_000_000, False, False, False),  # it was only frozen
+        (0, 290_000, True, False, True),  # nothing is left of its past
+    ],
+)
+def test_a_hole_hides_readings_only_if_flash_may_have_been_lost(
+    tmp_path, start_ms, end_ms, rebooted, was_away, has_lost_readings
+):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.was_away, ledger = was_away, base.dossier.ledger
+    base.intake.take_fact(GAUGE, Hole(GAUGE, start_ms, end_ms, rebooted))
+    assert [span.lost for span in ledger.unseen(GAUGE, START_MS, MIDDLE_MS)] == [True] * has_lost_readings
+    assert ledger.was_down(GAUGE, START_MS, MIDDLE_MS) != has_lost_readings
+
+
+def test_readings_that_the_source_cannot_have_taken_prove_nothing(tmp_path):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    shape = Shape(usual_shape(base.deployment.settings).period_ms, 1)
+    two_columns = series.encode([(START_MS, (1, 2))], START_MS, END_MS, shape)
+    with pytest.raises(Malformed):
+        base.intake.take_fact(GAUGE, Logged(GAUGE, START_MS, END_MS, two_columns))
+    assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)

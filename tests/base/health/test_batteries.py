@@ -1,0 +1,45 @@
+import json
+
+import numpy as np
+import pytest
+
+from meshjoin.base.health.batteries import Batteries
+from tests.stories.mesh import WARMUP_S, deployment_of
+
+DEPLOYMENT = deployment_of("base", "relay rain")
+HARDWARE = DEPLOYMENT.settings.hardware
+WARM_MS, LATER_MS = 1000 * WARMUP_S, 1000 * WARMUP_S + 1_000_000
+
+
+def level_mj(now_ms, radio_mj):
+    return 1000 * HARDWARE.battery_j - HARDWARE.idle_mw * now_ms / 1000 - radio_mj
+
+
+def accounts():
+    batteries = Batteries(DEPLOYMENT)
+    batteries.charge(WARM_MS - 1, np.array([0, 500.0, 500.0]))
+    batteries.charge(LATER_MS, np.array([0, 100.0, 10.0]))
+    return batteries
+
+
+def test_start_up_is_spent_but_is_no_part_of_the_rate():
+    batteries = accounts()
+    assert batteries.radio_mw(LATER_MS).tolist() == pytest.approx([0, 0.1, 0.01])
+    assert batteries.used_j(LATER_MS)[1] == pytest.approx(0.6 + HARDWARE.idle_mw * LATER_MS / 1e6)
+    assert np.argsort(batteries.days_left(LATER_MS)).tolist() == [1, 2, 0]
+
+
+def test_the_first_reading_of_a_gauge_corrects_what_is_left_and_later_ones_the_rate():
+    batteries = accounts()
+    batteries.read_gauge(LATER_MS, 1, level_mj(LATER_MS, 2_000))
+    assert batteries.spent_mj[1] == pytest.approx(100)
+    batteries.read_gauge(2 * LATER_MS, 1, left_mj := level_mj(2 * LATER_MS, 2_300))
+    assert batteries.spent_mj[1] == pytest.approx(400)
+    assert batteries.used_j(2 * LATER_MS)[1] == pytest.approx(HARDWARE.battery_j - left_mj / 1000)
+
+
+def test_the_accounts_survive_a_restart():
+    batteries = accounts()
+    batteries.read_gauge(LATER_MS, 1, level_mj(LATER_MS, 2_000))
+    again = Batteries(DEPLOYMENT, json.loads(json.dumps(batteries.state, allow_nan=False)))
+    assert again.days_left(LATER_MS).tolist() == pytest.approx(batteries.days_left(LATER_MS).tolist())

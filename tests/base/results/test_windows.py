@@ -1,0 +1,203 @@
+"""When a window is published, whom it names, and that its answer is right whatever arrives."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from meshjoin.base.results.windows import HORIZON_MS
+from meshjoin.wire import band
+from meshjoin.wire.messages import Bounded, Hole
+from meshjoin.wire.plan import Mode
+from tests.base.offline import END_MS, MIDDLE_MS, START_MS, Offline
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
+
+PAIR = ("rain soil soil",)
+GAUGE, PROBE, OTHER = 1, 2, 3
+READINGS = summary("readings", "SELECT count(*) AS readings FROM rain")
+
+
+def said(base):
+    return [(r.window_start, dict(zip(r.missing, r.causes, strict=True))) for r in base.reports()]
+
+
+def test_a_window_is_published_as_soon_as_it_is_proved_and_asks_only_for_what_it_lacks(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    assert {station: need[:2] for station, need in base.step().items()} == {OTHER: (START_MS, END_MS)}
+    assert not base.reports()
+    base.take_log(OTHER)
+    assert base.step() == {} and said(base) == [(START_MS, {}), (MIDDLE_MS, {})]
+
+
+def test_a_complete_window_waits_for_the_one_before_it(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    base.take_log(OTHER, MIDDLE_MS, END_MS)
+    base.step()
+    assert not base.reports()
+    base.step(cut_off=[OTHER])
+    assert said(base) == [(START_MS, {OTHER: "unreachable"}), (MIDDLE_MS, {})]
+
+
+def test_at_its_deadline_it_names_the_source_that_is_late_and_is_then_revised(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    base.step()
+    deadline_ms = base.windows.next_deadline_ms
+    base.step(after_ms=deadline_ms - 1 - base.now_ms)
+    assert not base.reports()
+    base.step(after_ms=1)
+    assert said(base)[0] == (START_MS, {OTHER: "late"}) and deadline_ms <= END_MS + 61_000
+    base.take_log(OTHER)
+    base.step()
+    assert [(r.rows, r.status) for r in base.reports() if r.window_start == START_MS] == [
+        (9, "incomplete"),
+        (9, "complete"),
+    ]
+
+
+def test_past_the_horizon_it_gets_its_last_word_and_is_let_go(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    base.step(cut_off=[OTHER])
+    assert base.step(cut_off=[OTHER], after_ms=HORIZON_MS) == {}
+    assert [r.final for r in base.reports()] == [False, False, True, True]
+    assert base.windows.incomplete_windows == 0
+
+
+def test_with_a_full_disk_nothing_is_published_and_nothing_is_lost(tmp_path, disk):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.take_batch(base.sources)
+    disk.fill()
+    base.step()
+    disk.make_room()
+    assert not base.reports()
+    base.step()
+    assert [base.rows(report)[0][0] for report in base.reports()] == [18, 18]
+
+
+@pytest.mark.parametrize(
+    ("hole_ms", "excluded"), [(40_000, ()), (640_000, (OTHER,))], ids=["crash", "rollback"]
+)
+def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_readings(
+    tmp_path, hole_ms, excluded
+):
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.logs[OTHER] = [reading for reading in base.logs[OTHER] if reading[0] < 260_000]
+    base.take_batch([GAUGE, PROBE])
+    base.take_log(OTHER, START_MS, 260_000)
+    base.intake.take_fact(OTHER, Hole(OTHER, 260_000, 260_000 + hole_ms, True))
+    base.step()
+    first = base.reports()[0]
+    assert (first.missing, first.causes, first.excluded, first.final) == ([OTHER], ["hole"], excluded, True)
+    assert base.rows(first) == base.truth(first, without=excluded)
+
+
+def test_a_source_that_has_lost_part_of_a_window_is_not_asked_for_the_rest_for_ever(tmp_path):
+    """It answers with a band wherever it is allowed to, and no band can settle the part that is lost."""
+    base = Offline(tmp_path, PAIR, TOTAL)
+    base.logs[OTHER] = [(ts, (100,)) for ts, _ in base.logs[OTHER] if ts >= 250_000]
+    for node in (GAUGE, PROBE):
+        base.take_log(node)
+    base.intake.take_fact(OTHER, Hole(OTHER, 0, 250_000, True))
+    for _ in range(3):
+        if (need := base.step().get(OTHER)) and need.joins:
+            failing = base.workload.failing_bands(need.joins)[OTHER]
+            base.intake.take_fact(OTHER, Bounded(OTHER, *need[:2], failing))
+        elif need:
+            base.take_log(OTHER, *need[:2])
+    assert not base.step()
+    assert [(report.missing, report.final) for report in base.reports()] == [([OTHER], True), ([], True)]
+
+
+def test_a_sum_that_was_proved_is_judged_again_when_a_larger_copy_takes_the_place_of_its_batch(tmp_path):
+    """The copy shares a source with the batch, so only one can count, and the first gauge is left out."""
+    base = Offline(tmp_path, ("rain " * 5,), READINGS)
+    base.take_batch([1, 2])
+    for node, start_ms in ((3, START_MS), (4, START_MS), (5, MIDDLE_MS)):
+        base.take_log(node, start_ms)
+    base.step()
+    base.take_batch([2, 3, 4])
+    for _ in range(3):
+        for station, need in base.step().items():
+            base.take_log(station, *need[:2])
+    assert [(r.status, base.rows(r)) for r in base.reports()] == [("complete", [(15,)])] * 2
+
+
+FIELD = "rain soil rain", "soil rain", "soil rain"
+JOINT = "r.mm > 8 AND s.saturation > r.mm + 85"
+HOPPING = "HOPPING (SIZE 1 MINUTE, ADVANCE BY 30 SECONDS)"
+QUERIES = {
+    "listing": query(where=JOINT),
+    "flags": FLAGS,
+    "sum": TOTAL,
+    "by gauge": query(select="r.node, count(*), max(s.saturation)", where=JOINT + " GROUP BY r.node"),
+    "summary of matches": query(select="median(s.saturation), count(DISTINCT r.ts)", where=JOINT),
+    "gauges that are flagged": query(select="count(DISTINCT r.node)", where=JOINT),
+    "self-join": summary("q", "SELECT count(*) FROM rain a JOIN rain b ON a.mm <= b.mm AND b.x - a.x = 180"),
+    "one table": READINGS,
+    "flags in panes": summary("q", "SELECT DISTINCT node FROM rain WHERE mm > 8", HOPPING),
+    "long window": summary("q", "SELECT sum(mm) FROM rain", "TUMBLING (SIZE 2 MINUTES)"),
+}
+
+
+def something_arrives(base, random, editions, bands):
+    """All of it is true, and nothing else can be relied on."""
+    node, edition = random.choice(base.sources), random.choice(editions)
+    start_ms, end_ms = sorted(random.sample(range(START_MS, 360_001, 15_000), 2))
+    if (luck := random.random()) < 0.7:
+        nodes = [n for n in base.sources if edition.plan.periods_ms(edition.plan.number_of[n]) or luck < 0.6]
+        round_ms = edition.plan.round_ms
+        end_ms = random.randrange(START_MS + round_ms, 360_001, round_ms)
+        held = bands if any(f.mode == Mode.BAND for f in edition.plan.running.values()) else None
+        base.take_batch(random.sample(nodes, random.randint(1, len(nodes))), edition, end_ms, held)
+    elif luck < 0.9:
+        base.take_log(node, start_ms, end_ms)
+    elif readings := base.log(node, start_ms, end_ms):
+        base.intake.take_fact(node, Bounded(node, start_ms, end_ms, band.around(v for _, v in readings)))
+
+
+def check(base, report, is_summary):
+    rows = base.rows(report)
+    assert set(report.excluded) <= set(report.missing)
+    if is_summary:
+        assert rows == base.truth(report, without=report.excluded), report
+    else:
+        assert Counter(base.truth(report, without=report.missing)) <= Counter(rows), report
+        assert Counter(rows) <= Counter(base.truth(report)), report
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatever_order(name, tmp_path):
+    statuses = Counter()
+    for seed in range(12):
+        random, folder = Random(f"{name} {seed}"), tmp_path / str(seed)
+        folder.mkdir()
+        base = Offline(folder, FIELD, QUERIES[name])
+        base.now_ms, levels = 361_000, {"rain": [0, 0, 81, 90, 110], "soil": [400, 400, 945, 950, 990]}
+        base.measure(lambda kind, node, ts, levels=levels, random=random: random.choice(levels[kind]))
+        plans = ("at-base", 60_000), ("path", 60_000), ("path", 60_000), ("path", 30_000), ("path", 15_000)
+        editions = [base.edition(*plan) for plan in plans]
+        bands = {node: ((0, random.choice([80, 90, 945, 990])),) for node in base.sources}
+        for node, given in bands.items():
+            base.subscriptions.give(node, 0, given)
+        for _ in range(40):
+            something_arrives(base, random, editions, bands)
+            if random.random() < 0.4:
+                base.step(
+                    random.sample(base.sources, random.randint(0, 3)), random.choice([200, 9_000]), 360_000
+                )
+            if random.random() < 0.05:
+                base.restart()
+        for _ in range(8):
+            for station, need in base.step(after_ms=2_000, end_ms=360_000).items():
+                base.take_log(station, *need[:2])
+        reports, asked = base.reports(), base.catalog.owing[0].query
+        for report in reports:
+            check(base, report, asked.is_summary)
+        owed = list(range(START_MS, 360_001 - asked.size_ms, asked.advance_ms))
+        assert [r.window_start for r in reports if r.revision == 0] == owed
+        assert sorted(r.window_start for r in reports if r.status == "complete") == owed
+        statuses.update(report.status for report in reports)
+    assert statuses["incomplete"], "no window was ever in doubt"

@@ -1,0 +1,36 @@
+"""Work beside the loop, on real threads."""
+
+from concurrent.futures import wait
+from contextlib import closing
+from functools import partial
+from threading import Event
+
+import pytest
+
+from meshjoin.base.results.workers import TURNS, OnThreads
+
+PATIENCE_S = 30  # only a failing test waits this long
+
+
+@pytest.fixture
+def workers():
+    with closing(OnThreads()) as workers:
+        yield workers
+
+
+def test_stuck_work_holds_up_its_own_lane_and_no_other(workers):
+    freed = Event()
+    stuck = [workers.start(lane, partial(freed.wait, 2 * PATIENCE_S)) for lane in range(TURNS + 1)]
+    behind = workers.start(0, freed.is_set)
+    assert workers.start("another", lambda: 7).result(PATIENCE_S) == 7
+    assert not any(each.done() for each in (*stuck, behind))
+    freed.set()
+    assert behind.result(PATIENCE_S)
+
+
+def test_a_lane_keeps_its_order_past_work_that_fails(workers):
+    done = []
+    failed = workers.start("lane", lambda: 1 / 0)
+    wait([workers.start("lane", partial(done.append, number)) for number in range(200)], PATIENCE_S)
+    assert isinstance(failed.exception(), ZeroDivisionError)
+    assert done == list(range(200))

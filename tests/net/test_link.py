@@ -1,0 +1,192 @@
+"""Two links, and air between them that loses, repeats and reorders frames as each test likes."""
+
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from meshjoin.net.link import MAX_FRAMES, PROBE_TRIES, TRIES
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import NEVER, Outbox
+from meshjoin.net.timing import PACKET_LIFE_MS
+from meshjoin.net.transport import Transport
+from meshjoin.wire.frame import BROADCAST
+from tests.node.basin import SETTINGS
+
+KEY, FRAME_MS, SENDER, RECEIVER = bytes(16), 30, 1, 2
+PAYLOAD_BYTES = SETTINGS.radio.payload_bytes
+LONG = bytes(range(4 * (PAYLOAD_BYTES - 1)))
+
+
+class Pair:
+    """`lose` and `lose_ack` are asked about each frame, by its place in the order of transmission."""
+
+    def __init__(
+        self, lose=lambda number: False, lose_ack=lambda number: False, ram_bytes=32_768, settings=SETTINGS
+    ):
+        self.now_ms, self.lose, self.lose_ack = 1_000, lose, lose_ack
+        self.ram_bytes, self.settings = ram_bytes, settings
+        self.links, self.outboxes, self.sent, self.given_up = {}, {}, [], []
+        self.delivered = {SENDER: [], RECEIVER: []}
+        self.boot(SENDER)
+        self.boot(RECEIVER)
+
+    def boot(self, node):
+        self.now_ms, self.outboxes[node] = self.now_ms + 1_000, Outbox()
+        memory, random = Memory(self.ram_bytes), Random(self.now_ms)
+        self.links[node] = Transport(
+            node, self.settings, KEY, self.outboxes[node], memory, random, self.now_ms
+        )
+
+    def send(self, data, src=SENDER, tries=TRIES):
+        return self.links[src].send(self.now_ms, SENDER + RECEIVER - src, data, data, tries)
+
+    def hear(self, frame):
+        node = SENDER + RECEIVER - frame.src
+        if data := self.links[node].on_frame(self.now_ms, frame):
+            self.delivered[node].append(data)
+
+    def step(self):
+        """Each radio sends one frame, if it has any. False once there is nothing left to do."""
+        for node, link in self.links.items():
+            if link.wake_at_ms <= self.now_ms:
+                link.on_timer(self.now_ms)
+            self.now_ms += FRAME_MS
+            if self.outboxes[node]:
+                frame, number = self.outboxes[node].pop(0), len(self.sent)
+                self.sent.append(frame)
+                if heard := not self.lose(number):
+                    self.hear(frame)
+                acked = heard and frame.wants_ack and not self.lose_ack(number)
+                self.given_up += [about for about, _ in link.on_sent(self.now_ms, frame.dst, acked)]
+        return any(self.outboxes[node] or link.wake_at_ms != NEVER for node, link in self.links.items())
+
+    def settle(self):
+        while self.step():
+            pass
+        return self.delivered[RECEIVER]
+
+    def held_bytes(self):
+        memories = (link.memory for link in self.links.values())
+        return sum(memory.queue.used_bytes + memory.reassembly.used_bytes for memory in memories)
+
+    def nonces_reused(self):
+        first = {}
+        return [f for f in self.sent if first.setdefault((f.src, f.counter), f[3:5]) != f[3:5]]
+
+
+@pytest.mark.parametrize("payload_bytes", [20, PAYLOAD_BYTES])
+def test_a_packet_of_any_length_arrives_in_the_fewest_frames(payload_bytes):
+    settings, room = (
+        replace(SETTINGS, radio=replace(SETTINGS.radio, payload_bytes=payload_bytes)),
+        payload_bytes - 1,
+    )
+    for size in (1, room, room + 1, room + 2, 2 * room, 2 * room + 1, MAX_FRAMES * room):
+        pair, data = Pair(settings=settings), b"\0" + Random(size).randbytes(size - 1)
+        assert pair.send(data) and pair.settle() == [data]
+        assert len(pair.sent) == (1 if size <= payload_bytes else -(-size // room))
+        assert max(len(frame.payload) for frame in pair.sent) <= payload_bytes
+    assert not pair.send(bytes(MAX_FRAMES * room + 1))
+
+
+@pytest.mark.parametrize("acks_lost", [0, 3])
+def test_a_long_packet_arrives_once_whichever_of_the_first_frames_are_lost(acks_lost):
+    for pattern in range(1 << 8):
+        pair = Pair(lambda number, lost=pattern: lost >> number & 1, lambda number: number < 4 + acks_lost)
+        pair.send(LONG)
+        assert (pair.settle(), pair.given_up, pair.held_bytes()) == ([LONG], [], 0), f"{pattern:08b}"
+
+
+def test_only_the_lost_frame_is_repeated_and_later_packets_wait_for_it():
+    pair = Pair(lose=lambda number: number == 1)
+    pair.send(LONG)
+    pair.send(b"after")
+    assert pair.settle() == [LONG, b"after"]
+    assert pair.sent[4] == pair.sent[1] and len(pair.sent) == 4 + 1 + 1
+
+
+def test_a_long_packet_arrives_once_while_nothing_at_all_gets_back():
+    pair = Pair(lose=lambda number: number in (1, 2), lose_ack=lambda number: True)
+    pair.send(2 * LONG)
+    assert pair.settle() == [2 * LONG]
+    assert pair.links[RECEIVER].rejected_frames == 0
+
+
+def test_packets_for_a_dead_neighbour_are_handed_back_within_seconds():
+    pair = Pair(lose=lambda number: True)
+    began_ms = pair.now_ms
+    pair.send(LONG)
+    pair.send(b"after")
+    assert pair.settle() == [] and pair.given_up == [LONG, b"after"]
+    assert pair.now_ms - began_ms < 4_000 and pair.held_bytes() == 0
+    assert not pair.links[SENDER].is_busy(RECEIVER)
+
+
+def test_a_probe_outlasts_a_bad_spell_in_which_other_packets_are_given_up():
+    pair = Pair()
+    pair.lose = lambda number: not pair.given_up
+    pair.send(b"hasty")
+    pair.send(b"probe", tries=PROBE_TRIES)
+    assert (pair.settle(), pair.given_up) == ([b"probe"], [b"hasty"])
+
+
+def test_a_packet_that_has_waited_out_its_life_is_not_sent():
+    pair = Pair()
+    pair.send(b"first")
+    pair.send(b"stale")
+    pair.now_ms += PACKET_LIFE_MS
+    pair.settle()
+    assert len(pair.sent) == 1 and pair.held_bytes() == 0
+
+
+def test_a_broadcast_is_not_repeated():
+    pair = Pair(lose=lambda number: True)
+    pair.links[SENDER].send_once(pair.now_ms, BROADCAST, b"beacon")
+    pair.settle()
+    assert (len(pair.sent), pair.given_up) == (1, [])
+
+
+def test_the_receiver_of_an_unacknowledged_packet_knows_which_frames_it_lacks():
+    pair = Pair(lose=lambda number: number == 1)
+    frames = pair.links[SENDER].send_once(pair.now_ms, RECEIVER, LONG)
+    pair.send(2 * LONG)
+    assert pair.settle() == [2 * LONG] and pair.links[RECEIVER].received_from(SENDER) == (0b1101, True)
+    pair.links[SENDER].repeat(frames[1:2])
+    assert pair.settle() == [2 * LONG, LONG] and pair.held_bytes() == 0
+
+
+def test_a_full_queue_turns_the_newcomer_away_and_delivers_the_rest():
+    pair = Pair(ram_bytes=4_096)
+    taken = [data for number in range(40) if pair.send(data := bytes([number]) + LONG)]
+    assert 0 < len(taken) < 40 and pair.settle() == taken
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_air_and_no_reboot_can_corrupt_or_repeat_a_packet(seed):
+    random = Random(seed)
+    loss = random.choice([0.05, 0.15, 0.4, 0.7])
+    pair = Pair(*[lambda number: random.random() < loss] * 2, ram_bytes=random.choice([2_048, 32_768]))
+    sent = {SENDER: [], RECEIVER: []}
+    for _ in range(1_500):
+        node, chance = random.choice([SENDER, RECEIVER]), random.random()
+        if chance < 0.1:
+            sent[node].append(b"\0" + random.randbytes(random.choice([8, 38, 39, 40, 77, 200])))
+            if chance < 0.02:
+                pair.links[node].send_once(pair.now_ms, SENDER + RECEIVER - node, sent[node][-1])
+            else:
+                pair.send(sent[node][-1], node)
+        elif chance < 0.3 and pair.sent:
+            pair.hear(random.choice(pair.sent[-20:]))  # a copy, or a lost frame that comes out of turn
+        elif chance < 0.305:
+            pair.boot(node)
+        pair.step()
+    for node, packets in pair.delivered.items():
+        assert packets and len(packets) == len(set(packets))
+        assert set(packets) <= set(sent[SENDER + RECEIVER - node])
+    pair.settle()
+    pair.lose = pair.lose_ack = lambda number: False
+    for node, link in pair.links.items():  # a packet that was left unfinished makes way for the next
+        pair.send(LONG, node)
+        link.send_once(pair.now_ms, SENDER + RECEIVER - node, LONG)
+    pair.settle()
+    assert (pair.nonces_reused(), pair.held_bytes()) == ([], 0)

@@ -1,0 +1,49 @@
+"""A gauge that has no parent sends every round on a detour. The probes here are dormant, and only relay."""
+
+from meshjoin.wire import messages as m
+from tests.net.air import Air
+from tests.node.basin import ROUND_MS, compiled
+
+END_MS = 2 * ROUND_MS
+
+
+def without_parents(*chains):
+    query = compiled("totals")
+    (air := Air(*chains)).measure = lambda node, now_ms: (0,)
+    air.surveyed().publish(query.log, query.plan).run_to(END_MS - 10_000)
+    air.log.clear()
+    air.root.batches.clear()
+    return air
+
+
+def way(air):
+    return list(dict.fromkeys(sent.frame[:2] for sent in air.said(m.Detour)))
+
+
+def covered(air):
+    return sorted(air.root.plan.nodes[batch.covered.bit_length() - 1] for batch in air.root.batches)
+
+
+def test_a_detour_takes_the_shortest_way():
+    air = without_parents((0, 2, 5), (0, 4, 6, 5)).run_to(END_MS + 10_000)
+    assert (way(air), covered(air)) == ([(5, 2), (2, 0)], [5])
+
+
+def test_it_turns_back_from_a_dead_end():
+    air = without_parents((0, 2, 4, 5), (0, 6, 8, 10, 12, 5))
+    air.crash(2)
+    assert covered(air.run_to(END_MS + 15_000)) == [5]
+    assert way(air) == [(5, 4), (4, 2), (4, 5), (5, 12), (12, 10), (10, 8), (8, 6), (6, 0)]
+
+
+def test_batches_that_meet_share_frames_but_are_not_merged():
+    air = without_parents((0, 2, 1), (2, 3), (2, 5)).run_to(END_MS + 10_000)
+    assert covered(air) == [1, 3, 5] and len(air.said(m.Detour, src=2)) < 3
+
+
+def test_on_an_island_it_is_dropped_in_the_end_and_leaves_nothing_behind():
+    air = without_parents((0, 2, 4, 5), (4, 6, 5))
+    air.crash(2)
+    air.run_to(END_MS + ROUND_MS - 1)
+    assert covered(air) == [] and air.log[-1].at_ms < END_MS + 35_000
+    assert [air.programs[node].memory.queue.used_bytes for node in (4, 5, 6)] == [0, 0, 0]

@@ -1,0 +1,158 @@
+"""Whatever the tree, the order of arrival and the overflows, the mesh finds what the base would."""
+
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshjoin.node.join import add_row, merge, start_batch
+from meshjoin.query.boxes import Readings
+from meshjoin.wire import band, series
+from meshjoin.wire.batch import Batch, read_batch, write_batch
+from meshjoin.wire.bits import BitReader, BitWriter
+from meshjoin.wire.plan import Mode
+from meshjoin.wire.series import Series
+from meshjoin.wire.sets import members
+from tests.node.basin import ROUND_MS, SELECTS, batch_of, compiled, weather
+
+END_MS = 3 * ROUND_MS
+WINDOWS_MS = (END_MS - ROUND_MS, END_MS - ROUND_MS // 2)
+
+
+def over_a_link(plan, batch):
+    write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+    return read_batch(BitReader.of(out.to_bytes()), END_MS, plan, None)
+
+
+def up_a_random_tree(plan, readings, random, overflow):
+    """The batches that reach the base. A full node passes one on, and any ancestor may join it in."""
+    nodes = [*readings, *range(100, 104)]  # with some relays
+    random.shuffle(nodes)
+    arrived = {node: [] for node in (*nodes, 0)}
+    for place, node in enumerate(nodes):
+        if node in readings:
+            arrived[node].append(start_batch(plan, plan.number_of[node], END_MS, readings[node], None))
+        random.shuffle(arrived[node])
+        kept, passed_on = Batch(END_MS), []
+        for batch in arrived[node]:
+            passed_on.append(batch) if random.random() < overflow else merge(plan, kept, batch)
+        parent = random.choice([*nodes[place + 1 :], 0][: random.choice([1, 3, 20])])
+        arrived[parent] += [over_a_link(plan, batch) for batch in (kept, *passed_on)]
+    return arrived[0]
+
+
+def in_window(readings, start_ms):
+    rows = [
+        (n, ts, *v) for n in sorted(readings) for ts, v in readings[n] if 0 <= ts - start_ms < ROUND_MS // 2
+    ]
+    table = np.array(rows, np.int64).reshape(-1, 3)
+    return Readings(table[:, 0], table[:, 1], table[:, 2:])
+
+
+def matches(join, readings):
+    found = Counter()
+    for window in (in_window(readings, start_ms) for start_ms in WINDOWS_MS):
+        i, j = join.matches(window, window)
+        found.update(zip(window.station[i], window.ts[i], window.station[j], window.ts[j], strict=True))
+    return found
+
+
+def results(plan, number, join, readings, pairs=None):
+    """By window and by the first source of each group, as a batch holds them."""
+    folds, found = [fold for fold, _ in plan.terms[number]], {}
+    for start_ms in WINDOWS_MS:
+        for node, row in join.partials(in_window(readings, start_ms), pairs).items():
+            add_row(found.setdefault(start_ms, {}), plan.groups[number][plan.number_of[node]], row, folds)
+    return found
+
+
+def shipped(plan, batch):
+    """By node: the readings that came with the batch."""
+    span = END_MS - ROUND_MS, END_MS
+    return {
+        plan.nodes[s]: tuple(series.decode(kept, *span, plan.shape_of(s)))
+        if isinstance(kept, Series)
+        else kept
+        for s, kept in batch.tuples.items()
+    }
+
+
+def assert_joined_exactly_among_its_sources(query, batch, readings):
+    plan, covered = query.plan, [query.plan.nodes[source] for source in members(batch.covered)]
+    inside = {node: readings[node] for node in covered}
+    wanted = {
+        node: log for node, log in shipped(plan, batch).items() if batch.wanted >> plan.number_of[node] & 1
+    }
+    assert {plan.nodes[s] for s in members(batch.blank)} == {node for node in covered if not readings[node]}
+    matching = set()
+    for number, join in query.joins.items():
+        mode = plan.running[number].mode
+        assert mode >= Mode.MATCHES, "it should run in the mesh"
+        if mode == Mode.MATCHES:
+            expected = matches(join, inside)
+            assert matches(join, wanted) == expected
+            matching |= {node for match in expected for node in match[::2]}
+        elif mode == Mode.FLAGS:
+            flags = {w: dict.fromkeys(members(s), (1,)) for (n, w), s in batch.flags.items() if n == number}
+            assert flags == results(plan, number, join, inside)
+        else:
+            totals = {window: groups for (n, window), groups in batch.totals.items() if n == number}
+            assert totals == results(plan, number, join, inside)
+    assert wanted.keys() == matching, "only readings that are in some result go on"
+
+
+@settings(deadline=None, max_examples=150)
+@given(
+    st.sampled_from([*((name,) for name in SELECTS), ("flags", "totals"), tuple(SELECTS)]),
+    st.randoms(use_true_random=True),
+    st.sampled_from([0, 0.2, 0.6, 1]),
+)
+def test_each_pair_is_joined_exactly_once_on_any_tree(names, random, overflow):
+    query, readings = compiled(*names), weather(random, END_MS)
+    whole = Batch(END_MS)
+    for batch in up_a_random_tree(query.plan, readings, random, overflow):
+        assert_joined_exactly_among_its_sources(query, batch, readings)
+        merge(query.plan, whole, batch)
+    assert_joined_exactly_among_its_sources(query, whole, readings)
+    assert (whole.covered.bit_count(), whole.held) == (len(readings), 0)
+
+
+def test_the_weather_of_these_tests_gives_every_query_something_to_find():
+    query = compiled(*SELECTS)
+    batch = batch_of(query.plan, END_MS, weather(Random(1), END_MS))
+    in_results = {number for number, _ in (*batch.flags, *batch.totals)}
+    assert in_results == {n for n, fragment in query.plan.running.items() if fragment.mode != Mode.MATCHES}
+    assert 0 < batch.wanted < batch.covered and compiled("flags").plan.peaks
+
+
+def test_a_tuple_is_held_until_its_last_partner_has_passed_and_no_longer():
+    plan, gauge = compiled("totals").plan, 5
+    (role,) = plan.roles(plan.number_of[gauge])
+    probes = [plan.nodes[source] for source in members(plan.partners(role, plan.number_of[gauge]))]
+    assert len(probes) > 1
+    for passed in range(len(probes) + 1):
+        batch = batch_of(plan, END_MS, dict.fromkeys((gauge, *probes[:passed]), ((END_MS - 1, (90,)),)))
+        assert (gauge in shipped(plan, batch)) == (passed < len(probes))
+
+
+def test_a_source_that_fails_its_own_predicate_is_covered_and_sends_nothing():
+    plan = compiled("listing").plan
+    assert batch_of(plan, END_MS, {1: ((END_MS - 1, (0,)),)}) == Batch(END_MS, covered=1 << plan.number_of[1])
+
+
+@pytest.mark.parametrize(
+    "held_band, is_wanted", [(((0, 5),), False), (((0, 4),), True), (band.NOTHING, True)]
+)
+def test_a_source_with_a_band_sends_its_readings_when_one_leaves_it(held_band, is_wanted):
+    log = (END_MS - 2, (0,)), (END_MS - 1, (5,))
+    assert bool(start_batch(compiled("listing").plan, 0, END_MS, log, held_band).tuples) == is_wanted
+
+
+def test_a_window_longer_than_the_round_is_summed_once_as_it_ends():
+    plan, log = compiled("one_table", size_s=120).plan, ((130_000, (20,)), (190_000, (30,)))
+    assert start_batch(plan, 0, 180_000, log[:1], None).totals == {}
+    ((output, groups),) = start_batch(plan, 0, 240_000, log, None).totals.items()
+    assert (output[1], *groups.values()) == (120_000, (2, 50))

@@ -1,0 +1,56 @@
+"""Gauges lead, and probes follow."""
+
+from meshjoin.wire import messages as m
+from meshjoin.wire.sets import members
+from tests.net.air import Air
+from tests.node.basin import ROUND_MS, compiled
+
+GAUGE, PROBE = 1, 10
+
+
+def dry():
+    query, air = compiled("totals"), Air((0, GAUGE, PROBE))
+    air.measure = lambda node, now_ms: (0,)
+    air.surveyed().publish(query.log, query.plan).run_to(65_000)
+    return air.order([GAUGE], m.Order(0)).order([GAUGE, PROBE], m.Order(GAUGE)).run_to(130_000)
+
+
+def speakers(air):
+    """In the next round."""
+    air.root.batches.clear()
+    air.run_for(ROUND_MS)
+    return sorted(
+        air.root.plan.nodes[source] for batch in air.root.batches for source in members(batch.covered)
+    )
+
+
+def test_a_follower_is_silent_until_its_lead_passes_its_predicate_and_then_joins_that_very_round():
+    air = dry()
+    assert speakers(air) == [GAUGE]
+    air.measure = lambda node, now_ms: (90,)
+    assert speakers(air) == [GAUGE, PROBE] and air.root.batches[-1].totals
+    assert m.Status(GAUGE, (90,)) in air.root.facts
+    assert speakers(air) == [GAUGE, PROBE] and len(air.said(m.Wake)) == 1
+
+
+def test_a_follower_that_is_sent_to_sleep_keeps_the_promise_that_it_has_made():
+    air = dry().order([GAUGE, PROBE], m.Order(awake=True))
+    assert speakers(air) == speakers(air) == [GAUGE, PROBE]
+    air.order([GAUGE, PROBE], m.Order(awake=False))
+    assert (speakers(air), speakers(air)) == ([GAUGE, PROBE], [GAUGE])
+    assert air.said(m.Nack) == []
+
+
+def test_a_follower_that_is_woken_with_a_band_just_after_a_round_still_speaks_in_it():
+    air = dry().run_to(3 * ROUND_MS + 1_500).order([GAUGE, PROBE], m.Order(awake=True, band=((0, 5),)))
+    air.run_for(5_000)
+    assert sum(batch.covered.bit_count() for batch in air.root.batches if batch.end_ms == 3 * ROUND_MS) == 2
+
+
+def test_a_round_with_a_hole_in_the_log_is_not_covered_and_its_readings_go_as_they_are():
+    air = dry()
+    air.frozen.add(GAUGE)
+    air.run_for(25_000).frozen.clear()
+    air.root.facts.clear()
+    assert speakers(air) == []
+    assert sorted(type(fact).__name__ for fact in air.root.facts) == ["Hole", "Logged", "Logged"]

@@ -1,0 +1,49 @@
+"""What a round is expected to ask of the tree, and what one really asks."""
+
+import pytest
+
+from meshjoin.planner.load import Observed, leads_of, load_of
+from meshjoin.planner.placement import place
+from meshjoin.planner.strategy import Strategy
+from meshjoin.wire.sets import members
+from tests.planner.snapshots import GAUGES, PROBES, RELAYS, SIZE, SOURCES, WORKLOAD, queries_of, storm
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of, query
+
+
+def placed(sql, strategy=Strategy.AUTO):
+    return place(WORKLOAD, queries_of(sql), strategy, 60_000)
+
+
+def load(sql, observed=None, strategy=Strategy.AUTO):
+    return load_of(WORKLOAD, placed(sql, strategy), 60_000, observed or storm())
+
+
+def test_a_dormant_follower_counts_for_a_little_so_that_the_tree_is_ready_for_a_storm():
+    assert leads_of(WORKLOAD, placed(FLAGS)).nonzero()[0].tolist() == [*GAUGES]
+    dry = load(FLAGS, Observed.nothing(WORKLOAD))
+    assert dry.speaks[RELAYS[0]] == 0 < dry.speaks[PROBES[0]] < dry.speaks[GAUGES[0]] == 1
+    assert dry.holding == 0 and any(dry.partners)
+
+
+def test_in_a_storm_tuples_are_held_for_their_partners_unless_the_base_joins_them():
+    wet = load(TOTAL)
+    assert members(wet.holding) == [*SOURCES]
+    assert all(wet.partners[other] >> one & 1 for one in range(SIZE) for other in members(wet.partners[one]))
+    assert not any(load(TOTAL, strategy=Strategy.AT_BASE).partners)
+
+
+def test_a_sum_costs_once_for_each_group_and_not_for_each_source():
+    by_column = query(select="r.x, count(*)", where="r.mm > 8 GROUP BY r.x")
+    assert [len(load(sql).groups) for sql in (TOTAL, by_column)] == [1, 4]
+    assert not load(TOTAL).base_bits.any() and load(FLAGS).base_bits[GAUGES].all()
+
+
+@pytest.mark.parametrize(("sql", "strategy"), [(FLASH_FLOOD, "ship-all"), (FLAGS, "auto")])
+def test_a_round_costs_about_what_was_foreseen(sql, strategy):
+    mesh = columns_of("base", "relay relay", *["rain soil " * 2] * 3, seconds=1_800).noisy(20)
+    mesh.running(sql, strategy=strategy).measure(**STORM)
+    nodes = range(1, len(mesh.deployment.stations))
+    before_mj = sum(map(mesh.run_to(630).radio_mj, nodes))
+    spent_mj = sum(map(mesh.run_to(1_830).radio_mj, nodes)) - before_mj
+    plan = mesh.base.controller.plan
+    assert plan.energy_mj.sum() == pytest.approx(spent_mj * plan.round_ms / 1_200_000, rel=0.15)

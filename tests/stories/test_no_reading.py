@@ -1,0 +1,53 @@
+"""A source whose sensor has stopped hides no row, so it is not missing. But it has not seen dry weather."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
+
+GAUGE, PROBE, STOPPED = 2, 3, 4
+
+
+def sensors(mesh):
+    nodes = mesh.status()["nodes"]
+    return {node["node"]: (node["sensor"], node["last_reading_ms"]) for node in nodes}
+
+
+@pytest.mark.parametrize("strategy", ["ship-all", "auto"])
+def test_a_source_that_took_no_reading_is_listed_beside_the_missing_and_its_sensor_is_called_dead(strategy):
+    mesh = columns_of("base", "relay", "rain soil soil").not_sampling(STOPPED, 330, 510)
+    mesh.running(FLASH_FLOOD, strategy=strategy).measure(**STORM)
+    during = sensors(mesh.run_to(500))
+    assert (during[1], during[GAUGE][0], during[PROBE][0]) == ((None, None), "ok", "ok")
+    assert during[STOPPED][0] == "no readings" and 320_000 <= during[STOPPED][1] < 330_000
+    assert sensors(mesh.run_to(600))[STOPPED][0] == "ok"
+
+    mesh.keeps_every_promise()
+    reports = pq.read_table(mesh.folder / "reports.parquet").to_pylist()
+    said = {r["window_start"] // 1000: (r["status"], r["rows"], r["no_reading"]) for r in reports}
+    assert said == {
+        start_s: ("complete", 9, [STOPPED]) if 330 <= start_s < 510 else ("complete", 18, [])
+        for start_s in range(240, 720, 30)
+    }
+
+
+def test_a_source_that_has_not_been_heard_is_not_said_to_have_taken_no_reading():
+    mesh = columns_of("base", "relay", "rain soil soil").running(FLASH_FLOOD, strategy="ship-all")
+    mesh.measure(**STORM)
+    mesh.run_to(300).fault("sleep", STOPPED)
+    assert [(r.missing, r.no_reading) for r in mesh.run_to(480).reports(330)] == [([STOPPED], ())]
+    assert sensors(mesh)[STOPPED][0] != "no readings"
+
+
+def test_a_stopped_gauge_is_not_taken_for_a_dry_one():
+    mesh = columns_of("base", "relay", "rain soil soil").not_sampling(GAUGE, 360, 600).running(FLASH_FLOOD)
+    assert sensors(mesh.run_to(590))[GAUGE][0] == "no readings"
+    mesh.keeps_every_promise()
+    said = {r.window_start // 1000: (r.status, r.no_reading) for r in mesh.reports()}
+    assert said == {s: ("complete", (GAUGE,) * (360 <= s < 600)) for s in range(240, 720, 30)}
+
+
+def test_a_dormant_probe_whose_sensor_has_stopped_is_found_out_within_the_hour():
+    mesh = columns_of("base", "relay", "rain soil soil", seconds=4_200).not_sampling(STOPPED, 600, 9_000)
+    found = sensors(mesh.running(FLASH_FLOOD).run_to(600 + 3_600))
+    assert (found[PROBE][0], found[STOPPED][0]) == ("ok", "no readings")

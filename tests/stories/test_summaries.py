@@ -1,0 +1,112 @@
+"""A summary states its whole answer, leaves out whom it cannot hear, and says so."""
+
+from decimal import Decimal
+
+import pytest
+
+from meshjoin.deployment import Radio
+from meshjoin.wire.messages import Wave
+from tests.stories.mesh import STORM, TOTAL, columns_of, line_of, summary
+
+BY_GAUGE = summary("by_gauge", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
+ALL_RAIN = summary("all_rain", "SELECT count(*) AS readings FROM rain")
+FIRST, SECOND = 2, 3  # the gauges
+
+
+def gauges(sql, strategy="auto", seconds=900):
+    mesh = columns_of("base", "relay", "rain rain soil", seconds=seconds).running(sql, strategy=strategy)
+    mesh.measure(**STORM)
+    return mesh
+
+
+@pytest.mark.parametrize("strategy", ["auto", "at-base"])
+@pytest.mark.parametrize(("sql", "each"), [(TOTAL, 9), (ALL_RAIN, 3)], ids=["join", "one table"])
+def test_a_summary_excludes_a_gauge_that_is_cut_off_and_is_revised_when_it_returns(sql, each, strategy):
+    mesh = gauges(sql, strategy)
+    mesh.run_to(300).fault("sleep", SECOND, for_s=200)
+    mesh.keeps_every_promise()
+    said = [(row[0], row[-1], excluded) for [row], excluded in mesh.answers(330)]
+    assert said == [(each, True, (SECOND,)), (2 * each, False, ())]
+
+
+def test_one_dead_gauge_does_not_put_anothers_total_in_doubt():
+    mesh = gauges(BY_GAUGE)
+    mesh.run_to(300).fault("sleep", SECOND)
+    mesh.keeps_every_promise()
+    assert mesh.answers(330) == [([(FIRST, Decimal(27), False)], (SECOND,))]
+
+
+@pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
+@pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
+def test_a_gauge_that_has_only_crashed_is_named_for_its_hole_but_what_it_saved_counts(sql, outage_s):
+    """It had taken two of the window's three readings."""
+    mesh = gauges(sql, seconds=1_800)
+    mesh.run_to(345).fault("crash", SECOND, for_s=outage_s)
+    mesh.keeps_every_promise()
+    [row], excluded = mesh.answers(330)[-1]
+    assert (row[0], excluded) == (15 if sql == TOTAL else 5, ())
+    assert mesh.story_of(330)[-1][1] == {SECOND: "hole"}
+
+
+@pytest.mark.parametrize("kind", ["rollback", "wipe"])
+@pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
+def test_a_gauge_whose_flash_has_lost_readings_stays_excluded(sql, kind):
+    mesh = gauges(sql, seconds=1_800)
+    mesh.run_to(945).fault(kind, SECOND, for_s=40)
+    mesh.keeps_every_promise()
+    [row], excluded = mesh.answers(930)[-1]
+    assert (row[0], row[-1], excluded) == (9 if sql == TOTAL else 3, True, (SECOND,))
+    assert mesh.reports(930)[-1].final and mesh.answers(870)[-1][1] == ()
+
+
+@pytest.mark.parametrize("kind", ["crash", "rollback"])
+def test_an_hourly_total_tells_a_crash_from_a_rollback_across_a_restart_of_the_base(kind):
+    hourly = summary("hourly", "SELECT count(*) AS readings FROM rain", "TUMBLING (SIZE 1 HOUR)")
+    mesh = gauges(hourly, seconds=7_700)
+    mesh.run_to(5_000).fault(kind, SECOND, for_s=100)
+    mesh.run_to(7_200.3).fault("crash", 0, for_s=10)
+    mesh.keeps_every_promise()
+    [(readings, _)], excluded = mesh.answers(3_600)[-1]
+    assert (readings, excluded) == ((710, ()) if kind == "crash" else (360, (SECOND,)))
+
+
+@pytest.mark.parametrize(
+    ("window", "pane_s"),
+    [("TUMBLING (SIZE 1 HOUR)", 3_600), ("HOPPING (SIZE 1 HOUR, ADVANCE BY 10 MINUTES)", 600)],
+)
+def test_an_hourly_total_costs_one_small_message_for_each_pane(window, pane_s):
+    hourly = summary("hourly", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node", window)
+    mesh = line_of("base", "relay", "relay", "rain", seconds=10_600, radio=Radio(loss=0))
+    mesh.noisy(20).running(hourly).measure(rain=9.0)
+    said = mesh.run_to(3_630).transcript()
+    mesh.run_to(10_830)
+    waves = [frame for frame, message in said if isinstance(message, Wave) and frame.src == 3]
+    assert len(waves) == 7_200 // pane_s and all(len(frame.payload) <= 24 for frame in waves)
+    assert sum(frame.src == 3 for frame, _ in said) <= 2 * len(waves) + 4, "more than a word on its health"
+    assert not mesh.has_reached_base(3, 7_200, 10_800)
+    mesh.keeps_every_promise()
+    assert [report.status for report in mesh.reports(7_200)] == ["complete"]
+
+
+@pytest.mark.parametrize("is_late_starter", [False, True], ids=["long crash", "switched on late"])
+def test_a_base_that_restarts_remembers_that_it_saw_a_gauge_go_away(is_late_starter):
+    """So long a hole could be lost flash, were it not that nothing was heard of the gauge all that time."""
+    mesh = columns_of("base", "relay", "rain rain soil", seconds=1_800)
+    if is_late_starter:
+        mesh.switched_on_late(SECOND, at_s=1_100).running(ALL_RAIN)
+    else:
+        mesh.running(ALL_RAIN).run_to(300).fault("crash", SECOND, for_s=800)
+    mesh.run_to(700).fault("crash", 0, for_s=20)
+    mesh.keeps_every_promise()
+    assert mesh.answers(600)[-1] == mesh.answers(900)[-1] == ([(3, False)], ())
+
+
+@pytest.mark.parametrize("kind", ["rollback", "wipe"])
+def test_a_base_that_may_have_forgotten_hearing_a_gauge_takes_its_log_to_be_lost(kind):
+    """The store goes back to when the gauge was away. It has since run, saved readings and lost them."""
+    mesh = columns_of("base", "relay", "rain rain soil", seconds=2_100)
+    mesh.switched_on_late(SECOND, at_s=700).running(ALL_RAIN)
+    mesh.run_to(1_000).fault("wipe", SECOND, for_s=400)
+    mesh.run_to(1_050).fault(kind, 0, for_s=20)
+    mesh.keeps_every_promise()
+    assert mesh.answers(810 if kind == "rollback" else 1_230)[-1] == ([(3, True)], (SECOND,))
