@@ -86,16 +86,15 @@ class Base:
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
         self.topology = Topology(deployment, store.state("hellos"))
-        self.monitor = Monitor(self.topology, size, now_ms, store.state("absences"))
-        self._absences = self.monitor.detector.absences
+        self.monitor = Monitor(self.topology, size)
         self.batteries = Batteries(deployment, store.state("batteries"))
-        intake = Intake(deployment, self.windows.dossier, subscriptions, self._absences.was_away)
+        intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
             store,
             self.catalog,
             self.topology,
             self.batteries,
-            lambda dossier: Intake(deployment, dossier, subscriptions, self._absences.was_away),
+            lambda dossier: Intake(deployment, dossier, subscriptions),
             self.desk.enforces_season,
             self._workers,
         )
@@ -223,13 +222,6 @@ class Base:
                 self._dispatcher.fetch(now_ms, urgent, self.windows.next_deadline_ms)
             return True
         is_fetching = bool(urgent) and self._dispatcher.fetch(now_ms, urgent, self.windows.next_deadline_ms)
-        if (
-            is_fetching
-            and self.monitor.reach.reachable[list(urgent)].sum() > LATE_SOURCES * len(self._due)
-            and now_ms - self._end_ms > LATE_SHARE * self._time_left_ms
-            and self._listening_ms <= self._end_ms
-        ):
-            controller.note_late(now_ms, self._end_ms)
         if not self._is_collecting and not (
             is_fetching and 3 * (now_ms - self._end_ms) < 2 * controller.round_ms
         ):
@@ -279,7 +271,6 @@ class Base:
         joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
-            self.store.put_state("absences", self._absences.state(now_ms))
             if joined:
                 self.store.add_batches(min(joined).start_ms, self._end_ms, pack_batches(joined))
             if not self.topology.is_saved and not self._roll_call.is_pending:
@@ -329,8 +320,6 @@ class Base:
             controller.replan(now_ms, self._end_ms, self._mesh_state(), effort)
             self._is_replan_due = False
         if now_ms >= self._catch_up_at_ms and until_end_ms >= HUSH_MS:
-            if self.monitor.is_damage_scattered(now_ms):  # more may follow
-                controller.hurry(now_ms)
             self._catch_up_at_ms = now_ms + CATCH_UP_MS
             self._dispatcher.use_spare_air(now_ms, self._backlog(now_ms, until_end_ms))
 
@@ -354,5 +343,4 @@ class Base:
             self.topology.mesh.quality if is_surveyed else None,
             self.monitor.detector.state == ALIVE,
             self.batteries.spent_mj,
-            self.monitor.air.harshness > 0,
         )

@@ -71,7 +71,6 @@ class Snapshot:
     now_ms: int
     strategy: Strategy
     queries: Mapping[int, Query]
-    is_hurried: bool  # rounds have lately come near their deadlines
     effort: Effort
     quality: np.ndarray | None  # of the links, once they have been surveyed
     shunned: frozenset[int]
@@ -86,7 +85,7 @@ class Snapshot:
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     deployment, queries = workload.deployment, snapshot.queries
-    round_ms = rounds.round_ms(deployment.settings, list(queries.values()), snapshot.is_hurried)
+    round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
     placed = place(workload, queries, snapshot.strategy, round_ms)
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
@@ -136,13 +135,10 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
         snapshot.shunned,
     )
     burden_mj = snapshot.spent_mj / HORIZON_ROUNDS + settings.hardware.idle_mw * round_ms / 1000
-    left_ms = rounds.time_left_ms(
-        settings, list(snapshot.queries.values()), rounds.round_ms(settings, list(snapshot.queries.values()))
-    )
+    left_ms = rounds.time_left_ms(settings, list(snapshot.queries.values()), round_ms)
     affordable = int(
         WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms)
     )
-    affordable //= 1 + (snapshot.is_hurried and effort in (Effort.SKETCH, Effort.LAY))
     deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
 
     def tree_of(parent: list[int]) -> Tree:

@@ -20,8 +20,6 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
-HURRY_MS = 1_200_000
-LATE_ROUNDS_APART = 2
 SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node
 OBSERVED_ROUNDS = 2  # in which nearly every lead has spoken, before the paths are laid for what they showed
 NEARLY_ALL = 0.9
@@ -34,7 +32,6 @@ class MeshState(NamedTuple):
     quality: np.ndarray | None
     is_alive: np.ndarray
     spent_mj: np.ndarray
-    is_harsh: bool = False
 
 
 class Controller:
@@ -57,7 +54,6 @@ class Controller:
         self._settings = workload.deployment.settings
         self.is_planning = False
         self._planned_for: list[int] | None = None
-        self._hurried_until_ms, self._late_end_ms = 0, -HURRY_MS
         self._ready: Plan | None = None
         self._observed_rounds = 0
         self._is_laid = self.reconciler.parent is not None
@@ -96,16 +92,6 @@ class Controller:
             self.reconciler.dismissed_ms < lately_ms - self.round_ms
         )
 
-    def note_late(self, now_ms: int, end_ms: int) -> None:
-        """This round has come near its deadline. If that keeps happening, the next ones are to be shorter."""
-        if 0 < end_ms - self._late_end_ms <= LATE_ROUNDS_APART * self.round_ms:
-            self.hurry(now_ms)
-        self._late_end_ms = end_ms
-
-    def hurry(self, now_ms: int) -> None:
-        """Rounds are to be short for a while, which leaves more of the deadline for repair."""
-        self._hurried_until_ms = now_ms + HURRY_MS
-
     def end_round(self, end_ms: int, is_alive: np.ndarray) -> None:
         """Decides who should be awake, from what the leads have lately measured."""
         statistics, edition, leads = self.statistics, self.edition, self.leads
@@ -143,7 +129,6 @@ class Controller:
             now_ms=now_ms,
             strategy=self.strategy,
             queries=self.queries,
-            is_hurried=mesh.is_harsh or now_ms < self._hurried_until_ms,
             effort=effort,
             quality=mesh.quality,
             shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),

@@ -1,6 +1,6 @@
 """Takes facts and batches into the dossier: decodes them, and translates a plan's numbers to stations."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from meshjoin.base.evidence.dossier import Dossier
@@ -20,9 +20,6 @@ from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
-STALE_FLASH_MS = 600_000
-"""A flash that has been put back is taken to be at least this old, so a shorter hole is time spent down."""
-
 
 class Edition(NamedTuple):
     """One version of the query plan, and the fragments that stand for each block in it."""
@@ -41,20 +38,8 @@ class Taken(NamedTuple):
 
 
 class Intake:
-    def __init__(
-        self,
-        deployment: Deployment,
-        dossier: Dossier,
-        subscriptions: Subscriptions,
-        was_away: Callable[[int, int, int], bool],
-    ) -> None:
-        """`was_away` says whether a station was seen to be silent from the start of a span to its end."""
-        self._deployment, self._dossier, self._subscriptions, self._was_away = (
-            deployment,
-            dossier,
-            subscriptions,
-            was_away,
-        )
+    def __init__(self, deployment: Deployment, dossier: Dossier, subscriptions: Subscriptions) -> None:
+        self._deployment, self._dossier, self._subscriptions = deployment, dossier, subscriptions
         self._shape = usual_shape(deployment.settings)
         # By station: its latest, and the end of their round.
         self._peaks: dict[int, tuple[int, Readings]] = {}
@@ -73,8 +58,8 @@ class Intake:
                 raise Malformed("a band that does not fit its source's table")
             dossier.narrow(station, Span(start_ms, end_ms, fact.band))
         else:
-            is_short = start_ms > 0 and end_ms - start_ms < STALE_FLASH_MS
-            was_down = not fact.rebooted or is_short or self._was_away(station, start_ms, end_ms)
+            # After a reboot, a crash looks just like a flash that was put back, which may have held readings.
+            was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
             dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
         return readings

@@ -8,11 +8,9 @@ is spent on it.
 """
 
 from enum import IntEnum
-from typing import Any
 
 import numpy as np
 
-from meshjoin.base.health.absences import Absences
 from meshjoin.deployment import BASE
 
 
@@ -51,13 +49,12 @@ _NEXT = np.array([[TRANSITIONS.get((state, event), state) for event in Event] fo
 class Detector:
     """Arrays are by station."""
 
-    def __init__(self, stations: int, now_ms: int, saved_absences: dict[str, Any] | None = None) -> None:
+    def __init__(self, stations: int) -> None:
         self.state = np.zeros(stations, np.int8)
         self.version = 0
         self.heard_ms = np.full(stations, -1)
         self.suspected_ms = np.full(stations, -1)  # when it last ceased to be ALIVE
         self.down_ms = np.full(stations, -1)  # when it was last found DOWN
-        self.absences = Absences(stations, now_ms, saved_absences)
 
     def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
         stations = np.asarray(stations, int)
@@ -69,8 +66,6 @@ class Detector:
             self.state[stations] = after
             missed = stations[(before == ALIVE) & (after != ALIVE)]
             self.suspected_ms[missed] = now_ms
-            self.absences.note_missed(now_ms, missed)
             self.down_ms[stations[(before != DOWN) & (after == DOWN)]] = now_ms
         if event == Event.HEARD:
             self.heard_ms[stations] = now_ms
-            self.absences.note_heard(now_ms, stations)

@@ -1,7 +1,7 @@
 """Turns the mesh's reports into the detector's events, and the detector's states into who can be reached."""
 
 from collections.abc import Collection
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_matrix
@@ -44,12 +44,10 @@ class Presence(NamedTuple):
 
 
 class Monitor:
-    def __init__(
-        self, topology: Topology, stations: int, now_ms: int, saved_absences: dict[str, Any] | None = None
-    ) -> None:
-        self.topology, self.detector = topology, Detector(stations, now_ms, saved_absences)
+    def __init__(self, topology: Topology, stations: int) -> None:
+        self.topology, self.detector = topology, Detector(stations)
         self.air = Air(stations)
-        self._counted_from_ms = now_ms
+        self._counted_from_ms = 0
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
         self._silent_area = np.full(stations, NO_AREA)
@@ -106,13 +104,6 @@ class Monitor:
         is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
         away = np.flatnonzero(is_lately & (self.detector.state != ALIVE))
         return away if len(away) >= max(WIDE_SHARE * len(away_ms), WIDE_NODES) else away[:0]
-
-    def is_damage_scattered(self, now_ms: int) -> bool:
-        """Damage that lies among working nodes cuts the tree in many places, and a lost district in few."""
-        if not len(away := self.wide_damage(now_ms)):
-            return False
-        mesh, reachable = self.reach.mesh, self.reach.reachable
-        return bool(np.isin(away, mesh.dst[reachable[mesh.src]]).mean() > 0.5)
 
     def spell(self, now_ms: int, station: int, length_ms: int) -> None:
         """Nodes that return together from wide damage look like links that come out of a spell."""
