@@ -19,12 +19,14 @@ from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.radio import Arrival
 from meshjoin.base.results.batches import JoinedBatch
-from meshjoin.deployment import Deployment
+from meshjoin.base.round import Round
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.plan import Mode
 
+MOST_EARLY = 1_000
 FAILURE_MJ = 5.0  # that it takes to give a neighbour up
 
 
@@ -37,6 +39,7 @@ class Inbox:
     controller: Controller
     monitor: Monitor
     roll_call: RollCall
+    round: Round
     batteries: Batteries
     downlink: Downlink
     malformed: int = 0
@@ -44,9 +47,14 @@ class Inbox:
     """Those that have yet to be saved."""
     unread: Needs = field(default_factory=dict)
     """Readings that continue some that never came. Until they are fetched, the next cannot be read either."""
+    _early: list[m.Packed] = field(default_factory=list)
 
-    def take(self, now_ms: int, end_ms: int, sender: int, arrival: Arrival) -> None:
-        """`end_ms` is that of the latest round."""
+    def open_early(self, now_ms: int) -> None:
+        """The batches that came before a base which has just started knew any plan."""
+        early, self._early = self._early, []
+        self.take(now_ms, BASE, Arrival(list(early)))
+
+    def take(self, now_ms: int, sender: int, arrival: Arrival) -> None:
         index_of = self.deployment.index_of
         facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
         for station, fact in facts:
@@ -65,24 +73,24 @@ class Inbox:
         self.monitor.heard(now_ms, sorted(heard), rebooted)
         for station, fact in facts:
             try:
-                self.take_fact(now_ms, end_ms, station, fact)
+                self.take_fact(now_ms, station, fact)
             except Malformed:  # the other facts are other nodes' words
                 self.malformed += 1
         if arrival.reply and arrival.reply.last:
             self.downlink.finished(now_ms, arrival.reply.issued_ms)
 
-    def take_fact(self, now_ms: int, end_ms: int, station: int, fact: m.Fact) -> None:
+    def take_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
         index_of, statistics = self.deployment.index_of, self.controller.statistics
         match fact:
             case m.Logged() | m.Bounded() | m.Hole():
-                self._take_answer(end_ms, station, fact)
+                self._take_answer(station, fact)
             case m.Status(values=values):
                 fits = values and len(values) <= self.deployment.width
                 statistics.note_status(now_ms, station, values if fits else None)
             case m.Alive():
                 statistics.note_calm(now_ms, station)
-            case m.Spell(length_ms=length_ms):
-                self.monitor.spell(now_ms, station, length_ms)
+            case m.Spell():
+                self.monitor.spell(now_ms, station)
             case m.Hello():
                 self.monitor.topology.add_hello(station, fact)
             case m.Unplaced():
@@ -94,7 +102,7 @@ class Inbox:
             case m.Broken(neighbour=node, probed=probed) if node in index_of:
                 self._take_failure(now_ms, station, index_of[node], probed)
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
-            self.downlink.answered(now_ms, station)
+            self.downlink.answered(now_ms, station, fact)
 
     def _open(self, now_ms: int, batch: Batch | m.Packed | None) -> list[int]:
         """Returns the stations that it shows to be alive."""
@@ -104,11 +112,14 @@ class Inbox:
         if isinstance(batch, m.Packed) and (edition := controller.editions.get(batch.checksum)):
             unpacked = read_batch(BitReader.of(batch.data), batch.end_ms, edition.plan, None)
             return self._take_batch(now_ms, unpacked, edition)
+        if isinstance(batch, m.Packed) and not controller.editions:
+            self._early = [*self._early[-MOST_EARLY:], batch]
         return []
 
     def _take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> list[int]:
         taken = self.intake.take_batch(now_ms, batch, edition)
         coverage = taken.coverage
+        self.round.note_batch(now_ms, coverage.end_ms, len(coverage.covered))
         modes = {key: mode for key, (mode, _) in coverage.blocks.items()}
         joined = tuple(key for key, mode in modes.items() if mode >= Mode.MATCHES)
         if joined and len(coverage.covered) > 1:
@@ -119,11 +130,11 @@ class Inbox:
         suspected_ms, called_ms = self.monitor.detector.suspected_ms, self.roll_call.called_ms or 0
         return [s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms)]
 
-    def _take_answer(self, end_ms: int, station: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
+    def _take_answer(self, station: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
         controller, readings = self.controller, self.intake.take_fact(station, fact)
         if self.past.take(station, fact):
             readings = ()  # they say nothing of the weather now
-        is_round = fact.end_ms == end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
+        is_round = fact.end_ms == self.round.end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
         is_banded = is_round and bool(controller.plan and controller.plan.bands)
         controller.statistics.note_readings(station, fact.start_ms, fact.end_ms, readings, is_banded)
 

@@ -1,24 +1,22 @@
 """The base station: events in, frames out, like a node, but with mains power and a disk.
 
-It owns the parts, and passes values between them. Every round has the same steps: collect what the mesh sends
-unasked, publish what that proves, request whatever the live windows still lack, and with the air that is left
-catch up on older windows and bring the mesh to its plan.
+It owns the parts, and passes values between them. `Round` has the phases of each round, and `Scheduler`
+decides what may be asked of the mesh in each.
 """
 
 import json
-import zlib
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.needs import Needs, Rechecks
+from meshjoin.base.backfill.flooded import FloodedRequests
+from meshjoin.base.backfill.needs import NOTHING_LACKING, Needs, Rechecks
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.desk import Desk
-from meshjoin.base.dispatcher import FEW_SOURCES, Dispatcher
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
@@ -35,6 +33,8 @@ from meshjoin.base.results.batches import pack_batches
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Standing, Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
+from meshjoin.base.round import HUSH_MS, Event, Phase, Round
+from meshjoin.base.scheduler import Scheduler
 from meshjoin.base.store import Store, StoreError
 from meshjoin.deployment import BASE, Deployment, Lookup
 from meshjoin.net.ports import Outbox
@@ -48,15 +48,11 @@ from meshjoin.wire.frame import Frame
 
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
-COLLECTING_SHARE = 0.5  # of the time to the deadline: then requests go out, whatever is still on its way
-WAVE_WAIT_SHARE = 0.6  # the same, while a child has yet to deliver its wave
-LATE_SHARE = 0.75  # of that time: a round that is still fetching then makes the next ones shorter
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
-LATE_SOURCES = 0.03  # of the mesh, that must still be lacking then
-CATCH_UP_MS = 2_000
-HUSH_MS = 3_000  # before a round ends, in which nothing that can wait is sent
-PAST_HUSH_MS = 12_000  # the same for questions about the past, whose replies are long
-REPLAN_AHEAD_MS = 45_000  # of a round, that must be left for a change of the queries to be planned at once
+PAST_HUSH_MS = (
+    12_000  # before a round ends, in which questions about the past rest, as their replies are long
+)
+REPLAN_AHEAD_SHARE = 0.5  # of a round, that must be left for a change of the queries to be planned at once
 
 
 class Base:
@@ -99,27 +95,24 @@ class Base:
             self._workers,
         )
         self.outbox = Outbox()
-        self._radio = Radio(settings, key, self.outbox, now_ms, seed, self._note_later_life)
-        self._radio.known_checksums.add(zlib.crc32(self.controller.log))
-        self._downlink = downlink = Downlink(deployment)
-        self._roll_call = RollCall(self._timing, size, max(now_ms, self._timing.surveyed_ms))
+        self._radio = radio = Radio(
+            settings, key, self.outbox, now_ms, seed, self.controller.log, self._note_later_life
+        )
+        self._round = Round(self._timing, size)
+        self._downlink, self._flooded = Downlink(deployment), FloodedRequests(workload)
+        self._roll_call = RollCall(deployment, self.monitor, max(now_ms, self._timing.surveyed_ms))
         self._inbox = Inbox(
             deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
-            self.batteries, downlink,
+            self._round, self.batteries, self._downlink,
         )  # fmt: skip
-        self._dispatcher = Dispatcher(
-            workload,
-            self.controller,
-            self.monitor,
-            self.batteries,
-            downlink,
-            Rechecks(size, now_ms),
-            self._radio,
-        )
-        self._started_ms = self._listening_ms = now_ms
-        self._step_at_ms = self._catch_up_at_ms = self.wake_at_ms = now_ms
-        self._end_ms, self._is_collecting, self._is_replan_due = -1, False, False
-        self._due, self._failed_ms = np.zeros(size, bool), np.full(size, -1)
+        self._scheduler = Scheduler(
+            workload, self._round, self.controller, self.monitor, self.batteries, self._downlink, self._flooded,
+            Rechecks(size, now_ms), radio,
+        )  # fmt: skip
+        self._is_commissioning = now_ms < self._timing.surveyed_ms
+        self._step_at_ms = self.wake_at_ms = now_ms
+        self._replan_effort: Effort | None = None
+        self._failed_ms, self._given_up_ms = np.full((2, size), -1)
 
     @property
     def rejected_frames(self) -> int:
@@ -150,19 +143,19 @@ class Base:
         self._radio.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
             if not (is_free := self._orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
-                self.windows.back_ms = self._listening_ms = now_ms
+                self.windows.back_ms = now_ms
             step_ms = BUSY_STEP_MS if is_free and self._step(now_ms) else IDLE_STEP_MS
             self._step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
         self._rearm()
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
         if (arrival := self._radio.on_frame(now_ms, frame)) and frame.src in self._deployment.index_of:
-            self._inbox.take(now_ms, self._end_ms, self._deployment.index_of[frame.src], arrival)
+            self._inbox.take(now_ms, self._deployment.index_of[frame.src], arrival)
         self._rearm()
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for broken in self._radio.on_sent(now_ms, dst, acked):
-            self._inbox.take_fact(now_ms, self._end_ms, BASE, broken)
+            self._inbox.take_fact(now_ms, BASE, broken)
         self._rearm()
 
     def _rearm(self) -> None:
@@ -180,7 +173,7 @@ class Base:
 
     def snapshot(self, now_ms: int) -> Snapshot:
         mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)
-        return self.controller.snapshot(now_ms, self._end_ms, mesh, Effort.KEEP)
+        return self.controller.snapshot(now_ms, self._round.end_ms, mesh, Effort.KEEP)
 
     def overview(self, now_ms: int) -> Overview:
         controller = self.controller
@@ -191,149 +184,133 @@ class Base:
 
     def _step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
-        controller = self.controller
-        is_starting_up = self._started_ms < self._timing.surveyed_ms and self._roll_call.is_pending
-        if controller.plan is None and not is_starting_up:
-            controller.replan(now_ms, self._end_ms, self._mesh_state(), Effort.KEEP)
-        is_on_air = not self._radio.is_soliciting
-        if (
-            is_on_air
-            and controller.take_up_plan(now_ms, self._end_ms, self._is_collecting)
-            and controller.edition
-        ):
-            self._radio.publish(now_ms, controller.edition.plan, controller.log)
+        controller, round_, windows = self.controller, self._round, self.windows
         self._call_roll(now_ms)
-        if now_ms // controller.round_ms * controller.round_ms > self._end_ms:
+        self._plan(now_ms)
+        if now_ms // controller.round_ms * controller.round_ms > round_.end_ms:
             self._begin_round(now_ms)
-        if self._is_collecting and self._has_collected(now_ms):
-            self._is_collecting, self._is_replan_due = False, True
-            controller.end_round(self._end_ms, self.monitor.detector.state == ALIVE)
-            self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
+        if round_.is_collecting and self._has_collected(now_ms):
+            round_.apply(Event.WAVE_IS_IN)
+            controller.end_round(round_.end_ms, self.monitor.detector.state == ALIVE)
+            windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
+            self._replan_effort = Effort.ADJUST
+            self._plan(now_ms)
+        if round_.next_end_ms - now_ms <= HUSH_MS:
+            round_.apply(Event.END_IS_NEAR)
         controller.reconciler.note_lost(self._downlink.expire(now_ms))
-        if self.windows.is_answering:
-            self.windows.wait_for_due_answers(now_ms, BUSY_STEP_MS)
-            self.windows.publish_answered(now_ms, self._standing(now_ms))
-        is_waiting = self.windows.next_deadline_ms is not None
-        urgent = self.windows.settle(now_ms, self._standing(now_ms)) if is_waiting else {}
+        if windows.is_answering:
+            windows.wait_for_due_answers(now_ms, BUSY_STEP_MS)
+            windows.publish_answered(now_ms, self._standing(now_ms))
+        is_waiting, is_roll_call = windows.next_deadline_ms is not None, self._roll_call.called_ms is not None
+        lacking = windows.settle(now_ms, self._standing(now_ms)) if is_waiting else NOTHING_LACKING
         if len(self.topology.hellos) <= 1:
             return True
-        if self._roll_call.called_ms is not None:  # its answers need the air, unless little else is lacking
-            if 0 < len(urgent) <= FEW_SOURCES:
-                self._dispatcher.fetch(now_ms, urgent, self.windows.next_deadline_ms)
-            return True
-        is_fetching = bool(urgent) and self._dispatcher.fetch(now_ms, urgent, self.windows.next_deadline_ms)
-        if not self._is_collecting and not (
-            is_fetching and 3 * (now_ms - self._end_ms) < 2 * controller.round_ms
-        ):
-            self._use_spare_time(now_ms)
-        return self._is_collecting or self.windows.is_answering or bool(urgent or self._downlink.awaited)
+        self._scheduler.step(now_ms, lacking, lambda: self._backlog(now_ms), is_roll_call)
+        is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
+        return is_busy or not self._downlink.is_idle
 
-    @property
-    def _time_left_ms(self) -> int:
-        return time_left_ms(
-            self._deployment.settings, list(self.controller.queries.values()), self.controller.round_ms
-        )
+    def _plan(self, now_ms: int) -> None:
+        """Takes up the plan that is ready, and begins the next if there is cause."""
+        controller, round_, radio = self.controller, self._round, self._radio
+        if controller.plan is None:
+            if radio.is_catching_up(now_ms) or (
+                self._is_commissioning and not self._roll_call.has_ended_once
+            ):
+                return
+            if not controller.is_planning:
+                controller.log = radio.log
+            controller.replan(now_ms, round_.end_ms, self._mesh_state(), Effort.KEEP)
+        if controller.take_up_plan(now_ms, round_.end_ms, round_.is_collecting) and controller.edition:
+            radio.publish(now_ms, controller.edition.plan, controller.log)
+            self._inbox.open_early(now_ms)
+        if round_.phase != Phase.REPAIRING or self._roll_call.called_ms is not None or controller.is_planning:
+            return
+        has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
+        is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
+        if len(self.topology.hellos) > 1 and (
+            self._replan_effort or is_pressing or self._scheduler.would_send_to_a_suspect
+        ):
+            controller.replan(now_ms, round_.end_ms, self._mesh_state(), self._replan_effort or Effort.KEEP)
+            self._replan_effort = None
 
     def _call_roll(self, now_ms: int) -> None:
-        roll_call, monitor, topology = self._roll_call, self.monitor, self.topology
-        if monitor.air.is_news(now_ms) and len(topology.hellos) > 1:
-            self._radio.flood(now_ms, 0, monitor.air.tell(now_ms), calls_roll=False)
-        self._downlink.harshness, deadline_ms = monitor.air.harshness, self.windows.next_deadline_ms
-        has_time = deadline_ms is None or deadline_ms - now_ms > self._deployment.settings.deadline_ms // 4
-        if roll_call.is_due(now_ms, monitor.new_failures) and has_time and not self._radio.is_soliciting:
-            wants_hellos = not topology.is_mostly_known
-            if BASE not in topology.hellos:
-                topology.add_hello(BASE, self._radio.hello())
-            hops = (Mesh.mapped(self._deployment) if wants_hellos else topology.mesh).deepest
-            harshness = monitor.air.tell(now_ms)
-            self._radio.flood(
-                now_ms, roll_call.begin(now_ms, hops * (1 + harshness), wants_hellos), harshness
-            )
-        elif roll_call.called_ms is not None:
-            are_all_known = len(topology.hellos) == len(self._due)
-            have_all_answered = are_all_known and (monitor.detector.heard_ms[1:] >= roll_call.called_ms).all()
-            if (
-                called_ms := roll_call.end(now_ms, self._radio.last_frame_ms, bool(have_all_answered))
-            ) is not None:
-                monitor.end_roll_call(now_ms, called_ms)
-                if not topology.is_mostly_known:
-                    roll_call.repeat(now_ms)
+        roll_call, air, radio, topology = self._roll_call, self.monitor.air, self._radio, self.topology
+        if radio.is_soliciting:
+            if radio.heard_flood.is_harsh:
+                air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
+            return
+        called_ms = roll_call.called_ms
+        if (silent := roll_call.end(now_ms, radio.last_frame_ms)) is not None:
+            self._flooded.note_call(called_ms or 0, silent)
+            self._replan_effort = self._replan_effort or Effort.KEEP
+        left_ms = self.windows.urgent_deadline_ms - now_ms
+        if left_ms > self._deployment.settings.deadline_ms // 3 and roll_call.is_due(now_ms):
+            if BASE not in topology.hellos or not topology.hellos[BASE].heard:
+                topology.add_hello(BASE, radio.hello())
+            radio.flood(now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms))))
+        elif air.is_news(now_ms) and roll_call.has_ended_once and now_ms - (called_ms or 0) > HUSH_MS:
+            radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
+        self._downlink.is_harsh = air.is_harsh
 
     def _begin_round(self, now_ms: int) -> None:
-        controller, round_ms = self.controller, self.controller.round_ms
-        if self._is_collecting:
-            self.windows.open_ended(now_ms, self._end_ms, self._standing(now_ms))
-        self._due = controller.statistics.spoke_ms >= max(self._end_ms, 0)
-        self._end_ms, self._is_collecting = now_ms // round_ms * round_ms, True
+        controller, round_, round_ms = self.controller, self._round, self.controller.round_ms
+        if round_.is_collecting:
+            self.windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
+        spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
+        round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
+        self._downlink.begin_round()
         if controller.plan:
             self.batteries.charge(now_ms, controller.plan.energy_mj)
         joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
             if joined:
-                self.store.add_batches(min(joined).start_ms, self._end_ms, pack_batches(joined))
-            if not self.topology.is_saved and not self._roll_call.is_pending:
+                self.store.add_batches(min(joined).start_ms, round_.end_ms, pack_batches(joined))
+            if not self.topology.is_saved and self._roll_call.called_ms is None:
                 self.store.put_state("hellos", self.topology.state)
                 self.topology.is_saved = True
 
     def _has_collected(self, now_ms: int) -> bool:
         """The children have delivered, and whoever else should have spoken has had time for a detour."""
-        elapsed_ms, try_ms = now_ms - self._end_ms, self._timing.try_ms
-        is_coming = self._radio.due_ms(self._end_ms) is not None
-        if elapsed_ms >= (WAVE_WAIT_SHARE if is_coming else COLLECTING_SHARE) * min(
-            self._time_left_ms, self.controller.round_ms * 4 // 3
-        ):
-            return True
-        if self._roll_call.called_ms is not None or is_coming:
-            return False
-        spoke = self.controller.statistics.spoke_ms >= self._end_ms
-        if not ((self._due | self.controller.leads) & ~spoke & self.monitor.reach.reachable).any():
-            return True
-        is_time = (
-            spoke.any() and self._due.any()
-        ) or elapsed_ms > TRIES_PER_LEVEL * try_ms * self.topology.mesh.deepest
-        is_time &= (
-            now_ms - self.monitor.detector.suspected_ms.max()
-            > ORPHAN_TRIES * try_ms + self._timing.give_up_ms(self.monitor.air.harshness)
+        round_, controller, try_ms = self._round, self.controller, self._timing.try_ms
+        left_ms = time_left_ms(
+            self._deployment.settings, list(controller.queries.values()), controller.round_ms
         )
-        return is_time and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
+        if round_.has_waited_enough(now_ms, left_ms):
+            return True
+        if self._roll_call.called_ms is not None or self._radio.due_ms(round_.end_ms) is not None:
+            return False
+        spoke = controller.statistics.spoke_ms >= round_.end_ms
+        if not (round_.due & ~spoke & self.monitor.reach.reachable).any():
+            return True
+        has_begun = (
+            spoke.any() or now_ms - round_.end_ms > TRIES_PER_LEVEL * try_ms * self.topology.mesh.deepest
+        )
+        orphans_ms = ORPHAN_TRIES * try_ms + self._timing.give_up_ms(self.monitor.air.is_harsh)
+        has_settled = now_ms - self.monitor.detector.suspected_ms.max() > orphans_ms
+        return has_begun and has_settled and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
 
     def _standing(self, now_ms: int) -> Standing:
-        if not self.topology.hellos or (
-            self._roll_call.is_pending
-            and self.windows.next_deadline_ms is None
-            and not self.windows.incomplete_windows
-        ):
-            return Standing(~np.zeros_like(self._due), np.zeros_like(self._due), self._failed_ms, self._due)
+        due, known = self._round.due, (self._given_up_ms, self._failed_ms)
+        if len(self.topology.hellos) <= 1:
+            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, due)
         reach = self.monitor.reach
         self._failed_ms[~reach.reachable] = now_ms
-        return Standing(reach.reachable, reach.cut_off, self._failed_ms, self._due | self.controller.leads)
+        self._given_up_ms[self._scheduler.confirmed_cut_off(now_ms)] = self._round.end_ms
+        return Standing(reach.reachable, reach.cut_off, *known, due)
 
-    def _use_spare_time(self, now_ms: int) -> None:
-        controller, until_end_ms = self.controller, next_multiple(now_ms, self.controller.round_ms) - now_ms
-        is_pressing = controller.parent is None or (
-            controller.is_out_of_date and until_end_ms > REPLAN_AHEAD_MS
-        )
-        if self._is_replan_due or is_pressing or self._dispatcher.would_send_to_a_suspect:
-            effort = Effort.ADJUST if self._is_replan_due else Effort.KEEP
-            controller.replan(now_ms, self._end_ms, self._mesh_state(), effort)
-            self._is_replan_due = False
-        if now_ms >= self._catch_up_at_ms and until_end_ms >= HUSH_MS:
-            self._catch_up_at_ms = now_ms + CATCH_UP_MS
-            self._dispatcher.use_spare_air(now_ms, self._backlog(now_ms, until_end_ms))
-
-    def _backlog(self, now_ms: int, until_end_ms: int) -> Needs:
+    def _backlog(self, now_ms: int) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""
-        windows, inbox, ledger = self.windows, self._inbox, self.windows.dossier.ledger
+        windows, inbox, ledger, round_ = self.windows, self._inbox, self.windows.dossier.ledger, self._round
         backlog = windows.catch_up(now_ms, self._standing(now_ms)) if windows.incomplete_windows else {}
-        has_time = until_end_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
+        has_time = round_.next_end_ms - now_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
         is_free = windows.next_deadline_ms is None and has_time
         past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}
         inbox.unread = {
             station: need
             for station, need in inbox.unread.items()
-            if need.end_ms >= self._end_ms and ledger.unseen(station, need.start_ms, need.end_ms)
+            if need.end_ms >= round_.end_ms and ledger.unseen(station, need.start_ms, need.end_ms)
         }
         return past | inbox.unread | backlog
 

@@ -1,6 +1,6 @@
 """The base's end of the network: the same stack as a node's, with nothing above it to forward to."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -8,6 +8,7 @@ from meshjoin.deployment import BASE, Settings
 from meshjoin.net.children import Children
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import Dissemination, plan_area_bytes
+from meshjoin.net.flooding import Flooding
 from meshjoin.net.link import PROBE_TRIES, TRIES
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Mac
@@ -20,6 +21,7 @@ from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
 
 RAM_BYTES = 1 << 26
+FETCHING_MS = 40_000  # at most, for the plan that the mesh is running
 
 
 class Arrival(NamedTuple):
@@ -54,24 +56,34 @@ class Radio:
         mac: Mac,
         now_ms: int,
         seed: int,
+        log: bytes,
         on_later_life: Callable[[], None],
     ) -> None:
-        """`on_later_life` is called if a neighbour holds a plan that this base cannot have made."""
+        """`log` is the stored query plan. If a neighbour holds another, this base cannot have made it: then
+        `on_later_life` is called, and that plan is fetched, so that the next one can be added to it."""
         self._transport = transport = Transport(
             BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
         )
         flash_bytes = settings.hardware.flash_bytes
         self._plans = Dissemination(transport, _Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
-        self._discovery = Discovery(transport, lambda: self._plans.held, now_ms)
+        if log:
+            self._plans.publish(0, log)
+        self._flooding = Flooding(transport, lambda: self._plans.held)
+        self._discovery = Discovery(transport, self._flooding, now_ms)
         self._children = Children(transport)
         self._plan: Fragments | None = None
         self._on_later_life = on_later_life
-        self.known_checksums: set[int] = set()
+        self._started_ms, self.timing = now_ms, transport.timing
+        self.heard_flood = m.Flood(0)
+        """The latest that the neighbours know of."""
         self.last_frame_ms = now_ms
 
     @property
     def wake_at_ms(self) -> int:
-        return min(self._transport.wake_at_ms, self._discovery.wake_at_ms, self._children.wake_at_ms)
+        return min(
+            self._transport.wake_at_ms, self._flooding.wake_at_ms, self._discovery.wake_at_ms,
+            self._children.wake_at_ms, self._plans.wake_at_ms,
+        )  # fmt: skip
 
     @property
     def rejected_frames(self) -> int:
@@ -80,6 +92,13 @@ class Radio:
     @property
     def is_soliciting(self) -> bool:
         return self._discovery.is_soliciting
+
+    @property
+    def log(self) -> bytes:
+        return self._plans.read()
+
+    def is_catching_up(self, now_ms: int) -> bool:
+        return self.is_soliciting or (self._plans.is_fetching and now_ms - self._started_ms < FETCHING_MS)
 
     def hello(self) -> m.Hello:
         return self._discovery.hello()
@@ -93,16 +112,15 @@ class Radio:
 
     def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
         self._plan = plan
-        self._plans.publish(max(now_ms // 1000, self._plans.held.stamp_s + 1), log)
-        self._discovery.pass_on(now_ms, self._plans.tail)
+        if self._plans.held != self._plans.newest or log != self.log or not self._plans.held.stamp_s:
+            self._plans.publish(max(now_ms // 1000, self._plans.newest.stamp_s + 1), log)
+            self._discovery.pass_on(now_ms, self._plans.tail)
 
-    def flood(self, now_ms: int, hellos_over_s: int, harshness: int, calls_roll: bool = True) -> None:
-        self._discovery.start_flood(
-            now_ms,
-            m.Flood(
-                max(now_ms // 1000, self._discovery.flood.stamp_s + 1), hellos_over_s, harshness, calls_roll
-            ),
-        )
+    def next_flood(self, now_ms: int, is_harsh: bool) -> m.Flood:
+        return m.Flood(max(now_ms // 1000, self._flooding.flood.stamp_s + 1), is_harsh)
+
+    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+        self._flooding.start(now_ms, flood, pages)
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:
         self._transport.deliver(
@@ -110,16 +128,18 @@ class Radio:
         )
 
     def on_timer(self, now_ms: int) -> None:
-        for part in (self._transport, self._discovery, self._children):
+        for part in (self._transport, self._flooding, self._discovery, self._children, self._plans):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> Iterator[m.Broken]:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
-            if isinstance(message, m.Poll) and self._children.give_up(dst):
+            has_orphans = isinstance(message, m.Poll) and self._children.give_up(now_ms, dst)
+            if has_orphans:
                 self._transport.broadcast(now_ms, m.Alert(dst))
                 self._transport.broadcast(now_ms, m.Alert(dst))
-            yield m.Broken(BASE, dst, tries == PROBE_TRIES)
+            if has_orphans is not None and not isinstance(message, m.Beacon):
+                yield m.Broken(BASE, dst, tries == PROBE_TRIES)
         if dst == BROADCAST:
             self._plans.serve(now_ms)
 
@@ -156,17 +176,30 @@ class Radio:
             case m.Survey():
                 self._discovery.on_survey(src, message)
             case m.Solicit():
-                self._discovery.on_solicit(now_ms, src)
+                self._discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
             case m.Fetch():
                 self._plans.on_fetch(now_ms, message)
-            case m.Beacon(version=version):
-                self._discovery.on_beacon(
-                    now_ms, src, message._replace(flood=self._discovery.flood), frame.dst != BROADCAST
-                )
-                if version.size_bytes and version.checksum not in self.known_checksums and self.is_soliciting:
-                    self._on_later_life()
-                if frame.wants_ack and version != self._plans.held:
-                    self._transport.deliver(
-                        now_ms, src, self._discovery.beacon(now_ms)._replace(tail=self._plans.tail)
-                    )
+            case m.Chunk() if plan is None:
+                self._plans.on_chunk(now_ms, src, message)
+            case m.FloodedRequest(cost, flood):
+                self._flooding.on_heard(now_ms, src, cost, flood)
+            case m.Beacon():
+                self._on_beacon(now_ms, frame, message)
         return None
+
+    def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
+        version, plans = beacon.version, self._plans
+        self._discovery.on_beacon(now_ms, frame.src, beacon, frame.dst != BROADCAST)
+        self.heard_flood = max(self.heard_flood, beacon.flood)
+        if self._plan is None and version.size_bytes:
+            plans.on_version(now_ms, frame.src, version)
+            if plans.is_fetching:
+                self._on_later_life()
+        elif version != plans.held and version.stamp_s >= plans.held.stamp_s and self._plan:
+            # It is from an earlier life, and must not win.
+            plans.publish(max(now_ms // 1000, version.stamp_s + 1), self.log)
+            self._discovery.pass_on(now_ms, b"")
+        if frame.wants_ack and version != plans.held and not self._transport.holds(frame.src, m.Beacon):
+            self._transport.deliver(
+                now_ms, frame.src, self._flooding.beacon(now_ms)._replace(tail=plans.tail)
+            )

@@ -3,7 +3,8 @@
 For a short frame, an acknowledgement and the repeats that its loss causes cost more than the frame. So a
 child promises when its next wave will come, and sends it once. If it is overdue, the parent sends a NACK.
 After a few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or
-shows that the child is gone.
+shows that the child is gone. A child that was only in a bad spell would never learn that its wave was lost, so
+it is polled once more, without being waited for.
 """
 
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
 
 NACKS = 3
+SECOND_POLL_TRIES = 16  # after a child has been given up
 
 
 @dataclass(slots=True)
@@ -30,7 +32,11 @@ class _Child:
     context_bytes: int = 0
     checksum: int = 0
     later: tuple[int, int] | None = None  # an enrolment that has overtaken a lost wave
+    is_given_up: bool = False
     relays: bool = True  # for others than itself, as far as is known
+
+    def is_idle(self, now_ms: int) -> bool:
+        return self.nack_at_ms == NEVER and not now_ms - 60_000 < self.end_ms < NEVER
 
 
 class Children:
@@ -83,7 +89,7 @@ class Children:
             if layout and is_readable
             else None
         )
-        later, child.later = child.later, None
+        later, child.later, child.is_given_up = child.later, None, False
         child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
         child.heard_end_ms, child.checksum, child.end_ms, child.nack_at_ms = end_ms, checksum, NEVER, NEVER
         child.relays = (
@@ -102,7 +108,11 @@ class Children:
     def on_progress(self, now_ms: int, node: int) -> None:
         """A frame of a longer packet has come. After its last, what is lacking is lost."""
         child, (received, has_last) = self._children.get(node), self._transport.received_from(node)
-        if child and child.nack_at_ms != NEVER and child.end_ms <= now_ms and received:
+        if received and (child is None or child.end_ms == NEVER) and (child := self._entry(now_ms, node)):
+            # It takes itself to be expected, and without NACKs a long wave seldom arrives whole.
+            child.nack_at_ms, child.nacks = now_ms + 2 * self._transport.timing.exchange_ms, NEVER
+            self._rearm()
+        elif child and child.nack_at_ms != NEVER and child.end_ms <= now_ms and received:
             is_first_gap = has_last and not child.nacks
             child.nack_at_ms = now_ms + (
                 0 if is_first_gap else self._transport.timing.exchange_ms * (2 - has_last)
@@ -119,7 +129,7 @@ class Children:
             child.nack_at_ms = now_ms + transport.timing.exchange_ms * (2 + max(child.nacks - 1, 0)) // 2
             if transport.is_busy(node):
                 continue
-            if not transport.harshness and child.nacks < NACKS * max(
+            if not transport.is_harsh(now_ms) and child.nacks < NACKS * max(
                 1, transport.neighbours.etx(node) / 2
             ) * (2 if received else 1):
                 transport.mention(now_ms, node, Nack(received))
@@ -129,24 +139,29 @@ class Children:
                 child.nack_at_ms = NEVER
         self._rearm()
 
-    def give_up(self, node: int) -> bool:
-        """The poll has failed. Returns whether other nodes' rounds may have been lost with the child."""
+    def give_up(self, now_ms: int, node: int) -> bool | None:
+        """A poll has failed. Returns whether other nodes' rounds may have been lost with the child, or None
+        if it had been given up already."""
         child = self._children.get(node)
-        self._remove(node)
+        if child is None or child.is_given_up:
+            self._remove(node)
+        else:
+            child.is_given_up, child.end_ms, child.nacks = True, NEVER, NEVER
+            child.nack_at_ms = now_ms + SECOND_POLL_TRIES * self._transport.timing.try_ms
         self._rearm()
-        return bool(child and child.relays)
+        return child.relays if child and node in self._children else None
 
     def _entry(self, now_ms: int, node: int) -> _Child | None:
         children = self._children
         if node not in children:
-            for idle in [n for n, c in children.items() if not now_ms - 60_000 < c.end_ms < NEVER]:
+            for idle in [n for n, c in children.items() if c.is_idle(now_ms)]:
                 self._remove(idle)
             if len(children) < self._transport.memory.neighbours:
                 children[node] = _Child()
         return children.get(node)
 
     def _expect(self, child: _Child, end_ms: int, due_ms: int) -> None:
-        child.later = None
+        child.later, child.is_given_up = None, False
         child.end_ms, child.due_ms, child.nack_at_ms, child.nacks = end_ms, due_ms, end_ms + due_ms, 0
 
     def _keep(self, child: _Child, batch: Batch | None) -> None:

@@ -1,41 +1,40 @@
-"""Finding neighbours and a way to the base: the survey, solicitations, and floods.
+"""Finding neighbours that work both ways: the survey, solicitations, and advertisements.
 
-When the mesh is first switched on, every node broadcasts a fixed number of beacons, and then the counts that
+When the mesh is first switched on, every node broadcasts a fixed number of frames, and then the counts that
 it has heard, so both ends know each link in both directions. A node that starts later solicits instead, and
-counts the answers, each of which has crossed the link both ways. The base's flood gives every node a cost. A
-node passes it on after a wait in proportion to its link's ETX, so that the best routes tend to be heard
-first.
+counts the answers, each of which has crossed the link both ways. Merely hearing a neighbour proves nothing,
+as it may stand on a mast. So a node that needs such a link first has a frame acknowledged on it.
 """
 
-from collections.abc import Callable
-
 from meshjoin.deployment import BASE
+from meshjoin.net.flooding import Flooding
 from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import HARSH_MS, SPELLS_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST
-from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Flood, Hello, Solicit, Survey, Version
+from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Hello, Solicit, Survey
 
 COUNT_LISTS = 4  # times that a node broadcasts its counts
 MOST_LISTED = 26
 SOLICITS = 4
 SOLICIT_GAP_TRIES = 6
+SOLICIT_REST_MS = 60_000  # a neighbour that finds a route meanwhile will advertise it
+SECOND_LOOK_TRIES = 40  # after the first route, by when the other neighbours will have one too
+PROOF_WAIT_TRIES = 50  # for a flood to come over a proven link, before an unproven one is tried
 TAIL_WAIT_TRIES = 5
 BASE_REPEATS = 4  # of a new version, which nobody else can tell of
-ENOUGH_COPIES = 3  # a node that has heard a flood from fewer neighbours passes it on once more
+ENOUGH_COPIES = 3  # a node that has heard an advertisement from fewer neighbours sends its own once more
 
 
 class Discovery:
-    def __init__(self, transport: Transport, version: Callable[[], Version], now_ms: int) -> None:
-        self.flood = Flood(0, 0)
-        self._transport, self._neighbours, self._version = transport, transport.neighbours, version
-        timing = transport.timing
-        self._surveyed = now_ms < timing.survey_ms // QUALITY_STEPS
+    def __init__(self, transport: Transport, flooding: Flooding, now_ms: int) -> None:
+        self._transport, self._neighbours, self._flooding = transport, transport.neighbours, flooding
+        self._surveyed = now_ms < transport.timing.survey_ms // QUALITY_STEPS
         self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
         self._surveys = 0
         self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
-        self._solicits_left, self._solicit_at_ms = 0, NEVER
+        self._solicits_left, self._solicit_at_ms, self._rested_ms = 0, NEVER, 0
+        self._unproven, self._prove_at_ms = 0, NEVER
         self._beacon_at_ms, self._copies, self._repeats = NEVER, 0, 0
         self._tail, self._tail_at_ms, self._tail_copies = b"", NEVER, 0
         self.wake_at_ms = self._survey_at_ms
@@ -45,6 +44,11 @@ class Discovery:
     @property
     def is_soliciting(self) -> bool:
         return self._solicit_at_ms != NEVER
+
+    @property
+    def owes_survey(self) -> bool:
+        """It took part in the survey, and has never told the base what it heard."""
+        return self._surveyed and not self._is_introduced
 
     def hello(self) -> Hello:
         self._is_introduced = True
@@ -59,16 +63,9 @@ class Discovery:
         is_churn = self._neighbours.is_full and len(before) >= ENOUGH_COPIES  # of a table that is too small
         return self._is_introduced and not is_churn and self._neighbours.heard(MOST_LISTED) != before
 
-    def beacon(self, now_ms: int) -> Beacon:
-        return Beacon(self._neighbours.best(now_ms)[0], self.flood, self._version())
-
     def solicit(self, now_ms: int) -> None:
-        if not self.is_soliciting:
-            self._solicits_left = SOLICITS
-            self._solicit_at_ms = now_ms + self._transport.random.randrange(
-                self._transport.timing.exchange_ms
-            )
-            self._rearm()
+        if now_ms >= self._rested_ms:
+            self._solicit(now_ms)
 
     def advertise(self, now_ms: int, wait_tries: float = 1) -> None:
         try_ms = self._transport.timing.try_ms
@@ -91,10 +88,6 @@ class Discovery:
         self._tail_at_ms = now_ms + self._transport.random.randrange(TAIL_WAIT_TRIES * try_ms)
         self._rearm()
 
-    def start_flood(self, now_ms: int, flood: Flood) -> None:
-        self._adopt(flood)
-        self.advertise(now_ms, 0)
-
     def on_timer(self, now_ms: int) -> None:
         transport, try_ms = self._transport, self._transport.timing.try_ms
         if self._survey_at_ms <= now_ms:
@@ -104,21 +97,18 @@ class Discovery:
             self._survey_at_ms = self._survey_time_ms()
         if self._solicit_at_ms <= now_ms:
             self._solicit_at_ms = now_ms + SOLICIT_GAP_TRIES * try_ms if self._solicits_left else NEVER
-            if self._solicits_left:
+            if self._solicits_left and not transport.is_busy(BROADCAST):
                 self._solicits_left -= 1
-                transport.broadcast(now_ms, Solicit())
+                transport.broadcast(now_ms, Solicit(self._neighbours.best(now_ms)[0] < NO_ROUTE))
+        if self._prove_at_ms <= now_ms:
+            self._prove_at_ms = NEVER
+            if self._needs_proof(now_ms, self._unproven):
+                transport.deliver(now_ms, self._unproven, Solicit(has_route=True))
         if self._tail_at_ms <= now_ms:
-            if self._tail_copies < ENOUGH_COPIES:
-                frames = transport.mention(now_ms, BROADCAST, self.beacon(now_ms)._replace(tail=self._tail))
-                if len(frames) > 1 and transport.node != BASE:  # whoever loses one must learn to fetch
-                    self.advertise(now_ms, 3 * TAIL_WAIT_TRIES)
-            self._tail_copies += 2  # so that a node with few neighbours sends it twice
-            is_done = self._tail_copies >= ENOUGH_COPIES
-            self._tail_at_ms = NEVER if is_done else now_ms + 2 * TAIL_WAIT_TRIES * try_ms
-            self._tail = b"" if is_done else self._tail
+            self._send_tail(now_ms)
         if self._beacon_at_ms <= now_ms:
             if self._repeats or self._copies < ENOUGH_COPIES:
-                transport.broadcast(now_ms, self.beacon(now_ms))
+                transport.broadcast(now_ms, self._flooding.beacon(now_ms))
             self._beacon_at_ms = now_ms + SOLICIT_GAP_TRIES * try_ms if self._repeats else NEVER
             self._repeats = max(self._repeats - 1, 0)
         self._rearm()
@@ -128,40 +118,77 @@ class Discovery:
         if survey.heard is None:
             known.heard += 1
         elif self._surveyed:
-            there = dict(survey.heard).get(
-                self._transport.node, known.heard / 2 if survey.is_cut_short else 0
-            )
+            unlisted = known.heard / 2 if survey.is_cut_short and src != BASE else 0
+            there = dict(survey.heard).get(self._transport.node, unlisted)
             known.etx = min(QUALITY_STEPS**2 / max(there * known.heard, 1), WORST_ETX)
 
-    def on_solicit(self, now_ms: int, src: int) -> None:
-        self._neighbours.entry(src).cost = NO_ROUTE
-        self._transport.mention(now_ms, src, self.beacon(now_ms))
+    def on_solicit(self, now_ms: int, src: int, solicit: Solicit, is_for_this_node: bool) -> None:
+        """Only a node with a route answers, so a district that is cut off does not fill its own air."""
+        known, transport = self._neighbours.entry(src), self._transport
+        if not solicit.has_route:
+            known.cost = NO_ROUTE
+        beacon = self._flooding.beacon(now_ms)
+        if is_for_this_node:
+            transport.deliver(now_ms, src, beacon)
+        elif beacon.cost < NO_ROUTE and not transport.is_busy(src) and (src != BASE or known.etx < WORST_ETX):
+            transport.mention(now_ms, src, beacon)
 
     def on_beacon(self, now_ms: int, src: int, beacon: Beacon, is_answer: bool) -> bool:
         """Returns whether it brings a flood that is new to this node."""
         neighbours, had_route = self._neighbours, self._neighbours.best(now_ms)[0] < NO_ROUTE
-        neighbours.on_beacon(src, beacon.cost, beacon.flood.stamp_s)
-        if is_answer and self.is_soliciting and not self._surveyed:
-            known = neighbours.entry(src)
+        known = neighbours.entry(src)
+        if is_answer and self.is_soliciting and not (self._surveyed and known.is_proven):
             answers = min(round(SOLICITS * (known.heard / QUALITY_STEPS) ** 2) + 1, SOLICITS)
             known.heard = round(QUALITY_STEPS * (answers / SOLICITS) ** 0.5)
             known.etx = min((SOLICITS + 1) / answers, UNTRIED_ETX - 1)
-        self._copies += beacon.flood == self.flood
+        is_new = self._flooding.on_heard(now_ms, src, beacon.cost, beacon.flood)
+        self._copies += beacon.version == self._flooding.version()
         self._tail_copies += bool(beacon.tail)
-        is_new = beacon.flood.stamp_s > self.flood.stamp_s and beacon.cost < NO_ROUTE
-        if is_new:
-            self._adopt(beacon.flood)
-        if is_new or (not had_route and neighbours.best(now_ms)[0] < NO_ROUTE):
-            self.advertise(now_ms, min(neighbours.etx(src), UNTRIED_ETX))
+        if not had_route and neighbours.best(now_ms)[0] < NO_ROUTE:
+            if not is_new:
+                self.advertise(now_ms, known.etx)
+            if not self.is_soliciting and len(neighbours.heard(ENOUGH_COPIES)) < 2 and not self.owes_survey:
+                self._solicit(now_ms + SECOND_LOOK_TRIES * self._transport.timing.try_ms)
+        self.consider_proving(now_ms, src)
         return is_new
 
-    def _adopt(self, flood: Flood) -> None:
-        self.flood, self._neighbours.flood_s = flood, flood.stamp_s
-        self._transport.harshness = min(flood.harshness, len(SPELLS_MS) - 1)
-        self._transport.harsh_until_ms = 1000 * flood.stamp_s + HARSH_MS
+    def consider_proving(self, now_ms: int, src: int) -> None:
+        """The neighbour has just advertised its cost."""
+        if self._needs_proof(now_ms, src):
+            is_likely = self._neighbours.table[src].etx == UNTRIED_ETX and src != BASE
+            is_urgent = is_likely and self._neighbours.best(now_ms)[0] == NO_ROUTE
+            at_ms = now_ms + (1 if is_urgent else PROOF_WAIT_TRIES) * self._transport.timing.try_ms
+            if is_likely or self._prove_at_ms == NEVER:
+                self._unproven, self._prove_at_ms = src, min(self._prove_at_ms, at_ms)
+                self._rearm()
+
+    def _needs_proof(self, now_ms: int, node: int) -> bool:
+        """It offers a route or a flood that no proven neighbour has brought, and has never failed."""
+        neighbours, known = self._neighbours, self._neighbours.table.get(node)
+        if not known or known.is_proven or known.failures or known.cost == NO_ROUTE:
+            return False
+        has_more = known.flood_s > neighbours.flood_s or neighbours.best(now_ms)[0] == NO_ROUTE
+        return has_more and self._transport.node != BASE and not self._transport.is_busy(node)
+
+    def _solicit(self, at_ms: int) -> None:
+        self._surveyed &= bool(self._neighbours.heard(1))  # or it has slept through the survey
+        self._solicits_left, self._rested_ms = SOLICITS, at_ms + SOLICIT_REST_MS
+        self._solicit_at_ms = at_ms + self._transport.random.randrange(self._transport.timing.exchange_ms)
+        self._rearm()
+
+    def _send_tail(self, now_ms: int) -> None:
+        transport = self._transport
+        if self._tail_copies < ENOUGH_COPIES:
+            beacon = self._flooding.beacon(now_ms)._replace(tail=self._tail)
+            if len(transport.mention(now_ms, BROADCAST, beacon)) > 1 and transport.node != BASE:
+                self.advertise(now_ms, 3 * TAIL_WAIT_TRIES)  # whoever loses one frame must learn to fetch
+        self._tail_copies += 2  # so that a node with few neighbours sends it twice
+        is_done = self._tail_copies >= ENOUGH_COPIES
+        self._tail_at_ms = NEVER if is_done else now_ms + 2 * TAIL_WAIT_TRIES * transport.timing.try_ms
+        self._tail = b"" if is_done else self._tail
 
     def _survey_time_ms(self) -> int:
-        """Each beacon goes at a random moment of its own share of the survey."""
+        """Each frame goes at a random moment of its own share of the survey."""
         timing, share = self._transport.timing, self._surveys + self._transport.random.random()
         if self._surveys < QUALITY_STEPS:
             return int(share * timing.survey_ms / QUALITY_STEPS)
@@ -172,4 +199,6 @@ class Discovery:
         return NEVER
 
     def _rearm(self) -> None:
-        self.wake_at_ms = min(self._survey_at_ms, self._solicit_at_ms, self._beacon_at_ms, self._tail_at_ms)
+        self.wake_at_ms = min(
+            self._survey_at_ms, self._solicit_at_ms, self._prove_at_ms, self._beacon_at_ms, self._tail_at_ms
+        )

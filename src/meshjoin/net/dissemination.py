@@ -19,7 +19,8 @@ NO_PLAN = Version(0, 0, 0)
 LARGEST_PLAN_BYTES = 32_768
 FETCH_GAP_TRIES = 24  # of silence, before asking again
 PATIENT_PAUSES = 6  # for which others' chunks can put a request off
-MOST_IDLE_FETCHES = 8  # then the node waits for another advertisement
+LONGEST_PAUSE_MS = 8_000  # a node never gives up, because nobody would advertise again
+DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
 SERVED_AT_ONCE = 3
 TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
@@ -60,8 +61,12 @@ class Dissemination:
 
     @property
     def doubted_server(self) -> int | None:
-        """If half the fetches brought nothing: it may hold a later plan, whose advertisement was lost."""
-        return self._server if self._lacking and self._idle_fetches == MOST_IDLE_FETCHES // 2 else None
+        """If several fetches brought nothing: it may hold a later plan, whose advertisement was lost."""
+        return self._server if self._lacking and self._idle_fetches == DOUBTING_FETCHES else None
+
+    @property
+    def is_fetching(self) -> bool:
+        return bool(self._lacking)
 
     @property
     def _is_passing_on(self) -> bool:
@@ -102,7 +107,7 @@ class Dissemination:
                 self._commit()
                 return True
         if version != self.newest:
-            self.newest, self._requested, self._idle_fetches = version, 0, MOST_IDLE_FETCHES
+            self.newest, self._requested, self._idle_fetches = version, 0, DOUBTING_FETCHES
             if self._is_intact(version):
                 self._commit()
                 return True
@@ -116,12 +121,16 @@ class Dissemination:
 
     def on_timer(self, now_ms: int) -> None:
         self.wake_at_ms = NEVER
-        if self._lacking and self._idle_fetches < MOST_IDLE_FETCHES:
+        if self._lacking:
             first = (self._lacking & -self._lacking).bit_length() - 1
             fetch = Fetch(first, (self._lacking >> first) % (1 << MOST_CHUNKS_FETCHED))
-            self._transport.mention(now_ms, self._server, fetch)
-            self._idle_fetches += 1
-            self.wake_at_ms = now_ms + self._pause_ms() * self._idle_fetches
+            # The server may have been cut off, and the plan comes from the base.
+            upstream = self._transport.neighbours.best(now_ms)[1] if self._idle_fetches % 2 else None
+            self._transport.mention(now_ms, self._server if upstream is None else upstream, fetch)
+            self._idle_fetches += (
+                1 if self._idle_fetches < 4 * DOUBTING_FETCHES else -3 * DOUBTING_FETCHES - 1
+            )
+            self.wake_at_ms = now_ms + min(self._pause_ms() * self._idle_fetches, LONGEST_PAUSE_MS)
             self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
 
     def on_fetch(self, now_ms: int, fetch: Fetch) -> None:
@@ -186,6 +195,7 @@ class Dissemination:
         """Much longer on a poor link, so that a better one has time to turn up."""
         etx = self._transport.neighbours.entry(self._server).etx
         gap_ms = int(FETCH_GAP_TRIES * self._transport.timing.try_ms * max(etx / GOOD_ETX, 1) ** 2 / 2)
+        gap_ms = min(gap_ms, LONGEST_PAUSE_MS // 2)
         return gap_ms + self._transport.random.randrange(gap_ms)
 
     def _is_intact(self, version: Version) -> bool:

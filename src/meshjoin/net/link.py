@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
-from meshjoin.net.timing import PACKET_LIFE_MS, PROBE_MS, SPELLS_MS
+from meshjoin.net.timing import HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNT_BITS, Seal
 
@@ -26,9 +26,11 @@ PROBE_TRIES = 11
 FRAMES_IN_FLIGHT = 8
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
+TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
 _ASSEMBLY_BYTES = 8  # kept with each partial packet: its sender, first counter and length
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
+_FRAME_BYTES = 4  # kept with a frame that belongs to no such packet: its counter
 
 
 @dataclass(slots=True)
@@ -70,9 +72,9 @@ class Link:
     ) -> None:
         self.wake_at_ms = NEVER
         self.rejected_frames = 0
-        self.harshness, self.harsh_until_ms = 0, 0
-        self.longest_spell_ms = 0
-        """That a link has recovered from, of those that would have been too long in calm air."""
+        self.harsh_until_ms = 0
+        self.has_seen_spell = False
+        """A link has come back after a silence for which it would be given up in calm air."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
@@ -95,16 +97,20 @@ class Link:
         return frames
 
     def repeat(self, frames: list[Frame]) -> None:
+        """Frames that want no acknowledgement. One for which there is no room is lost, as on the air."""
         for frame in frames:
-            self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)
-            self._mac.transmit(frame)
+            if self._memory.queue.take(len(frame.payload) + _FRAME_BYTES):
+                self._transmit(frame)
 
-    def harshness_at(self, now_ms: int) -> int:
-        self.harshness *= now_ms < self.harsh_until_ms
-        return self.harshness
+    def is_harsh(self, now_ms: int) -> bool:
+        return now_ms < self.harsh_until_ms
 
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
+
+    def holds(self, dst: int | None, kind: type) -> bool:
+        """Whether a packet about such a thing is still on its way there."""
+        return dst in self._flows and any(isinstance(each.about, kind) for each in self._flows[dst].packets)
 
     def received_from(self, src: int) -> tuple[int, bool]:
         """Which frames of an unacknowledged packet have come, as bits, and whether its last is among them."""
@@ -124,16 +130,19 @@ class Link:
         if flow is None or not flow.with_radio:
             return []
         frame = flow.with_radio.popleft()
-        if acked and frame in flow.unacknowledged:
+        if not frame.wants_ack:
+            self._memory.queue.give_back(len(frame.payload) + _FRAME_BYTES)
+        elif acked and frame in flow.unacknowledged:
             flow.unacknowledged.remove(frame)
-            if flow.failures >= TRIES and self.harshness_at(now_ms):
-                self.longest_spell_ms = max(self.longest_spell_ms, now_ms - flow.failing_since_ms)
+            is_harsh = self.is_harsh(now_ms)
+            self.has_seen_spell |= is_harsh and flow.failures >= TRIES
+            self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
-            self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if self.harshness else TRIES))
+            self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
             flow.failures = 0
             if not flow.unacknowledged:
                 self._release(flow)
-        elif frame.wants_ack and not any(other.wants_ack for other in flow.with_radio):
+        elif not any(other.wants_ack for other in flow.with_radio):
             flow.failing_since_ms = flow.failing_since_ms if flow.failures else now_ms
             flow.failures += 1
         if flow.with_radio or flow.retry_ms != NEVER:
@@ -156,21 +165,27 @@ class Link:
             return None
         if not self._seal.is_new(now_ms, frame):
             return None
-        since_ms = self._neighbours.on_heard(now_ms, frame.src)
-        if since_ms is not None and since_ms < SPELLS_MS[1]:  # it was given up too soon
-            self.longest_spell_ms = max(self.longest_spell_ms, SPELLS_MS[self.harshness] + 100)
+        self._note_sign_of_life(now_ms, frame.src)
         return self._assemble(frame, payload) if payload[0] & _MORE else payload
+
+    def _note_sign_of_life(self, now_ms: int, node: int) -> None:
+        given_up_ms = self._neighbours.on_heard(now_ms, node)
+        self.has_seen_spell |= given_up_ms is not None and given_up_ms < TOO_SOON_MS
+
+    def _transmit(self, frame: Frame) -> None:
+        self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)
+        self._mac.transmit(frame)
 
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
         effort = int(flow.failures / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
-        harshness = self.harshness_at(now_ms)
+        is_harsh = self.is_harsh(now_ms)
 
         def is_worth_a_try(packet: _Packet) -> bool:
-            patience_ms = SPELLS_MS[harshness] + PROBE_MS * (packet.tries > TRIES) if harshness else 0
+            patience_ms = HARSH_SPELL_MS + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
             return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
 
         if is_worth_a_try(flow.packets[0]):
-            longest_ms = HARSH_PAUSE_MS if harshness else LONGEST_PAUSE_MS
+            longest_ms = HARSH_PAUSE_MS if is_harsh else LONGEST_PAUSE_MS
             flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
@@ -190,7 +205,10 @@ class Link:
             return []
         if not flow.unacknowledged:
             flow.unacknowledged = self._frames(now_ms, dst, flow.packets[0].data, wants_ack=True)
-        self.repeat(flow.unacknowledged[: 1 if flow.failures > 1 else FRAMES_IN_FLIGHT])
+        elif flow.failures > 1:  # it may be only the acknowledgements that are lost, so the frames take turns
+            flow.unacknowledged.append(flow.unacknowledged.pop(0))
+        for frame in flow.unacknowledged[: 1 if flow.failures > 1 else FRAMES_IN_FLIGHT]:
+            self._transmit(frame)
         return []
 
     def _release(self, flow: _Flow) -> None:

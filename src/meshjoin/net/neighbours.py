@@ -4,6 +4,9 @@ A link's cost is its ETX, the expected number of transmissions for an acknowledg
 first figure, and every acknowledged frame corrects it. A node's cost is the least, over its neighbours, of
 link and advertised cost, so its backup parents are simply the next best. Every detour carries its sender's
 cost, and so a dead end teaches the nodes before it. What failures teach is forgotten after a while.
+
+Two rules keep the gradient true. A link counts only once it is proven to work both ways. And as with RPL's
+version numbers, a neighbour that took no part in the latest flood never beats the best one that did.
 """
 
 from dataclasses import dataclass
@@ -13,11 +16,12 @@ from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, QUALITY_STEPS
 
 GOOD_ETX = 1.6
 UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this node
-WORST_ETX = 24.0
+PROVEN_ETX, WORST_ETX = 8.0, 24.0
+ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
 ETX_MEMORY = 12  # frames
 SHUNNED_MS = 50_000
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
-STALE_ETX = 3.0  # added for a neighbour that took no part in the latest flood
+STALE_ETX = 2.0  # that such a neighbour costs above the best one, at least
 
 
 @dataclass(slots=True)
@@ -33,11 +37,16 @@ class Neighbour:
     alerts_wanted: int = 0  # copies of that alert yet to be heard, for this node to keep quiet
     failures: int = 0  # since it last acknowledged anything
 
+    @property
+    def is_proven(self) -> bool:
+        return self.etx <= PROVEN_ETX and self.etx != UNTRIED_ETX
+
 
 class Neighbours:
     def __init__(self, node: int, capacity: int) -> None:
         self.table: dict[int, Neighbour] = {}
         self.flood_s = 0
+        self._fresh_cost = 0  # the least that the latest flood has offered
         self._is_base = node == BASE
         self._capacity = capacity
 
@@ -68,16 +77,21 @@ class Neighbours:
 
     def on_delivered(self, node: int, tries: int) -> None:
         known = self.entry(node)
-        known.etx = self.etx(node) + (tries - self.etx(node)) / ETX_MEMORY
+        known.etx = min(self.etx(node) + (tries - self.etx(node)) / ETX_MEMORY, PROVEN_ETX)
         known.failed_until_ms = known.failures = 0
 
     def on_failure(self, now_ms: int, node: int) -> None:
         known = self.entry(node)
         known.failures, known.failed_until_ms = min(known.failures + 1, 8), now_ms + SHUNNED_MS
 
+    def begin_flood(self, flood_s: int) -> None:
+        self.flood_s, self._fresh_cost = flood_s, NO_ROUTE
+
     def on_beacon(self, node: int, cost: int, flood_s: int) -> None:
         known = self.entry(node)
         known.cost, known.flood_s, known.raised_until_ms = cost, flood_s, 0
+        if flood_s >= self.flood_s and known.is_proven:
+            self._fresh_cost = min(self._fresh_cost, cost + round(COST_STEPS * known.etx))
 
     def on_detour(self, now_ms: int, node: int, cost: int) -> None:
         known = self.entry(node)
@@ -90,15 +104,33 @@ class Neighbours:
         known = self.table[node]
         return max(known.cost, known.raised_cost) if now_ms < known.raised_until_ms else known.cost
 
-    def best(self, now_ms: int, even_if_failed: bool = False) -> tuple[int, int | None]:
+    def best(self, now_ms: int) -> tuple[int, int | None]:
         """This node's cost, and the neighbour that gives it."""
         least, best = (0, None) if self._is_base else (NO_ROUTE, None)
         for node, known in self.table.items():
-            if known.cost < least and (even_if_failed or now_ms >= known.failed_until_ms):
+            if known.cost < least and now_ms >= known.failed_until_ms and known.is_proven:
                 cost = self._cost_by(now_ms, node)
                 if cost < least:
                     least, best = cost, node
         return least, best
+
+    def last_resort(self, now_ms: int, even_if_failed: bool) -> int | None:
+        """When there is no best: a link that is not proven, or one that has failed."""
+        ways = [
+            node
+            for node, known in self.table.items()
+            if self.cost_of(now_ms, node) < NO_ROUTE
+            and (even_if_failed or (now_ms >= known.failed_until_ms and not known.failures))
+        ]
+        return min(ways, key=lambda n: (self.table[n].failures, self._cost_by(now_ms, n)), default=None)
+
+    def lack_the_flood(self, now_ms: int) -> bool:
+        """Whether many of the good neighbours, or all those farther out, have yet to pass it on."""
+        good = [n for n in self.table.values() if n.etx <= ECHOING_ETX and not n.failures]
+        own = self.best(now_ms)[0]
+        farther = [known.flood_s for known in good if known.cost > own + COST_STEPS // 2]
+        silent = sum(known.flood_s < self.flood_s for known in good)
+        return 5 * silent > 2 * len(good) or max(farther, default=self.flood_s) < self.flood_s
 
     def nearly_best(self, now_ms: int) -> list[int]:
         """The neighbours that are nearer the base, by a way that costs at most one transmission more."""
@@ -107,14 +139,17 @@ class Neighbours:
             node
             for node, known in self.table.items()
             if now_ms >= known.failed_until_ms
+            and known.is_proven
             and self.cost_of(now_ms, node) + COST_STEPS // 2 < least
             and self._cost_by(now_ms, node) <= least + int(SPARE_ETX * COST_STEPS) < NO_ROUTE
         ]
 
     def _cost_by(self, now_ms: int, node: int) -> int:
         known = self.table[node]
-        etx = known.etx + known.failures + (STALE_ETX if known.flood_s < self.flood_s else 0)
-        return self.cost_of(now_ms, node) + round(COST_STEPS * etx)
+        cost = self.cost_of(now_ms, node) + round(COST_STEPS * known.etx)
+        if known.flood_s < self.flood_s and node != BASE:
+            cost = max(cost, self._fresh_cost) + round(COST_STEPS * STALE_ETX)
+        return cost + COST_STEPS * known.failures
 
     def heard(self, most: int) -> tuple[tuple[int, int], ...]:
         """The neighbours that come in best, and how well."""

@@ -7,7 +7,7 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     registers    timers, the parent, the band, the log's head        (its size is fixed)
     neighbours   link estimates, replay windows, expected children   the worst or oldest is forgotten
     reassembly   packets that are partly received                    it borrows; then the oldest goes
-    queue        packets, facts and replies on their way             the newcomer is dropped
+    queue        packets, facts, and frames that wait for the radio  the newcomer is dropped
     tuples       the batch that is being joined                      it goes on, to be held further along
     contexts     the previous batch on each link                     batches are sent in full
 
@@ -19,8 +19,9 @@ from typing import NamedTuple
 REGISTER_BYTES = 320
 NEIGHBOUR_BYTES = 40
 MOST_NEIGHBOURS = 64
-SMALLEST_RAM_BYTES = 2_048
+SMALL_RAM_BYTES, SMALLEST_RAM_BYTES = 2_048, 1_280
 POOL_PERCENTS = (15, 40, 20, 25)  # of the rest: reassembly, queue, tuples and contexts
+SMALL_POOL_PERCENTS = (15, 70, 15, 0)  # a small node can do without contexts, but not without a queue
 
 
 class Budget(NamedTuple):
@@ -36,7 +37,8 @@ class Budget(NamedTuple):
     def of(cls, ram_bytes: int) -> "Budget":
         neighbours = min(MOST_NEIGHBOURS, ram_bytes // 5 // NEIGHBOUR_BYTES)
         rest = ram_bytes - REGISTER_BYTES - neighbours * NEIGHBOUR_BYTES
-        return cls(neighbours, *(rest * percent // 100 for percent in POOL_PERCENTS))
+        percents = SMALL_POOL_PERCENTS if ram_bytes < SMALL_RAM_BYTES else POOL_PERCENTS
+        return cls(neighbours, *(rest * percent // 100 for percent in percents))
 
 
 class Pool:

@@ -9,10 +9,11 @@ PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
 HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
-SPELLS_MS = (1_400, 3_500, 7_000)
-"""By the air's harshness: how long a working link may stay silent. The base chooses from what nodes
-have measured."""
+CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
+"""How long a working link may stay silent. The base tells which holds, from what nodes have measured."""
 PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
+ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
+TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
 
 
 class Timing(NamedTuple):
@@ -30,9 +31,14 @@ class Timing(NamedTuple):
         """A short frame and the frame that answers it."""
         return 2 * self.try_ms
 
-    def give_up_ms(self, harshness: int, is_probe: bool = False) -> int:
+    def give_up_ms(self, is_harsh: bool, is_probe: bool = False) -> int:
         """About how long it takes to give a neighbour up."""
-        return SPELLS_MS[harshness] + 8 * self.try_ms + (PROBE_MS + 20 * self.try_ms) * is_probe
+        spell_ms = HARSH_SPELL_MS if is_harsh else CALM_SPELL_MS
+        return spell_ms + 8 * self.try_ms + (PROBE_MS + 20 * self.try_ms) * is_probe
+
+    def turn_ms(self, farther_etx: int) -> int:
+        """From hearing a roll call to answering it, if the mesh reaches so much farther."""
+        return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.try_ms
 
     @property
     def surveyed_ms(self) -> int:

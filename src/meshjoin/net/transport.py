@@ -47,7 +47,7 @@ class Transport(Link):
         return self.send(now_ms, dst, codec.encode(message, now_ms), message, tries)
 
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
-        return self.timing.give_up_ms(self.harshness_at(now_ms), is_probe)
+        return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)
 
     def mention(self, now_ms: int, dst: int, message: Message) -> list[Frame]:
         """Once, with no acknowledgement."""

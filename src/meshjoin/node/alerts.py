@@ -1,7 +1,7 @@
 """Tells the children of a failed relay that it has failed.
 
-The relay's neighbours pass the alert on, so it goes round the relay and no further. Each does so once, which
-it notes in its entry for that relay: however many alerts cross, every one of them dies out.
+The relay's neighbours pass the alert on, so it goes round the relay and no further. Each sends it at most
+twice, which it notes in its entry for that relay: however many alerts cross, every one of them dies out.
 """
 
 from meshjoin.net.discovery import ENOUGH_COPIES
@@ -34,5 +34,10 @@ class Alerts:
         self.wake_at_ms = NEVER
         for failed, known in self._transport.neighbours.table.items():
             if known.alerts_wanted:
-                known.alerts_wanted = 0
+                is_unechoed = (
+                    known.alerts_wanted == ENOUGH_COPIES
+                )  # so it goes again, unless it is echoed now
+                known.alerts_wanted = int(is_unechoed)
+                if is_unechoed:
+                    self.wake_at_ms = now_ms + 3 * self._transport.timing.exchange_ms
                 self._transport.broadcast(now_ms, Alert(failed))

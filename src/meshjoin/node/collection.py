@@ -177,6 +177,7 @@ class Collection:
         if self._sent and not packed and not self._sent.frames:
             return  # it has gone with acknowledgements already
         if sent := self._sent:
+            sent.frames = []
             wave = Wave(sent.promise, sent.wave.notes, self._pack_sent(sent)) if packed else sent.wave
             self._transport.deliver(now_ms, src, wave)
         else:
@@ -231,7 +232,7 @@ class Collection:
         self._forget_sent()
         self._batch, self._is_in_doubt = Batch(end_ms), False
         patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(now_ms)
-        self._until_ms = end_ms + self._due_ms(end_ms) + patience_ms
+        self._until_ms = end_ms + self._due_ms(now_ms, end_ms) + patience_ms
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)
             if own:
@@ -273,7 +274,7 @@ class Collection:
             return
         told, next_ms = self._enrolment, self._next_end_ms(now_ms)
         told = told if told and (told.parent, told.end_ms) == (parent, batch.end_ms) else None
-        due_ms = self._due_ms(next_ms)
+        due_ms = self._due_ms(now_ms, next_ms)
         if told and 0 <= told.due_ms - due_ms <= transport.timing.exchange_ms:
             due_ms = told.due_ms
         promise = ((next_ms - batch.end_ms) // plan.round_ms, due_ms) if next_ms != NEVER else (0, 0)
@@ -312,7 +313,7 @@ class Collection:
             and self._sent
             and fits
             and transport.neighbours.etx(parent) < POOR_ETX
-            and not transport.harshness
+            and not transport.is_harsh(now_ms)
         ):
             sent.frames, self._handed_ms = transport.send_once(now_ms, parent, data), now_ms
         else:
@@ -328,13 +329,13 @@ class Collection:
         elif facts:
             transport.deliver(now_ms, parent, Upward(hops, facts))
 
-    def _due_ms(self, end_ms: int) -> int:
+    def _due_ms(self, now_ms: int, end_ms: int) -> int:
         """After the last child, with time to recover its frames twice, and what sending has lately taken."""
         children_ms, timing = self.children.due_ms(end_ms), self._transport.timing
         ready_ms = (
             0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms * 2 // 3)
         )
-        ready_ms += timing.exchange_ms * self._transport.harshness
+        ready_ms += timing.exchange_ms * self._transport.is_harsh(now_ms)
         return ((ready_ms + self._sending_ms + timing.try_ms // 2) // DUE_STEP_MS + 1) * DUE_STEP_MS
 
     def _enrol(self, now_ms: int) -> None:
@@ -343,7 +344,7 @@ class Collection:
         if self._batch:
             return
         end_ms = self._next_end_ms(now_ms)
-        due_ms = self._due_ms(end_ms)
+        due_ms = self._due_ms(now_ms, end_ms)
         if due_ms > PACKET_LIFE_MS and parent is not None:  # it has been counting up round a loop
             self._detours.post(now_ms, [Unplaced(transport.node)])
             self.parent = parent = None

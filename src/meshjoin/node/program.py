@@ -6,13 +6,14 @@ a parent, answering a roll call, passing on an alert, and news of its health.
 
 from random import Random
 
-from meshjoin.deployment import Settings, Station, Values
+from meshjoin.deployment import BASE, Settings, Station, Values
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import NO_PLAN, Dissemination
+from meshjoin.net.flooding import Flooding
 from meshjoin.net.link import PROBE_TRIES
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
-from meshjoin.net.timing import PACKET_LIFE_MS, next_multiple
+from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
@@ -35,7 +36,6 @@ freshest near the base, where it is cheap, and where the first battery dies."""
 SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
 COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
-ANSWER_TRIES = 8  # before a roll call is answered: the first neighbour to pass it on is seldom the best
 
 
 class Node:
@@ -50,14 +50,15 @@ class Node:
             station.node, settings, key, self.outbox, self.memory, Random(seed), now_ms
         )
         self._plans = Dissemination(transport, flash, settings.hardware.flash_bytes)
-        self._discovery = Discovery(transport, lambda: self._plans.advertised, now_ms)
+        self._flooding = Flooding(transport, lambda: self._plans.advertised)
+        self._discovery = Discovery(transport, self._flooding, now_ms)
         self._detours = Detours(transport, self._discovery)
         self._replies = Replies(transport, self._detours)
         table = settings.tables.get(station.kind)
         self._source = None
         if table:
             log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
-            self._source = Source(log, transport, table.period_ms)
+            self._source = Source(log, transport, table.period_ms, list(settings.tables).index(station.kind))
         self.collection = Collection(transport, self._source, self._detours, now_ms)
         self._version = NO_PLAN
         # Orders may overtake each other.
@@ -95,7 +96,7 @@ class Node:
         data = self._transport.on_frame(now_ms, frame)
         if data is None:
             return
-        if self.wake_at_ms <= now_ms or self._transport.longest_spell_ms:
+        if self.wake_at_ms <= now_ms or self._transport.has_seen_spell:
             self._do_what_is_due(now_ms)
         try:
             if data:
@@ -115,11 +116,11 @@ class Node:
             self._plans.serve(now_ms)
         elif not self._transport.is_busy(dst):
             self.collection.on_idle(now_ms, dst)
-            self._detours.on_idle(now_ms, dst)
+        self._detours.on_sent(now_ms, dst)
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:
-        if self._transport.longest_spell_ms:
+        if self._transport.has_seen_spell:
             self._tell_of_spell(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
@@ -134,7 +135,14 @@ class Node:
             self.collection.on_timer(now_ms)
         if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
             self._compare_plans(now_ms, server)
-        for part in (self._transport, self._discovery, self._plans, self._replies, self._detours):
+        for part in (
+            self._transport,
+            self._flooding,
+            self._detours,
+            self._discovery,
+            self._plans,
+            self._replies,
+        ):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)
         self._rearm()
@@ -144,7 +152,7 @@ class Node:
             self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms,
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
-            self._alerts.wake_at_ms, self.collection.health_at_ms,
+            self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -185,9 +193,12 @@ class Node:
             case m.Wake() if self._source:
                 self._source.wake(now_ms)
                 collection.reschedule(now_ms)
-            case m.Solicit():
-                self._discovery.on_solicit(now_ms, src)
-                collection.on_reboot(now_ms, src)
+            case m.Solicit(has_route):
+                self._discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
+                if frame.dst == BROADCAST and (src == BASE or not has_route):
+                    collection.on_reboot(now_ms, src)
+            case m.FloodedRequest():
+                self._on_page(now_ms, src, message)
             case m.Fetch():
                 self._plans.on_fetch(now_ms, message)
 
@@ -195,15 +206,17 @@ class Node:
         match message:
             case m.Dispatch(issued_ms):
                 self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
-            case m.Detour(_, climbs, facts):
-                self._detours.post(now_ms, facts, climbs + 1)
+            case m.Detour(_, setbacks, facts):
+                self._detours.post(now_ms, facts, setbacks + 1)
             case m.Reply(facts=facts) | m.Upward(facts=facts):
                 self._detours.post(now_ms, facts)
-            case m.Poll() if self.collection.children.give_up(dst):
-                self._on_alert(now_ms, m.Alert(dst))
-                self._detours.post(now_ms, [broken])
             case m.Poll():
-                self.collection.note(now_ms, [broken])
+                has_orphans = self.collection.children.give_up(now_ms, dst)
+                if has_orphans:
+                    self._on_alert(now_ms, m.Alert(dst))
+                    self._detours.post(now_ms, [broken])
+                elif has_orphans is not None:
+                    self.collection.note(now_ms, [broken])
         if dst == self.collection.parent and isinstance(message, m.Wave | m.Enrol | m.Upward):
             self._detours.post(now_ms, [broken])
             self.collection.on_parent_failure(now_ms)
@@ -214,13 +227,9 @@ class Node:
             self.collection.check_parent(now_ms)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
-        transport, is_answer = self._transport, frame.dst != BROADCAST
-        is_recent = beacon.flood.calls_roll and now_ms - 1000 * beacon.flood.stamp_s < PACKET_LIFE_MS
-        if self._discovery.on_beacon(now_ms, frame.src, beacon, is_answer) and is_recent:
-            self._owes_hello |= beacon.flood.hellos_over_s > 0
-            spread_ms = transport.random.randrange(1000 * beacon.flood.hellos_over_s + 1)
-            self._answer_at_ms = now_ms + ANSWER_TRIES * transport.timing.try_ms + spread_ms
-            self.collection.check_parent(now_ms)
+        is_new = self._discovery.on_beacon(now_ms, frame.src, beacon, frame.dst != BROADCAST)
+        if is_new and beacon.flood.roll_call and now_ms - 1000 * beacon.flood.stamp_s < PACKET_LIFE_MS:
+            self._on_roll_call(now_ms, beacon.flood)
         self._detours.on_route(now_ms)
         if self._plans.on_version(now_ms, frame.src, beacon.version, beacon.tail):
             self._discovery.pass_on(now_ms, self._plans.tail)
@@ -228,10 +237,31 @@ class Node:
             self._compare_plans(now_ms, frame.src)
         self._follow_plan(now_ms)
 
+    def _on_roll_call(self, now_ms: int, flood: m.Flood) -> None:
+        """The farthest answer first, so that each node sends one packet for all that lie behind it."""
+        transport, collection = self._transport, self.collection
+        wait_ms = transport.timing.turn_ms(
+            flood.roll_call - transport.neighbours.best(now_ms)[0] // m.COST_STEPS
+        )
+        self._detours.news_held_until_ms = now_ms + wait_ms
+        self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
+        self._owes_hello |= flood.hellos_over_s > 0 or (
+            self._discovery.owes_survey and collection.parent is None
+        )
+        collection.check_parent(now_ms)
+
+    def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
+        if self._flooding.on_page(now_ms, src, page) and self._source:
+            wait_ms = ANSWER_TRIES * self._transport.timing.try_ms
+            self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
+        self._discovery.consider_proving(now_ms, src)
+
     def _compare_plans(self, now_ms: int, neighbour: int) -> None:
         """Whichever of the two has the older one will fetch the other's."""
+        if self._transport.holds(neighbour, m.Beacon):
+            return
         self._transport.deliver(
-            now_ms, neighbour, self._discovery.beacon(now_ms)._replace(tail=self._plans.tail)
+            now_ms, neighbour, self._flooding.beacon(now_ms)._replace(tail=self._plans.tail)
         )
 
     def _follow_plan(self, now_ms: int) -> None:
@@ -279,8 +309,9 @@ class Node:
         return facts or ([self._health(now_ms)] if order.wants_reply else [])
 
     def _plead(self, now_ms: int) -> None:
-        """Until it has a parent, and ever more rarely."""
-        self._detours.post(now_ms, [m.Unplaced(self._node)])
+        """Until it has a parent, and ever more rarely. If the first went unheeded, the base may lack its links."""
+        hello: list[m.Fact] = [self._discovery.hello()] if self._plea_gap_ms > FIRST_PLEA_MS else []
+        self._detours.post(now_ms, [m.Unplaced(self._node), *hello])
         self._plead_at_ms = now_ms + self._plea_gap_ms
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
 
@@ -299,11 +330,11 @@ class Node:
         )
 
     def _tell_of_spell(self, now_ms: int) -> None:
-        spell, self._transport.longest_spell_ms = m.Spell(self._node, self._transport.longest_spell_ms), 0
+        spell, self._transport.has_seen_spell = m.Spell(self._node), False
         if now_ms < self._spell_news_ms:
             return
         self._spell_news_ms = now_ms + SPELL_NEWS_MS
-        if self._transport.harshness:
+        if self._transport.is_harsh(now_ms):
             self.collection.note(now_ms, [spell])
         else:  # the base may not know
             self._detours.post(now_ms, [spell])

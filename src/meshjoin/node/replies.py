@@ -44,7 +44,7 @@ class Replies:
             ):
                 awaited.add(node)
         if branch.wants_reply and dispatch.issued_ms not in self._echoes and self._pool.take(_ECHO_BYTES):
-            hop_ms = TRIES_PER_HOP * transport.timing.try_ms * (1 + transport.harshness)
+            hop_ms = TRIES_PER_HOP * transport.timing.try_ms * (1 + 2 * transport.is_harsh(now_ms))
             wait_ms = transport.give_up_ms(now_ms, dispatch.probe) + hop_ms * branch.height
             self._echoes[dispatch.issued_ms] = _Echo(src, awaited, now_ms + wait_ms)
         self.add(now_ms, None, Reply(dispatch.issued_ms, False, own))

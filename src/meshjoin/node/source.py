@@ -17,7 +17,7 @@ from meshjoin.node.log import Log, Stretch
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.facts import size_bytes
-from meshjoin.wire.messages import Bounded, Confirm, Fact, Hole, Logged, Request, Status, Wake
+from meshjoin.wire.messages import Bounded, Confirm, Fact, FloodedRequest, Hole, Logged, Request, Status, Wake
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
@@ -27,8 +27,9 @@ WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
 
 
 class Source:
-    def __init__(self, log: Log, transport: Transport, period_ms: int) -> None:
-        self.log = log
+    def __init__(self, log: Log, transport: Transport, period_ms: int, table: int = 0) -> None:
+        """`table` is the place of its own in the settings."""
+        self.log, self._table, self._volunteered_ms = log, table, 0
         self._transport, self._node, self._period_ms = transport, transport.node, period_ms
         queue_bytes = transport.memory.queue.capacity_bytes
         self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
@@ -45,7 +46,6 @@ class Source:
     def follow(self, plan: Fragments | None) -> None:
         self._plan = plan if plan and self._node in plan.number_of else None
         self._number = plan.number_of.get(self._node, 0) if plan else 0
-        self._woken = self._needed = 0
 
     def next_end_ms(self, after_ms: int) -> int:
         """Of the next round in which it speaks."""
@@ -134,6 +134,14 @@ class Source:
         if request.start_ms < until_ms:
             facts.append(Hole(self._node, *self.log.hole_at(request.start_ms, now_ms)))
         return facts
+
+    def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
+        """A source with no plan cannot tell whether it is meant, so it answers once for each span."""
+        is_meant = page.sources >> self._number & 1 if self._plan else page.end_ms > self._volunteered_ms
+        if not is_meant or self._table >= len(page.bands):
+            return []
+        self._volunteered_ms = page.end_ms
+        return self.answer(now_ms, Request(page.start_ms, page.end_ms, page.bands[self._table]))
 
     def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:
         """When the followers that it needs have changed: a reading from which the base can work them out."""

@@ -12,6 +12,7 @@ from meshjoin.wire.band import read_band, write_band
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
 from meshjoin.wire.facts import (
     NODE_ORDER,
+    SECONDS_BITS,
     read_facts,
     read_heard,
     read_span,
@@ -21,6 +22,7 @@ from meshjoin.wire.facts import (
 )
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 from meshjoin.wire.series import Shape
+from meshjoin.wire.sets import read_runs, write_runs
 
 ROUND_BITS = 2
 STAMP_BITS = 13
@@ -30,10 +32,12 @@ CHUNK_NUMBER_BITS = 12
 CHUNK_HEADER_BYTES = 3
 MOST_CHUNKS_FETCHED = 256
 MOST_HOPS = 128
+COST_BITS, PAGE_BITS = 10, 2  # fixed, so that a page which fits a frame at the base does so at every hop
+MOST_TABLES = 64
 
 _KINDS = (
     m.Enrol, m.Nack, m.Poll, m.Upward, m.Detour, m.Alert, m.Wake, m.Survey, m.Solicit, m.Beacon, m.Fetch,
-    m.Chunk, m.Dispatch, m.Reply,
+    m.Chunk, m.Dispatch, m.Reply, m.FloodedRequest,
 )  # fmt: skip
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _TIMELESS = {_NUMBERS[kind] for kind in (m.Survey, m.Beacon, m.Chunk, m.Nack)}
@@ -58,9 +62,9 @@ def encode(message: m.Message, now_ms: int) -> bytes:
         case m.Upward(hops, facts):
             out.golomb(hops, 3)
             write_facts(out, facts, now_ms)
-        case m.Detour(cost, climbs, facts):
+        case m.Detour(cost, setbacks, facts):
             out.golomb(cost, 6)
-            out.golomb(climbs)
+            out.golomb(setbacks)
             write_facts(out, facts, now_ms)
         case m.Alert(node):
             out.golomb(node, NODE_ORDER)
@@ -73,6 +77,10 @@ def encode(message: m.Message, now_ms: int) -> bytes:
                 out.golomb(number, order)
             out.put(version.checksum, 32)
             return out.to_bytes() + tail
+        case m.Solicit(has_route):
+            out.flag(has_route)
+        case m.FloodedRequest():
+            _write_page(out, message)
         case m.Fetch(first, chunks):
             out.golomb(first, 4)
             out.blob(chunks.to_bytes(-(-chunks.bit_length() // 8)))
@@ -139,10 +147,10 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, over_s, harshness, calls_roll, plan_s, size_bytes = (
+            cost, flood_s, is_harsh, roll_call, over_s, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
-            flood, checksum = m.Flood(flood_s, over_s, harshness, bool(calls_roll)), source.take(32)
+            flood, checksum = m.Flood(flood_s, bool(is_harsh), roll_call, over_s), source.take(32)
             tail = data[len(data) - source.left // 8 :]
             return m.Beacon(cost, flood, m.Version(plan_s, size_bytes, checksum), tail)
         case m.Fetch:
@@ -158,7 +166,33 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             )
         case m.Reply:
             return m.Reply(_read_stamp(source, now_ms), source.flag(), read_facts(source, now_ms, shape))
-    return m.Wake() if _KINDS[number] is m.Wake else m.Solicit()
+        case m.FloodedRequest:
+            return _read_page(source, now_ms)
+    return m.Wake() if _KINDS[number] is m.Wake else m.Solicit(source.flag())
+
+
+def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
+    out.put(page.cost, COST_BITS)
+    out.put(page.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
+    out.flag(page.flood.is_harsh)
+    out.put(page.number, PAGE_BITS)
+    write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
+    out.golomb(len(page.bands), 1)
+    for band in page.bands:
+        write_band(out, band)
+    write_runs(out, page.sources, MAX_NODE_ID + 1)
+
+
+def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
+    cost = source.take(COST_BITS)
+    stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
+    flood, number, span = (
+        m.Flood(stamp_s, source.flag()),
+        source.take(PAGE_BITS),
+        read_span(source, 1000 * stamp_s),
+    )
+    bands = tuple(read_band(source) for _ in range(source.count(1, MOST_TABLES)))
+    return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1))
 
 
 def _write_wave(out: BitWriter, wave: m.Wave, now_ms: int) -> None:

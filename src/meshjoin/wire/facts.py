@@ -104,7 +104,7 @@ def size_bytes(fact: Fact) -> int:
             return 4 + len(fact.data)
         case Hello():
             return 3 + 3 * len(fact.heard) // 2
-        case Alive() | Unplaced() | Bounded():
+        case Alive() | Unplaced() | Spell() | Bounded():
             return 2
     return 5
 
@@ -193,8 +193,6 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.put(fact.quality - 1, 4)
         case Battery():
             out.golomb(fact.level_mj // BATTERY_STEP_MJ, 24)
-        case Spell():
-            out.golomb(fact.length_ms // 100, 5)
         case Status():
             out.golomb(len(fact.values or ()), 1)
             for value in fact.values or ():
@@ -217,8 +215,6 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
         body = source.golomb(NODE_ORDER), source.take(4) + 1
     elif kind is Battery:
         body = (source.golomb(24) * BATTERY_STEP_MJ,)
-    elif kind is Spell:
-        body = (100 * source.golomb(5),)
     elif kind is Status:
         body = (tuple(source.signed(8) for _ in range(source.count(1, MAX_COLUMNS))) or None,)
     return kind(node, *heading, *body)

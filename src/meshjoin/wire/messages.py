@@ -77,10 +77,9 @@ class Degraded(NamedTuple):
 
 
 class Spell(NamedTuple):
-    """One of its links has come back after being silent for this long."""
+    """One of its links has come back after a silence for which it would be given up in calm air."""
 
     node: int
-    length_ms: int
 
 
 class Battery(NamedTuple):
@@ -175,10 +174,10 @@ class Upward(NamedTuple):
 
 
 class Detour(NamedTuple):
-    """Facts on any way toward the base, from a node with this cost, after so many steps away from it."""
+    """Facts on any way toward the base, from a node with this cost, after so many failures and turns back."""
 
     cost: int
-    climbs: int
+    setbacks: int
     facts: list[Fact]
 
 
@@ -200,7 +199,9 @@ class Survey(NamedTuple):
 
 
 class Solicit(NamedTuple):
-    """A node that knows no route asks its neighbours for a beacon each."""
+    """Asks one neighbour, or all of them, for a beacon."""
+
+    has_route: bool = False
 
 
 class Version(NamedTuple):
@@ -212,12 +213,12 @@ class Version(NamedTuple):
 
 
 class Flood(NamedTuple):
-    """The base's roll call. If `hellos_over_s` is set, nodes answer with a hello, at some time within it."""
+    """A new version of the gradient. With a `roll_call`, every node answers, those of that cost first."""
 
     stamp_s: int
-    hellos_over_s: int
-    harshness: int = 0  # of the air, from now on
-    calls_roll: bool = True  # or it only brings that news
+    is_harsh: bool = False  # the air, from now on
+    roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
+    hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
 
 
 class Beacon(NamedTuple):
@@ -246,6 +247,18 @@ class Request(NamedTuple):
     start_ms: int
     end_ms: int
     band: Band
+
+
+class FloodedRequest(NamedTuple):
+    """One page of a request that takes every working route at once. The answers come by detours."""
+
+    cost: int
+    flood: Flood
+    number: int
+    start_ms: int
+    end_ms: int
+    bands: tuple[Band, ...]  # by table
+    sources: int  # a bit for each, by its number in the directory
 
 
 class Order(NamedTuple):
@@ -297,5 +310,5 @@ class Reply(NamedTuple):
 
 Message = (
     Wave | Enrol | Nack | Poll | Upward | Detour | Alert | Wake | Survey | Solicit | Beacon | Fetch | Chunk
-    | Dispatch | Reply
+    | Dispatch | Reply | FloodedRequest
 )  # fmt: skip

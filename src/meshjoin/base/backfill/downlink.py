@@ -1,8 +1,9 @@
 """Sends requests, probes and orders down source routes, no faster than the air delivers.
 
 As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
-shrinks when a dispatch times out. The timeout follows the measured round trip for each hop. A report of a
-broken link frees at once whatever was routed over it.
+shrinks when a dispatch times out for no known reason. A dead node is no sign of congestion: a report of a
+broken link only frees whatever was routed over it. The timeout follows the measured round trip for each hop.
+Urgent orders have the whole window, and others only what those leave of it.
 """
 
 from collections.abc import Iterable, Mapping
@@ -19,7 +20,8 @@ from meshjoin.net.pools import Budget
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.mesh import route
-from meshjoin.wire.messages import STAMP_STEP_MS, Dispatch, Order
+from meshjoin.wire import facts
+from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole, Logged, Order
 
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
@@ -28,6 +30,8 @@ TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its las
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
+LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
+DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -39,6 +43,7 @@ class _Flight:
     sent_ms: int
     until_ms: int
     is_timed: bool  # nothing has failed, so its round trip is a fair sample
+    is_urgent: bool = False
 
 
 class Outgoing(NamedTuple):
@@ -52,39 +57,69 @@ class Downlink:
     def __init__(self, deployment: Deployment) -> None:
         settings = deployment.settings
         self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
-        self._timing, self.harshness = Timing.of(settings), 0
+        self._timing, self.is_harsh = Timing.of(settings), False
         self._frame_bytes = settings.radio.payload_bytes
         self._node_of = [station.node for station in deployment.stations]
         queue_bytes = Budget.of(settings.hardware.ram_bytes).queue_bytes
         self._dispatch_bytes = min(DISPATCH_FRAMES * self._frame_bytes, queue_bytes // 3)
         self._least_window_bytes = min(LEAST_WINDOW_FRAMES * self._frame_bytes, queue_bytes // 8)
-        self._window_bytes = float(min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes))
+        self._first_window_bytes = min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
+        self._most_window_bytes = min(MOST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
+        self._window_bytes = float(self._first_window_bytes)
+        self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
+        self._swell = dict.fromkeys(
+            settings.tables, 1.0
+        )  # how much larger answers are than at the usual rate
+        self._lost = np.zeros(len(self._node_of))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
-        self._issued_ms = self._answered_ms = 0
+        self._issued_ms = self._shrunk_ms = self.answered_ms = 0
 
     @property
-    def awaited(self) -> set[int]:
-        return {station for flight in self._flights.values() for station in flight.routes}
+    def is_idle(self) -> bool:
+        return not self._flights
 
-    def asked_since(self, since_ms: int) -> set[int]:
-        """Those of the awaited whose latest dispatch is no older than that."""
-        return {s for flight in self._flights.values() if flight.sent_ms >= since_ms for s in flight.routes}
+    def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> set[int]:
+        """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that."""
+        return {
+            station
+            for flight in self._flights.values()
+            if flight.sent_ms >= since_ms and flight.is_urgent >= is_urgent
+            for station in flight.routes
+            if flight.orders[station].wants_reply
+        }
 
-    @property
-    def _awaited_bytes(self) -> int:
-        return sum(
-            flight.size_bytes[station] for flight in self._flights.values() for station in flight.routes
-        )
+    def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
+        """That orders which can wait may ask for now, if the air is to be clear again after so long."""
+        drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
+        spare_bytes = min(self._window_bytes, drained_bytes) - self._awaited_bytes()
+        return max(spare_bytes, self._window_bytes / 3) if is_starved else spare_bytes
+
+    def begin_round(self) -> None:
+        """What shrank the window has probably been mended."""
+        self._window_bytes = max(self._window_bytes, self._first_window_bytes)
+        self._lost /= 2
+
+    def _awaited_bytes(self, is_urgent: bool = False) -> int:
+        flights = (flight for flight in self._flights.values() if flight.is_urgent >= is_urgent)
+        return sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
 
     def send(
-        self, now_ms: int, orders: Mapping[int, Order], reach: Reach, price: np.ndarray, plan_check: int
+        self,
+        now_ms: int,
+        orders: Mapping[int, Order],
+        reach: Reach,
+        price: np.ndarray,
+        plan_check: int,
+        spare_bytes: float | None = None,
     ) -> list[Outgoing]:
-        """As many of them as the window allows, in the order of a walk round the mesh.
+        """As many of them as there is room for, in the order of a walk round the mesh. They are urgent
+        unless `spare_bytes` is given.
 
         One for a node that is not known to be reachable is a probe."""
-        room_bytes = self._window_bytes - self._awaited_bytes
+        is_urgent = spare_bytes is None
+        room_bytes = self._window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
         dispatch_bytes = min(self._dispatch_bytes, self._window_bytes)
         if not orders or room_bytes < dispatch_bytes / 2:
             return []
@@ -92,6 +127,7 @@ class Downlink:
             1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),
             [],
         )
+        price += LOST_PRICE * self._lost
         for flight in self._flights.values():
             price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
         shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
@@ -108,6 +144,7 @@ class Downlink:
             for node, branch in tree_of(routes, orders, self._node_of).items():
                 own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
                 flight = self._launch(now_ms, own, orders, size_bytes, is_probe)
+                flight.is_urgent = is_urgent
                 outgoing.append(
                     Outgoing(
                         node,
@@ -118,15 +155,21 @@ class Downlink:
                 )
         return outgoing
 
-    def answered(self, now_ms: int, station: int) -> None:
+    def answered(self, now_ms: int, station: int, fact: Fact) -> None:
+        """Any word answers a ping, but a request is answered only by evidence within its span."""
+        is_evidence = isinstance(fact, Logged | Bounded | Hole)
+        self.answered_ms = now_ms if is_evidence else self.answered_ms
         for flight in self._flights.values():
-            if station in flight.routes and flight.orders[station].wants_reply:
-                self._answered_ms = now_ms
-                del flight.routes[station]
-                self._window_bytes = min(
-                    self._window_bytes + flight.size_bytes[station] / 2,
-                    MOST_WINDOW_FRAMES * self._frame_bytes,
-                )
+            if station not in flight.routes or not flight.orders[station].wants_reply:
+                continue
+            if request := flight.orders[station].request:
+                if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
+                    continue
+                self._weigh(station, fact)
+            del flight.routes[station]
+            self._window_bytes = min(
+                self._window_bytes + flight.size_bytes[station] / 2, self._most_window_bytes
+            )
 
     def finished(self, now_ms: int, issued_ms: int) -> None:
         """A dispatch's last reply has come. What it lacks may be on a detour, and gets a moment longer."""
@@ -134,7 +177,7 @@ class Downlink:
             if flight.is_timed and not flight.routes and issued_ms in self._recent:
                 self._time(now_ms, self._recent[issued_ms])
             flight.until_ms, flight.is_timed = (
-                min(flight.until_ms, now_ms + self._timing.give_up_ms(self.harshness)),
+                min(flight.until_ms, now_ms + self._timing.give_up_ms(self.is_harsh)),
                 False,
             )
         elif (late := self._recent.get(issued_ms)) and late.is_timed:
@@ -158,14 +201,17 @@ class Downlink:
         """Returns the orders whose replies have not come in time, by station."""
         unanswered: dict[int, Order] = {}
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
-        is_flowing = now_ms - self._answered_ms < FLOWING_TRIES * self._try_ms
+        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
         for issued_ms, flight in list(self._flights.items()):
             if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
                 del self._flights[issued_ms]
                 if issued_ms in self._recent:
                     self._recent[issued_ms].is_timed = flight.is_timed
                 if lacking := {s: flight.orders[s] for s in flight.routes if flight.orders[s].wants_reply}:
-                    self._window_bytes = max(0.75 * self._window_bytes, self._least_window_bytes)
+                    self._lost[list({hop for s in lacking for hop in flight.routes[s][:-1]})] += 1
+                    if flight.is_timed and flight.sent_ms > self._shrunk_ms:
+                        self._window_bytes = max(0.6 * self._window_bytes, self._least_window_bytes)
+                        self._shrunk_ms = now_ms
                     unanswered |= lacking
         self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
         return unanswered
@@ -196,8 +242,8 @@ class Downlink:
             SPARE_HOPS + max(map(len, routes.values())),
         )
         if any(order.wants_reply for order in own.values()):
-            failure_ms = self._timing.give_up_ms(self.harshness, is_probe)
-            queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes
+            failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
+            queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
             wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
             wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
@@ -216,11 +262,23 @@ class Downlink:
         awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
         return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
 
+    def _weigh(self, station: int, fact: Fact) -> None:
+        """In a cloudburst, gauges sample many times faster."""
+        if isinstance(fact, Logged):
+            kind = self._deployment.stations[station].kind
+            swell = facts.size_bytes(fact) / self._usual_bytes(station, fact.end_ms - fact.start_ms)
+            self._swell[kind] += (max(swell, 1) - self._swell[kind]) / 8
+
+    def _usual_bytes(self, station: int, span_ms: int) -> int:
+        table = self._deployment.settings.tables[self._deployment.stations[station].kind]
+        return 3 + len(table.columns) * span_ms // table.period_ms * 2 // 3
+
     def _size_bytes(self, station: int, order: Order) -> int:
         """On the air near the base, there and back."""
         size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
         if order.request:
-            table = self._deployment.settings.tables[self._deployment.stations[station].kind]
-            values = len(table.columns) * (order.request.end_ms - order.request.start_ms) // table.period_ms
-            size_bytes += min(3 + values * 2 // 3, ANSWER_BYTES)
+            usual_bytes = self._usual_bytes(station, order.request.end_ms - order.request.start_ms)
+            size_bytes += min(
+                int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
+            )
         return size_bytes

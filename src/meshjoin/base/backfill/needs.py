@@ -8,8 +8,8 @@ import numpy as np
 
 from meshjoin.base.health.detector import ALIVE, Detector
 from meshjoin.base.health.monitor import Reach
+from meshjoin.net.ports import NEVER
 from meshjoin.node.program import HEALTH_MS
-from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
@@ -35,6 +35,28 @@ class Need(NamedTuple):
 
 
 Needs = dict[int, Need]
+
+
+class Lacking(NamedTuple):
+    """What the windows that have no report yet are waiting for."""
+
+    urgent: Needs
+    earliest: frozenset[int]  # those of the urgent whose deadline comes first
+    deadline_ms: int  # that deadline
+    excused: Needs  # that a report may rightly name: they were cut off, or the base was down
+
+
+NOTHING_LACKING = Lacking({}, frozenset(), NEVER, {})
+
+
+def oldest_run(needs: Iterable[Need]) -> Need:
+    """Of one source. To ask for one long span would fetch again whatever lies between its gaps."""
+    first, *later = sorted(needs, key=lambda need: need[:2])
+    for need in later:
+        if need.start_ms > first.end_ms:
+            break
+        first = first.along_with(need)
+    return first
 
 
 def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
@@ -65,16 +87,6 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
-
-
-def deep_probes(needs: Mapping[int, Need], reach: Reach) -> dict[int, Order]:
-    """For the farthest source of each area that lies behind suspects.
-
-    If it answers, every suspect on its route is cleared in one round trip, where probes of the border would
-    advance by one hop."""
-    hidden = [s for s in needs if not (reach.reachable[s] or reach.border[s] or reach.cut_off[s])]
-    hidden.sort(key=lambda station: (len(route(reach.mesh.shortest, station)), station))
-    return dict.fromkeys({reach.area[station]: station for station in hidden}.values(), Order(ping=True))
 
 
 class Rechecks:

@@ -55,7 +55,7 @@ class Controller:
         self.is_planning = False
         self._planned_for: list[int] | None = None
         self._ready: Plan | None = None
-        self._observed_rounds = 0
+        self._observed_rounds = self._asked_ms = 0
         self._is_laid = self.reconciler.parent is not None
 
     @property
@@ -110,7 +110,7 @@ class Controller:
             )
             needed[self._workload.station_of] = bits[: plan.size]
             needed |= np.array([band is not None for band in self.plan.bands]) if self.plan.bands else False
-            self.reconciler.wake_and_sleep(needed, spoke, leads)
+            self.reconciler.wake_and_sleep(needed, statistics.spoke_ms, leads, end_ms, self.round_ms)
 
     def replan(self, now_ms: int, end_ms: int, mesh: MeshState, effort: Effort) -> None:
         """Unless a plan is being made already."""
@@ -120,7 +120,7 @@ class Controller:
             effort = Effort.SKETCH
         elif effort == Effort.ADJUST and not self._is_laid and self._observed_rounds >= OBSERVED_ROUNDS:
             effort, self._is_laid = Effort.LAY, True
-        self.is_planning, self._planned_for = True, list(self.queries)
+        self.is_planning, self._planned_for, self._asked_ms = True, list(self.queries), now_ms
         self._runner.start(self.snapshot(now_ms, end_ms, mesh, effort))
 
     def snapshot(self, now_ms: int, end_ms: int, mesh: MeshState, effort: Effort) -> Snapshot:
@@ -152,8 +152,10 @@ class Controller:
             return False
         self._ready = None
         self.is_planning, parents, before = False, self.reconciler.parent, self.edition
+        if before is None:
+            self._recognise(self.log, plan)
         self.plan, (self.log, serves) = plan, plan.compiled
-        self.reconciler.follow(plan, end_ms, self.statistics.spoke_ms >= end_ms)
+        self.reconciler.follow(now_ms, plan, end_ms, self.statistics.spoke_ms >= end_ms)
         if self.log:
             loaded = fragments.load(self.log, self._settings)
             earlier = self.editions.pop(loaded.checksum, None)
@@ -169,13 +171,22 @@ class Controller:
                 self._store.put_state("parents", self.reconciler.parent)
         return is_new
 
+    def _recognise(self, running: bytes, plan: Plan) -> None:
+        """Until the first plan of this life has spread, the mesh runs an earlier one. That serves the blocks
+        whose very fragments it runs, unless it thins their readings differently."""
+        log, serves = plan.compiled
+        if running and log.startswith(running):
+            old, new = fragments.load(running, self._settings), fragments.load(log, self._settings)
+            if old.peaks in ({}, new.peaks):
+                kept = {key: numbers for key, numbers in serves.items() if set(numbers) <= old.running.keys()}
+                self.editions[old.checksum] = Edition(old, kept)
+
     def _can_spread(self, now_ms: int, end_ms: int, plan: Plan, is_collecting: bool) -> bool:
         """Batches of two editions cannot be merged, so all nodes should change over in the same round."""
         round_ms = min(self.round_ms, plan.round_ms)
         skips_a_round = now_ms - end_ms >= round_ms and self.round_ms <= 2 * round_ms
-        return (
-            not is_collecting and not skips_a_round and now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms
-        )
+        has_time = now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms or now_ms - self._asked_ms > round_ms
+        return not is_collecting and not skips_a_round and has_time
 
     def close(self) -> None:
         self._runner.close()

@@ -25,21 +25,33 @@ class Reconciler:
     def __init__(
         self, deployment: Deployment, subscriptions: Subscriptions, parent: list[int] | None
     ) -> None:
-        """A restarted base cannot be sure of what it told whom, so it tells everyone its `parent` again."""
+        """A restarted base cannot be sure of what it told whom, so it reminds everyone of its `parent`."""
         size = len(deployment.stations)
         self.parent = parent
         self.bands: Bands = [None] * size
         self.owed: dict[int, Order] = {}
+        self.mending_since_ms = 0
         self._deployment, self._subscriptions = deployment, subscriptions
         self._idle_rounds, self._unplaced_ms = np.zeros(size, int), np.full(size, -REPLACED_MS)
         self._former: dict[int, int] = {}  # parents
         self._banded_ms = np.full(size, -1)
         self.dismissed_ms = np.full(size, -1)  # when it was last told to sleep
-        for station in range(1, size):
-            self.repeat_parent(station)
+        self._unreminded = set(range(1, size)) if parent else set()
 
-    def follow(self, plan: Plan, end_ms: int, spoke: np.ndarray) -> None:
+    @property
+    def mending(self) -> dict[int, Order]:
+        """Those of the orders owed that change the tree."""
+        return {station: order for station, order in self.owed.items() if order.parent is not None}
+
+    @property
+    def reminders(self) -> dict[int, Order]:
+        parent, stations = self.parent or [], self._deployment.stations
+        placed = (station for station in sorted(self._unreminded) if parent[station] != NO_PARENT)
+        return {station: Order(parent=stations[parent[station]].node) for station in placed}
+
+    def follow(self, now_ms: int, plan: Plan, end_ms: int, spoke: np.ndarray) -> None:
         if plan.parent:
+            self.mending_since_ms = now_ms if plan.parent != self.parent else self.mending_since_ms
             before, self.parent = self.parent or [NO_PARENT] * len(plan.parent), plan.parent
             for station in np.flatnonzero(np.array(before) != plan.parent).tolist():
                 self._former[station] = before[station]
@@ -54,10 +66,14 @@ class Reconciler:
                 self.bands[station] = band
                 self._owe(station, band=band)
 
-    def wake_and_sleep(self, needed: np.ndarray, spoke: np.ndarray, leads: np.ndarray) -> None:
+    def wake_and_sleep(
+        self, needed: np.ndarray, spoke_ms: np.ndarray, leads: np.ndarray, end_ms: int, round_ms: int
+    ) -> None:
         """Once a round. `needed` are the followers that some lead or band needs awake."""
+        spoke = spoke_ms >= end_ms
+        is_only_late = (spoke_ms >= end_ms - round_ms) & (self.dismissed_ms < end_ms - 3 * round_ms)
         self._idle_rounds = np.where(spoke & ~needed & ~leads, self._idle_rounds + 1, 0)
-        for station in np.flatnonzero(needed & ~spoke & ~leads).tolist():
+        for station in np.flatnonzero(needed & ~spoke & ~is_only_late & ~leads).tolist():
             self._owe(station, awake=True)
         idle = np.flatnonzero(self._idle_rounds >= IDLE_ROUNDS)
         if len(idle) >= SLEEPERS or self._idle_rounds.max() >= MOST_IDLE_ROUNDS:
@@ -74,7 +90,8 @@ class Reconciler:
 
     def note_broken(self, station: int, neighbour: int) -> None:
         """A node that still tries a parent which it was told to leave has missed the order."""
-        if self.parent and self._former.get(station) == neighbour != self.parent[station]:
+        is_stale = self._former.get(station) == neighbour or station in self._unreminded
+        if self.parent and is_stale and neighbour != self.parent[station]:
             self.repeat_parent(station)
 
     def repeat_parent(self, station: int) -> None:
@@ -93,6 +110,8 @@ class Reconciler:
     def note_sent(self, issued_ms: int, orders: Mapping[int, Order]) -> None:
         for station, order in orders.items():
             self.owed.pop(station, None)
+            if order.parent is not None:
+                self._unreminded.discard(station)
             if order.awake is False:
                 self.dismissed_ms[station] = issued_ms
             if order.band is not None:

@@ -1,13 +1,11 @@
-"""How harsh the air is: how long a working link may stay silent, as measured.
+"""Whether the air is harsh: whether working links stay silent for seconds at a time, as measured.
 
 In calm air a neighbour is given up in little more than a second. If neighbours that were given up are heard
 again at once, links are failing in spells, and every node is told to be more patient. Nodes then report the
 spells that they sit out, and the word is withdrawn when those cease.
 """
 
-from bisect import bisect_left
-
-from meshjoin.net.timing import HARSH_MS, SPELLS_MS
+from meshjoin.net.timing import HARSH_MS
 
 REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
@@ -15,31 +13,37 @@ FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it 
 
 class Air:
     def __init__(self, nodes: int) -> None:
-        self.harshness = 0
+        self.is_harsh = False
         """As the mesh was last told."""
-        self._told_ms = 0
+        self._told_ms = self._harsh_since_ms = 0
         self._enough = FEWEST_SPELLS + nodes // NODES_PER_SPELL
-        self._spells: dict[tuple[int, int], int] = {}  # by station and the harshness called for: when
+        self._spells: dict[int, int] = {}  # by station: when it last met one
 
-    def note_spell(self, now_ms: int, station: int, length_ms: int) -> None:
-        self._spells[station, min(bisect_left(SPELLS_MS, length_ms), len(SPELLS_MS) - 1)] = now_ms
+    def note_spell(self, now_ms: int, station: int) -> None:
+        self._spells[station] = now_ms
+
+    def resume(self, now_ms: int, told_ms: int) -> None:
+        """A base that starts learns from its neighbours that the air was declared harsh at that time."""
+        if now_ms - told_ms < HARSH_MS:
+            self.is_harsh, self._told_ms, self._harsh_since_ms = True, told_ms, now_ms
 
     def is_news(self, now_ms: int) -> bool:
         """Whether the mesh must be told: the air has worsened or calmed, or the last word will soon lapse."""
-        if now_ms - self._told_ms >= HARSH_MS:
-            self.harshness = 0
-        measured = self._measured(now_ms)
-        recent = {station for (station, level), ms in self._spells.items() if level and now_ms - ms < CALM_MS}
-        if self.harshness and now_ms - self._told_ms > CALM_MS and len(recent) <= self._enough // 3:
+        is_lapsing = self.is_harsh and now_ms - self._told_ms > 0.85 * HARSH_MS
+        return is_lapsing or self._measured(now_ms) != self.is_harsh
+
+    def tell(self, now_ms: int) -> bool:
+        if self._measured(now_ms) != self.is_harsh:
+            self.is_harsh, self._harsh_since_ms = not self.is_harsh, now_ms
             self._spells.clear()
-            return True
-        return measured > self.harshness or (measured > 0 and now_ms - self._told_ms > 0.85 * HARSH_MS)
+        self._told_ms = now_ms
+        return self.is_harsh
 
-    def tell(self, now_ms: int) -> int:
-        self.harshness, self._told_ms = self._measured(now_ms), now_ms
-        return self.harshness
+    def _measured(self, now_ms: int) -> bool:
+        if not self.is_harsh:
+            return self._spells_since(now_ms - REMEMBERED_MS) >= self._enough
+        is_too_soon = now_ms - self._harsh_since_ms < CALM_MS
+        return is_too_soon or self._spells_since(now_ms - CALM_MS) > self._enough // 3
 
-    def _measured(self, now_ms: int) -> int:
-        self._spells = {key: ms for key, ms in self._spells.items() if now_ms - ms < REMEMBERED_MS}
-        levels = sorted(dict(sorted(self._spells)).values(), reverse=True)
-        return levels[self._enough - 1] if len(levels) >= self._enough else 0
+    def _spells_since(self, since_ms: int) -> int:
+        return sum(at_ms > since_ms for at_ms in self._spells.values())

@@ -27,14 +27,12 @@ class Event(IntEnum):
     PROBE_FAILED = 2
     NEW_ROUND = 3
     LONG_SILENCE = 4
-    WAY_OPENED = 5  # it missed a roll call behind others, and a node of its area has been heard since
 
 
 ALIVE, SUSPECT, DOWN, GONE = State
 TRANSITIONS = {
     (ALIVE, Event.MISSED): SUSPECT,
     (SUSPECT, Event.HEARD): ALIVE,
-    (SUSPECT, Event.WAY_OPENED): ALIVE,
     (SUSPECT, Event.PROBE_FAILED): DOWN,
     (DOWN, Event.HEARD): ALIVE,
     (DOWN, Event.NEW_ROUND): SUSPECT,
@@ -54,6 +52,7 @@ class Detector:
         self.version = 0
         self.heard_ms = np.full(stations, -1)
         self.suspected_ms = np.full(stations, -1)  # when it last ceased to be ALIVE
+        self.returned_ms = np.full(stations, -1)  # when it last became ALIVE again
         self.down_ms = np.full(stations, -1)  # when it was last found DOWN
 
     def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
@@ -66,6 +65,7 @@ class Detector:
             self.state[stations] = after
             missed = stations[(before == ALIVE) & (after != ALIVE)]
             self.suspected_ms[missed] = now_ms
+            self.returned_ms[stations[(before != ALIVE) & (after == ALIVE)]] = now_ms
             self.down_ms[stations[(before != DOWN) & (after == DOWN)]] = now_ms
         if event == Event.HEARD:
             self.heard_ms[stations] = now_ms

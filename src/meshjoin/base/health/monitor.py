@@ -11,7 +11,7 @@ from meshjoin.base.health.air import Air
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
 from meshjoin.base.health.topology import Topology
 from meshjoin.deployment import BASE
-from meshjoin.net.timing import SPELLS_MS
+from meshjoin.net.timing import HARSH_SPELL_MS
 from meshjoin.node.collection import SILENT_PARENT_MS
 from meshjoin.planner.mesh import Mesh
 
@@ -19,7 +19,6 @@ TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the 
 FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS = 100_000
-NO_AREA = -1
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
@@ -50,7 +49,6 @@ class Monitor:
         self._counted_from_ms = 0
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
-        self._silent_area = np.full(stations, NO_AREA)
         self._version = 0
         self._counted: tuple[tuple, int] = (), 0
         self._reach: tuple[tuple, Reach] | None = None
@@ -79,15 +77,10 @@ class Monitor:
                 and self.detector.state[other] != ALIVE
                 and other in stations
                 and other not in rebooted
-                and not self.air.harshness
+                and not self.air.is_harsh
             ):
                 self.topology.note_false_alarm(now_ms, one, other)
-        areas = self._silent_area[stations]
         self.detector.apply(now_ms, stations, Event.HEARD)
-        if (areas != NO_AREA).any():
-            behind = np.flatnonzero(np.isin(self._silent_area, areas[areas != NO_AREA]))
-            self._silent_area[behind] = NO_AREA
-            self.detector.apply(now_ms, behind, Event.WAY_OPENED)
 
     def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
         count, _ = self._failures.get((station, neighbour), (0, 0))
@@ -101,14 +94,14 @@ class Monitor:
     def wide_damage(self, now_ms: int) -> np.ndarray:
         """If there are many: the nodes that lately fell silent, for longer than the air could explain."""
         away_ms = now_ms - self.detector.suspected_ms
-        is_lately = (away_ms > SPELLS_MS[-1]) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
+        is_lately = (away_ms > HARSH_SPELL_MS) & (away_ms < FAILURES_KEPT_MS) & (self.detector.heard_ms >= 0)
         away = np.flatnonzero(is_lately & (self.detector.state != ALIVE))
         return away if len(away) >= max(WIDE_SHARE * len(away_ms), WIDE_NODES) else away[:0]
 
-    def spell(self, now_ms: int, station: int, length_ms: int) -> None:
+    def spell(self, now_ms: int, station: int) -> None:
         """Nodes that return together from wide damage look like links that come out of a spell."""
         if not len(self.wide_damage(now_ms)):
-            self.air.note_spell(now_ms, station, length_ms)
+            self.air.note_spell(now_ms, station)
 
     def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
         detector, everyone = self.detector, np.arange(len(speaks_unasked))
@@ -120,13 +113,9 @@ class Monitor:
         self._version += kept != self._failures
         self._failures, self._counted_from_ms = kept, now_ms
 
-    def end_roll_call(self, now_ms: int, called_ms: int) -> None:
-        self.detector.apply(now_ms, np.flatnonzero(self.detector.heard_ms < called_ms), Event.MISSED)
+    def end_roll_call(self, now_ms: int, silent: np.ndarray) -> None:
+        self.detector.apply(now_ms, silent, Event.MISSED)
         self._counted_from_ms = now_ms
-        # Whoever lies behind other silent nodes may never have heard the call.
-        reach, was_heard = self.reach, self.detector.heard_ms >= 0
-        is_behind = was_heard & ~reach.reachable & ~reach.border & (self.detector.suspected_ms == now_ms)
-        self._silent_area = np.where(is_behind, reach.area, NO_AREA)
 
     @property
     def reach(self) -> Reach:

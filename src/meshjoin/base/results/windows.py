@@ -6,14 +6,14 @@ sources come back. While its answer is being worked out it is left alone: what i
 the next revision.
 """
 
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import Need, Needs, gathered
+from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Need, Needs, gathered, oldest_run
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
@@ -28,7 +28,7 @@ from meshjoin.query.logical import Totals
 HORIZON_MS = 24 * 3_600_000
 """How long an incomplete window is kept open for its sources to return."""
 DEADLINE_MARGIN_MS = 700
-LONGEST_UNREVISED_MS = 150_000  # one source whose fate stays open must not keep all the others named
+LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
 REVISED_AT_ONCE = 400  # windows
 
@@ -38,6 +38,7 @@ class Standing(NamedTuple):
 
     reachable: np.ndarray
     cut_off: np.ndarray  # found so in this round
+    given_up_ms: np.ndarray  # the end of the latest round after which that was found, and confirmed
     failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
     is_due: np.ndarray  # it should have spoken unasked
 
@@ -71,7 +72,8 @@ class Windows:
         }
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
-        self._lacking: tuple[list[Needs], Needs] = [], {}  # what each live window last lacked, and all of it
+        self._lacking: tuple[list[tuple], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
+        self._judged_to_ms = 0  # the start of the last open window that has had its turn
         self._answering: dict[Statement, Window] = {}
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
         self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
@@ -91,6 +93,11 @@ class Windows:
             (self._deadline_ms(windows[0]) for windows in self._live.values() if windows), default=None
         )
 
+    @property
+    def urgent_deadline_ms(self) -> int:
+        """The earliest of those at which a report would name a source that it may not."""
+        return (self._lacking[1] if any(self._live.values()) else NOTHING_LACKING).deadline_ms
+
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
         """Opens those that ended by `end_ms`, and gives those past the horizon their last word."""
         self._catalog.retire(now_ms)
@@ -107,23 +114,27 @@ class Windows:
         self._publish(now_ms, expired, standing, is_last_word=True)
         self.dossier.forget_before(self._floor_ms(now_ms))
 
-    def settle(self, now_ms: int, standing: Standing) -> Needs:
+    def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         ready, waiting = [], []
+        is_given_up = ~standing.reachable
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             is_in_turn = True
             for window in (window for window in windows if not window.is_answering):
                 self._judge(window, standing)
-                is_settled = all(standing.cut_off[station] for station in window.needs)
+                stations = list(window.needs)
+                may_name = standing.given_up_ms[stations] >= window.end_ms
+                is_settled = bool((may_name & is_given_up[stations]).all())
                 is_in_turn = is_in_turn and (is_settled or now_ms >= self._deadline_ms(window))
                 if is_in_turn:
                     ready.append(window)
                 else:
-                    waiting.append(window.needs)
+                    may_name |= self._watched_from_ms(window) < self.back_ms
+                    waiting.append((self._deadline_ms(window), window.needs, may_name.tolist()))
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
         if waiting != self._lacking[0]:
-            self._lacking = waiting, gathered(chain.from_iterable(needs.items() for needs in waiting))
+            self._lacking = waiting, _lacking(waiting)
         return self._lacking[1]
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
@@ -138,17 +149,28 @@ class Windows:
                 if w.latest and node not in w.latest.missing
             }
         self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
-        for window in list(self._unrevised)[-REVISED_AT_ONCE:]:
+        for window in self._next_to_judge():
             self._judge(window, standing)
             is_patient = now_ms - window.revised_ms < LONGEST_UNREVISED_MS
             if not (is_patient and any(standing.reachable[station] for station in window.needs)):
                 ready.append(window)
         self._publish(now_ms, ready, standing)
-        return gathered(
-            (station, window.needs[station])
-            for station, windows in self._waiting_for.items()
-            for window in (windows if standing.reachable[station] else [next(reversed(windows))])
-        )
+        needs, changed_at = {}, self.dossier.changed_at
+        for station, windows in self._waiting_for.items():
+            if not standing.reachable[station]:
+                needs[station] = next(reversed(windows)).needs[station]
+            # A window that was judged before the source's latest word may have what it seems to lack.
+            elif fresh := {w.needs[station] for w in windows if w.judged_at >= changed_at[station]}:
+                needs[station] = oldest_run(fresh)
+        return needs
+
+    def _next_to_judge(self) -> list[Window]:
+        """The windows with news take turns, from the oldest to the newest and round again."""
+        windows = sorted(self._unrevised, key=lambda w: (w.start_ms <= self._judged_to_ms, w.start_ms))
+        if len(windows) <= REVISED_AT_ONCE:
+            return windows
+        self._judged_to_ms = last_ms = windows[REVISED_AT_ONCE - 1].start_ms
+        return windows[:REVISED_AT_ONCE] + [w for w in windows[REVISED_AT_ONCE:] if w.start_ms == last_ms]
 
     def publish_answered(self, now_ms: int, standing: Standing) -> None:
         """Publishes the reports whose answers are ready, if the store can be written."""
@@ -280,10 +302,17 @@ class Windows:
         if window.latest:  # a revision names nobody new without proof
             before = np.isin([station.node for station in self._deployment.stations], window.latest.missing)
             return [wanted & (before | standing.cut_off), before, wanted & is_last_word]
-        is_long = window.end_ms - window.start_ms > self._deployment.settings.deadline_ms
-        has_failed = standing.failed_ms >= (window.start_ms if is_long else window.end_ms)
+        was_cut_off = standing.given_up_ms >= window.end_ms
+        has_failed = standing.failed_ms >= self._watched_from_ms(window)
         is_silent, is_due = has_failed & ~standing.reachable, standing.is_due
-        return [wanted & standing.cut_off, is_silent & is_due, is_silent, has_failed, wanted & is_due, wanted]
+        sure = [wanted & was_cut_off, was_cut_off, wanted & standing.cut_off]
+        likely = [wanted & is_silent & is_due, wanted & is_silent, is_silent, wanted & has_failed, has_failed]
+        return [*sure, *likely, wanted & is_due, wanted]
+
+    def _watched_from_ms(self, window: Window) -> int:
+        """A first report may name a source that has been cut off at any moment since."""
+        is_long = window.end_ms - window.start_ms > self._deployment.settings.deadline_ms
+        return window.start_ms if is_long else window.end_ms
 
     def _deadline_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
@@ -295,3 +324,17 @@ class Windows:
     def _floor_ms(self, now_ms: int) -> int:
         owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
         return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS
+
+
+def _lacking(waiting: list[tuple[int, Needs, list[bool]]]) -> Lacking:
+    """From each window's deadline, its needs, and which of those its report may name."""
+    urgent, excused, by_deadline = [], [], defaultdict[int, set[int]](set)
+    for deadline_ms, needs, may_name in waiting:
+        for (station, need), is_excused in zip(needs.items(), may_name, strict=True):
+            if is_excused:
+                excused.append((station, need))
+            else:
+                urgent.append((station, need))
+                by_deadline[deadline_ms].add(station)
+    first_ms = min(by_deadline, default=NOTHING_LACKING.deadline_ms)
+    return Lacking(gathered(urgent), frozenset(by_deadline[first_ms]), first_ms, gathered(excused))

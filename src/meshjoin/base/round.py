@@ -1,0 +1,82 @@
+"""The round as the base sees it: its phase, and which sources are only slow.
+
+    round ends                                                              next round ends
+        |---- COLLECTING ----|------------------ REPAIRING --------------|- HUSHED -|
+          the wave has the air  requests, orders and the backlog have it   it clears
+
+A source whose batch is still on its way must not be asked. That would double the load, so that the next wave
+would be later still. So the base measures how long batches take, and waits for that long.
+"""
+
+from enum import Enum, auto
+
+import numpy as np
+
+from meshjoin.net.timing import Timing
+
+HUSH_MS = 2_000
+COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
+SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
+FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
+USUAL_PERCENTILE = 90
+
+
+class Phase(Enum):
+    COLLECTING = auto()
+    REPAIRING = auto()
+    HUSHED = auto()
+
+
+class Event(Enum):
+    ROUND_ENDS = auto()
+    WAVE_IS_IN = auto()
+    END_IS_NEAR = auto()
+
+
+TRANSITIONS = {
+    (Phase.COLLECTING, Event.WAVE_IS_IN): Phase.REPAIRING,
+    (Phase.REPAIRING, Event.END_IS_NEAR): Phase.HUSHED,
+    (Phase.REPAIRING, Event.ROUND_ENDS): Phase.COLLECTING,
+    (Phase.HUSHED, Event.ROUND_ENDS): Phase.COLLECTING,
+}
+"""Any other event leaves the phase as it is."""
+
+
+class Round:
+    def __init__(self, timing: Timing, stations: int) -> None:
+        self.phase = Phase.HUSHED
+        self.end_ms, self.next_end_ms = -1, 0
+        self.due = np.zeros(stations, bool)
+        """By station: it should speak in this round without being asked."""
+        self._timing = timing
+        self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
+        self._usual_delay_ms = self._batch_ms = 0
+
+    @property
+    def is_collecting(self) -> bool:
+        return self.phase == Phase.COLLECTING
+
+    def apply(self, event: Event) -> None:
+        self.phase = TRANSITIONS.get((self.phase, event), self.phase)
+
+    def begin(self, end_ms: int, round_ms: int, due: np.ndarray) -> None:
+        self.apply(Event.ROUND_ENDS)
+        self.end_ms, self.next_end_ms, self.due = end_ms, end_ms + round_ms, due
+        self._delays_ms = [*self._delays_ms[1:], []]
+        earlier_ms = self._delays_ms[0] + self._delays_ms[1]
+        self._usual_delay_ms = int(np.percentile(earlier_ms or [0], USUAL_PERCENTILE))
+
+    def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
+        self._delays_ms[-1] += [now_ms - end_ms] * sources
+        if end_ms == self.end_ms and sources:
+            self._batch_ms = now_ms
+
+    def has_waited_enough(self, now_ms: int, time_left_ms: int) -> bool:
+        """Then the windows are opened, whatever is still on its way."""
+        least_ms, most_ms = (share * time_left_ms for share in COLLECTING_SHARES)
+        return now_ms - self.end_ms >= min(max(self._usual_delay_ms + SPARE_MS, least_ms), most_ms)
+
+    def is_wave_flowing(self, now_ms: int) -> bool:
+        """Whether batches of this round may well be on their way still."""
+        is_early = now_ms - self.end_ms < self._usual_delay_ms + SPARE_MS
+        return is_early or now_ms - self._batch_ms < FLOWING_TRIES * self._timing.try_ms

@@ -1,0 +1,190 @@
+"""The air near the base is one resource, and this is its one scheduler. In order of priority:
+
+    what                          when                                           how much
+    the wave                      from just before a round ends until it is in   all the air that it needs
+    orders that mend the tree     as soon as the wave is in                      a window of their own
+    requests for live windows     the same; a few of them, at any time           that window, oldest first
+    a flooded request             when those have stalled                        a few sources at a time
+    the backlog, other orders     with what is left, and at least once a round   what can drain in the round
+
+Nothing that cures an overload waits behind it, and nothing is asked for that is only slow.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.flooded import FloodedRequests
+from meshjoin.base.backfill.needs import Lacking, Needs, Rechecks, orders_for
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.detector import ALIVE, DOWN
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.radio import Radio
+from meshjoin.base.round import Phase, Round
+from meshjoin.deployment import BASE
+from meshjoin.planner.workload import Workload
+from meshjoin.wire.codec import PLAN_CHECK_BITS
+from meshjoin.wire.messages import Order
+
+FEW_SOURCES, MANY_SOURCES = 12, 50
+LAST_CHANCE_SHARE = 0.3  # of the deadline. With less left, nothing is waited for any longer
+HEDGE_TRIES = 30  # then a few sources are asked again by another route this often, without a timeout
+STALLED_TRIES = 40  # without an answer
+BACKLOG_STEP_MS = 2_000
+STARVED_MS = 30_000
+MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
+
+
+@dataclass
+class Scheduler:
+    workload: Workload
+    round: Round
+    controller: Controller
+    monitor: Monitor
+    batteries: Batteries
+    downlink: Downlink
+    flooded: FloodedRequests
+    rechecks: Rechecks
+    radio: Radio
+    _backlog_at_ms: int = field(default=0, init=False)
+    _fed_ms: int = field(default=0, init=False)  # when the backlog last had its turn
+    _asked_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when each source is sought
+
+    def step(self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_roll_call: bool) -> None:
+        """`backlog` is called only when it is its turn."""
+        is_open = self.round.phase == Phase.REPAIRING and not is_roll_call
+        if is_open:
+            self._mend(now_ms)
+        needs = self._not_merely_slow(now_ms, lacking)
+        self._asked_ms = {station: self._asked_ms.get(station, now_ms) for station in needs}
+        within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
+        may_ask = within_reach <= MANY_SOURCES or not self._is_wave_near(now_ms)
+        if is_roll_call:
+            may_ask = len(needs) <= FEW_SOURCES
+        if needs and (may_ask or self._is_last_chance(now_ms, lacking)):
+            self._request(now_ms, needs, lacking)
+            if not is_roll_call:
+                self._flood(now_ms, needs, lacking)
+        is_starved = now_ms - self._fed_ms >= STARVED_MS and not self._is_wave_near(now_ms)
+        if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
+            self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
+            self._use_spare_air(now_ms, backlog() | lacking.excused, is_starved)
+
+    def confirmed_cut_off(self, now_ms: int) -> np.ndarray:
+        """The base may not know every link. So a source that lies behind dead nodes, and was not itself
+        probed, is given up only once it has ignored a flood as well."""
+        detector = self.monitor.detector
+        has_ignored = self.flooded.ignored(now_ms, detector.heard_ms) > 0
+        return self.monitor.reach.cut_off & ((detector.state >= DOWN) | has_ignored)
+
+    def _is_wave_near(self, now_ms: int) -> bool:
+        round_ = self.round
+        is_early = 3 * (now_ms - round_.end_ms) < round_.next_end_ms - round_.end_ms
+        return round_.phase == Phase.HUSHED or (round_.is_collecting and is_early)
+
+    def _is_last_chance(self, now_ms: int, lacking: Lacking) -> bool:
+        return (
+            lacking.deadline_ms - now_ms < LAST_CHANCE_SHARE * self.workload.deployment.settings.deadline_ms
+        )
+
+    def _not_merely_slow(self, now_ms: int, lacking: Lacking) -> Needs:
+        round_, needs = self.round, lacking.urgent
+        is_awaited = round_.due & (self.controller.statistics.spoke_ms < round_.end_ms)
+        is_awaited &= self.monitor.reach.reachable
+        start_ms = 2 * round_.end_ms - round_.next_end_ms
+        slow = {station for station, need in needs.items() if is_awaited[station] and need.end_ms > start_ms}
+        if len(slow) <= MANY_SOURCES or not round_.is_wave_flowing(now_ms):
+            return needs
+        return needs if self._is_last_chance(now_ms, lacking) else {s: needs[s] for s in needs.keys() - slow}
+
+    def _mend(self, now_ms: int) -> None:
+        controller, reach = self.controller, self.monitor.reach
+        mending = {s: order for s, order in controller.reconciler.mending.items() if reach.reachable[s]}
+        has_time = len(mending) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
+        is_overdue = now_ms - controller.reconciler.mending_since_ms > STARVED_MS
+        if not controller.is_planning and (has_time or is_overdue):
+            self._send(now_ms, mending)
+
+    def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
+        is_hedged = self._is_last_chance(now_ms, lacking) and len(needs) <= FEW_SOURCES
+        since_ms = now_ms - HEDGE_TRIES * self.radio.timing.try_ms if is_hedged else 0
+        awaited = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
+        for each in (lacking.earliest, needs):
+            orders = orders_for({s: needs[s] for s in each if s in needs}, self.monitor.reach, self.workload)
+            awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
+
+    def _flood(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
+        """For those that probes should have settled by now, or that a verdict still waits for."""
+        flooded, reach, timing, round_ms = (
+            self.flooded,
+            self.monitor.reach,
+            self.radio.timing,
+            self.controller.round_ms,
+        )
+        if not flooded.is_ready(now_ms):
+            return
+        is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
+        patience_ms = timing.give_up_ms(is_harsh, is_probe=True) + STALLED_TRIES * timing.try_ms
+        is_stalled = now_ms - self.downlink.answered_ms > STALLED_TRIES * timing.try_ms
+        is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, round_ms)
+        sought = sorted(needs, key=lambda station: (self._asked_ms[station], station))
+        within_reach = [station for station in sought if reach.reachable[station]]
+        is_busy = not is_stalled and len(within_reach) > (MANY_SOURCES if is_last_chance else FEW_SOURCES)
+        called = [station for station in sought if not reach.reachable[station]]
+        called += [] if is_busy else within_reach[: 2 * MANY_SOURCES]
+        patience_ms = STALLED_TRIES * timing.try_ms if is_last_chance else patience_ms
+        if any(
+            is_worth[s] and (reach.cut_off[s] or now_ms - self._asked_ms[s] > patience_ms) for s in called
+        ):
+            flood = self.radio.next_flood(now_ms, is_harsh)
+            pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach.reachable, 2 * round_ms)
+            self.radio.flood(now_ms, flood, pages)
+
+    def _use_spare_air(self, now_ms: int, backlog: Needs, is_starved: bool) -> None:
+        controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
+        is_owing = np.isin(np.arange(reach.mesh.size), list(backlog))
+        is_due = self.rechecks.due(now_ms, detector, is_owing) & ~reach.cut_off
+        is_due[BASE] = False
+        needs = {s: need for s, need in backlog.items() if reach.reachable[s] or is_due[s]}
+        pinged = np.flatnonzero(is_due & (reach.reachable | reach.border)).tolist()
+        strangers = sorted(
+            set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}
+        )
+        left_ms, reconciler = self.round.next_end_ms - now_ms, controller.reconciler
+        owed = {} if controller.is_planning else reconciler.owed
+        orders = {s: order for s, order in owed.items() if reach.reachable[s] and order.parent is None}
+        orders |= dict.fromkeys(pinged, Order(ping=True)) | dict.fromkeys(strangers, Order(introduce=True))
+        orders |= orders_for(needs, reach, self.workload)
+        awaited = self.downlink.awaited()
+        if not orders and not awaited and left_ms >= MANY_ORDERS_MS:
+            orders = {s: order for s, order in reconciler.reminders.items() if reach.reachable[s]}
+        orders = {station: order for station, order in orders.items() if station not in awaited}
+        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
+
+    @property
+    def would_send_to_a_suspect(self) -> bool:
+        """Holding back only such orders could close a loop, so the tree has to be mended first."""
+        state, index_of = self.monitor.detector.state, self.workload.deployment.index_of
+        return any(
+            order.parent is not None
+            and state[index_of[order.parent]] != ALIVE
+            and self.monitor.reach.reachable[station]
+            for station, order in self.controller.reconciler.owed.items()
+        )
+
+    def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
+        """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""
+        controller, reach, sent = self.controller, self.monitor.reach, set[int]()
+        orders = controller.reconciler.added_to(orders)
+        price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
+        plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0
+        for outgoing in self.downlink.send(now_ms, orders, reach, price, plan_check, spare_bytes):
+            controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
+            self.rechecks.note_try(now_ms, list(outgoing.orders))
+            self.batteries.charge(now_ms, outgoing.spent_mj)
+            self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
+            sent |= outgoing.orders.keys()
+        return sent

@@ -1,0 +1,110 @@
+"""The base's floods, which reach every node that has any working route, and renew the gradient as they go.
+
+A node passes a flood on with its own cost, after a wait in proportion to its link's ETX, so that the best
+routes tend to be heard first. Its neighbours' copies are its acknowledgements: it repeats the flood while
+many are lacking, so that a flood does not die in a bottleneck. A flood is either a beacon, or up to four
+pages of a request, each in one frame.
+"""
+
+from collections.abc import Callable, Sequence
+
+from meshjoin.deployment import BASE
+from meshjoin.net.neighbours import UNTRIED_ETX
+from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import HARSH_MS
+from meshjoin.net.transport import Transport
+from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Beacon, Flood, FloodedRequest, Version
+
+MOST_COPIES = 4  # that one node sends of a flood
+ECHO_TRIES = 12  # in which the neighbours will have passed it on
+WORTH_TELLING = 3 * COST_STEPS  # a fall in this node's cost since it last sent the flood
+_PAGE_BYTES = 16  # of RAM for a page, besides two bytes for each source or the bitmap, whichever is less
+
+
+class Flooding:
+    def __init__(self, transport: Transport, version: Callable[[], Version]) -> None:
+        self.flood = Flood(0)
+        self.wake_at_ms = NEVER
+        self.version = version
+        self._transport, self._neighbours = transport, transport.neighbours
+        self._pages: list[FloodedRequest] = []  # held only while they may have to be repeated
+        self._pages_seen = 0  # a bit for each
+        self._copies_left, self._told_cost = 0, NO_ROUTE
+
+    def beacon(self, now_ms: int) -> Beacon:
+        return Beacon(self._neighbours.best(now_ms)[0], self.flood, self.version())
+
+    def start(self, now_ms: int, flood: Flood, pages: Sequence[FloodedRequest] = ()) -> None:
+        """At the base."""
+        self._adopt(flood)
+        for page in pages:
+            self._hold(page)
+        self.wake_at_ms = now_ms
+
+    def on_heard(self, now_ms: int, src: int, cost: int, flood: Flood) -> bool:
+        """Returns whether the flood is new. It counts only over a link that is known to work both ways."""
+        neighbours = self._neighbours
+        is_usable = cost < NO_ROUTE and neighbours.entry(src).is_proven and self._transport.node != BASE
+        if is_new := is_usable and flood.stamp_s > self.flood.stamp_s:
+            self._adopt(flood)
+        neighbours.on_beacon(src, cost, flood.stamp_s)
+        if is_usable and self._copies_left and self._has_news(now_ms):
+            self._pass_on_soon(now_ms, src)
+        return is_new
+
+    def on_page(self, now_ms: int, src: int, page: FloodedRequest) -> bool:
+        """Returns whether the page is new."""
+        self.on_heard(now_ms, src, page.cost, page.flood)
+        if page.flood.stamp_s != self.flood.stamp_s or self._pages_seen >> page.number & 1:
+            return False
+        self._hold(page)
+        self._copies_left, self._told_cost = max(self._copies_left, 1), NO_ROUTE
+        self._pass_on_soon(now_ms, src)
+        return True
+
+    def on_timer(self, now_ms: int) -> None:
+        transport, try_ms = self._transport, self._transport.timing.try_ms
+        if self._told_cost < NO_ROUTE and transport.is_busy(BROADCAST):
+            self.wake_at_ms = now_ms + ECHO_TRIES * try_ms // 2
+        elif self._copies_left and (self._has_news(now_ms) or self._neighbours.lack_the_flood(now_ms)):
+            beacon = self.beacon(now_ms)
+            self._copies_left, self._told_cost = self._copies_left - 1, beacon.cost
+            for page in self._pages:
+                transport.broadcast(now_ms, page._replace(cost=beacon.cost))
+            if not self._pages:
+                transport.broadcast(now_ms, beacon)
+            self.wake_at_ms = now_ms + ECHO_TRIES * try_ms
+        else:
+            self._release_pages()
+            self._copies_left, self.wake_at_ms = 0, NEVER
+
+    def _has_news(self, now_ms: int) -> bool:
+        return self._neighbours.best(now_ms)[0] <= self._told_cost - WORTH_TELLING
+
+    def _pass_on_soon(self, now_ms: int, src: int) -> None:
+        try_ms, etx = self._transport.timing.try_ms, min(self._neighbours.etx(src), UNTRIED_ETX)
+        self.wake_at_ms = min(
+            self.wake_at_ms, now_ms + int(etx * try_ms) + self._transport.random.randrange(try_ms)
+        )
+
+    def _adopt(self, flood: Flood) -> None:
+        self._release_pages()
+        self.flood, self._pages_seen, self.wake_at_ms = flood, 0, NEVER
+        self._copies_left, self._told_cost = MOST_COPIES, NO_ROUTE
+        self._neighbours.begin_flood(flood.stamp_s)
+        self._transport.harsh_until_ms = (1000 * flood.stamp_s + HARSH_MS) * flood.is_harsh
+
+    def _hold(self, page: FloodedRequest) -> None:
+        self._pages_seen |= 1 << page.number
+        if self._transport.memory.queue.take(_held_bytes(page)):
+            self._pages.append(page)
+
+    def _release_pages(self) -> None:
+        self._transport.memory.queue.give_back(sum(map(_held_bytes, self._pages)))
+        self._pages = []
+
+
+def _held_bytes(page: FloodedRequest) -> int:
+    sources_bytes = min(2 * page.sources.bit_count(), page.sources.bit_length() // 8) + 8
+    return _PAGE_BYTES + sources_bytes + 5 * sum(map(len, page.bands))
