@@ -28,8 +28,8 @@ def trace(times_ms, value) -> Trace:
     return Trace(np.array(times_ms, np.int64), np.full((len(times_ms), 1), value, np.int16))
 
 
-def fault(kind, start_s, end_s, *nodes) -> Fault:
-    return Fault(round(start_s * 1000), end_s and round(end_s * 1000), kind, nodes)
+def fault(kind, start_s, end_s, *nodes, back_s=600) -> Fault:
+    return Fault(round(start_s * 1000), end_s and round(end_s * 1000), kind, nodes, back_s * 1000)
 
 
 def saved_s(run: Path, node: int) -> list[float]:

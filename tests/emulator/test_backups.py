@@ -1,5 +1,6 @@
 import sqlite3
 from contextlib import closing
+from functools import partial
 from random import Random
 
 import pytest
@@ -26,7 +27,7 @@ def contents(store):
 def test_a_rollback_restores_exactly_what_was_held_and_has_not_been_lost_since(tmp_path, seed):
     """Checkpoints, restarts and failed transactions lose nothing. Wipes and rollbacks lose it for good."""
     path, random, held = tmp_path / "base.sqlite", Random(seed), {}
-    store, backups = opened(path), Backups(path)
+    store, backups = opened(path), Backups(path, 900_000)
     for now_ms in range(0, 3_000_000, STEP_MS):
         event = random.choices(["write", "restart", "wipe", "rollback"], [40, 2, 1, 4])[0]
         if event == "write":
@@ -37,19 +38,21 @@ def test_a_rollback_restores_exactly_what_was_held_and_has_not_been_lost_since(t
                 store.execute(random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
         else:
             store.close()
-            {"restart": backups.update, "wipe": backups.wipe, "rollback": backups.roll_back}[event](now_ms)
+            back_ms = random.choice([STEP_MS, 70_000, 600_000, 900_000])
+            roll_back = partial(backups.roll_back, back_ms=back_ms)
+            {"restart": backups.update, "wipe": backups.wipe, "rollback": roll_back}[event](now_ms)
             store = opened(path)
         held[now_ms] = contents(store)
         if event in ("wipe", "rollback"):
-            assert held[now_ms] == (held.get(now_ms - 600_000, []) if event == "rollback" else [])
-            lost_after_ms = now_ms - 600_000 if event == "rollback" else -1
+            assert held[now_ms] == (held.get(now_ms - back_ms, []) if event == "rollback" else [])
+            lost_after_ms = now_ms - back_ms if event == "rollback" else -1
             held |= {ms: held[now_ms] for ms in held if ms > lost_after_ms}
         backups.update(now_ms)
     store.close()
 
 
 def test_backups_that_no_rollback_can_reach_are_removed(tmp_path):
-    backups = Backups(tmp_path / "base.sqlite")
+    backups = Backups(tmp_path / "base.sqlite", 600_000)
     for minute in range(60):
         with closing(opened(tmp_path / "base.sqlite")) as store:
             store.execute("INSERT INTO things VALUES (?, 0)", [minute])

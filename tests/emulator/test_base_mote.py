@@ -58,6 +58,13 @@ def test_a_base_that_is_rolled_back_loses_ten_minutes_and_is_told_the_orders_of_
     assert readings_s(tmp_path) == [*range(1, 100, 10), *range(701, 750, 10)]
 
 
+@pytest.mark.parametrize("play", [planned, with_processes])
+@pytest.mark.parametrize("back_s", [70, 650])
+def test_the_store_is_rolled_back_as_far_as_the_fault_says(play, back_s, tmp_path):
+    play(fault("rollback", 700, 710, 0, back_s=back_s), tmp_path)
+    assert readings_s(tmp_path) == [*range(1, 700 - back_s, 10), *range(701, 750, 10)]
+
+
 def test_a_rollback_to_before_the_start_leaves_nothing_but_owes_everything(tmp_path):
     planned(fault("rollback", 200, 210, 0), tmp_path)
     assert noted(tmp_path, "boot") == [(210_000,)]

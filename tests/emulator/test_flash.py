@@ -41,7 +41,7 @@ def test_a_torn_write_keeps_a_prefix_and_one_byte_of_anything():
 def test_a_rollback_restores_what_was_there_ten_minutes_before(chip):
     for at_s, data in [(100, b"old"), (700, b"kept"), (701, b"lost!"), (1250, b"gone")]:
         save(chip, at_s, 0, data)
-    chip.roll_back(1_300_000)
+    chip.roll_back(1_300_000, 600_000)
     assert chip.read(0, 5) == b"kept\0"
 
 
@@ -49,7 +49,7 @@ def test_a_rollback_reaches_back_past_a_wipe(chip):
     save(chip, 0, 60, b"last")
     chip.wipe(500_000)
     assert chip.read(0, SIZE_BYTES) == bytes(SIZE_BYTES)
-    chip.roll_back(700_000)
+    chip.roll_back(700_000, 600_000)
     assert chip.read(60, 4) == b"last"
 
 
@@ -60,7 +60,7 @@ def test_another_process_finds_the_synced_bytes_and_can_roll_them_back(tmp_path)
     first.write(2, b"c")
     second = Chip.in_file(tmp_path / "1.flash", SIZE_BYTES)
     assert second.read(0, 3) == b"ab\0"
-    second.roll_back(700_000)
+    second.roll_back(700_000, 600_000)
     assert second.read(0, 3) == b"a\0\0"
 
 

@@ -69,6 +69,19 @@ def test_what_a_node_finds_in_its_flash_when_power_returns(run, kind, logged):
     assert mesh.nodes[2].logged == logged
 
 
+@pytest.mark.parametrize(("back_s", "logged"), [(0, 200), (25, 197), (1_900, 10), (5_000, 0)])
+def test_a_rollback_may_be_of_any_length(run, back_s, logged):
+    faults = [fault("rollback", 1_995, 1_996, 2, back_s=back_s)]
+    mesh = Simulation(line(seconds=2_000, faults=faults), run, software=RELAYS)
+    mesh.run_until(1_997_000)
+    assert mesh.nodes[2].logged == logged
+
+
+def test_a_rollback_cannot_be_injected_that_goes_further_than_the_history_that_is_kept(run):
+    with pytest.raises(ValueError, match="at most 600 s"):
+        Simulation(line(), run, software=RELAYS).inject(fault("rollback", 5, 6, 2, back_s=601))
+
+
 def test_overlapping_faults_hold_a_node_until_the_last_one_ends(run):
     faults = [fault("pause", 5, 25, 2), fault("crash", 15, 35, 2), fault("pause", 30, 45, 2)]
     simulated(line(seconds=70, faults=[*faults, fault("sleep", 40, 65, 2)]), run)

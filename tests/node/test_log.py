@@ -107,7 +107,7 @@ def test_a_wiped_log_covers_nothing_of_the_past():
 
 def test_a_log_that_was_rolled_back_does_not_cover_what_it_lost():
     logger = Logger().sample(100)
-    logger.lose(logger.chip.roll_back)
+    logger.lose(lambda now_ms: logger.chip.roll_back(now_ms, 600_000))
     assert logger.sample(2).covered() == [(1, 400_002), (1_000_002, 1_020_003)]
 
 
@@ -119,7 +119,7 @@ HARMS = {
     "pause": lambda logger, random: logger.wait(random.randint(1, 30_000)),
     "reboot": lambda logger, random: logger.boot(random.randint(1, 30_000)),
     "wipe": lambda logger, random: logger.lose(logger.chip.wipe),
-    "rollback": lambda logger, random: logger.lose(logger.chip.roll_back),
+    "rollback": lambda logger, random: logger.lose(lambda now_ms: logger.chip.roll_back(now_ms, 600_000)),
     "tear": Logger.tear,
     "scribble": Logger.scribble,
 }

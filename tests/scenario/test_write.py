@@ -28,6 +28,7 @@ def test_a_scenario_reads_back_as_it_was_written(tmp_path):
     write_scenario(written)
     read = read_scenario(tmp_path)
     assert replace(read, readings={}) == replace(written, readings={})
+    assert {fault.back_ms for fault in read.faults} > {600_000}
     assert read.readings.keys() == written.readings.keys()
     for node, trace in written.readings.items():
         assert np.array_equal(read.readings[node].ts, trace.ts)

@@ -139,14 +139,16 @@ class Handmade:
         deployment = replace(deployment, settings=replace(deployment.settings, **settings))
         self.scenario = replace(self.scenario, deployment=deployment)
 
-    def schedule(self, kind: str, node: int, start_ms: int, end_ms: int | None) -> None:
+    def schedule(
+        self, kind: str, node: int, start_ms: int, end_ms: int | None, back_ms: int = 600_000
+    ) -> None:
         """Lists a fault, and changes nothing else."""
-        faults = (*self.scenario.faults, Fault(start_ms, end_ms, kind, (node,)))
+        faults = (*self.scenario.faults, Fault(start_ms, end_ms, kind, (node,), back_ms))
         self.scenario = replace(self.scenario, faults=faults)
 
-    def suffer(self, kind: str, node: int, start_ms: int, end_ms: int) -> None:
+    def suffer(self, kind: str, node: int, start_ms: int, end_ms: int, back_ms: int = 600_000) -> None:
         """Lists a fault, and takes out the frames and readings that it would have prevented."""
-        self.schedule(kind, node, start_ms, end_ms)
+        self.schedule(kind, node, start_ms, end_ms, back_ms)
         self.frames = [
             frame
             for frame in self.frames

@@ -49,6 +49,12 @@ def test_a_rollback_is_an_outage_that_began_ten_minutes_earlier(run):
     assert run.breaks(Promise.IN_ORDER, "a lost store")
 
 
+def test_a_shorter_rollback_is_a_shorter_outage(run):
+    (fault,) = rolled_back(run).scenario.faults
+    run.scenario = replace(run.scenario, faults=(replace(fault, back_ms=300_000),))
+    assert Promise.ON_TIME in run.verdict().broken()
+
+
 def test_windows_that_a_rollback_forgot_are_still_owed(run):
     rolled_back(run).entries.remove(run.window(600_000))
     assert run.breaks(Promise.IN_ORDER, "window to 630 s: never reported")

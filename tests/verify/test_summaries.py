@@ -117,13 +117,21 @@ def test_an_excluded_node_is_named(totals):
     assert totals.breaks(Promise.NEVER_PARTIAL, f"excludes {FAR_PROBE} without naming")
 
 
-@pytest.mark.parametrize(("kind", "excused"), [("crash", False), ("wipe", True), ("rollback", True)])
-def test_only_a_lost_log_keeps_a_node_excluded_once_it_is_back(totals, kind, excused):
+@pytest.mark.parametrize(
+    ("kind", "excused"),
+    [("crash", True), ("wipe", True), ("rollback", True), ("pause", False), ("sleep", False)],
+)
+def test_only_a_gap_that_ends_in_a_reboot_keeps_a_node_excluded_once_it_is_back(totals, kind, excused):
     without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind=kind)
-    assert totals.holds() if excused else totals.breaks(Promise.NOT_LOST, f"still excludes {FAR_PROBE}")
+    assert totals.holds() if excused else not is_excused(totals)
 
 
-@pytest.mark.parametrize("loss", ["wipe", "rollback"])
+def is_excused(run):
+    complaints = run.verdict().broken().get(Promise.NOT_LOST, [])
+    return not any(f"still excludes {FAR_PROBE}" in each for each in complaints)
+
+
+@pytest.mark.parametrize("cut", ["crash", "wipe", "rollback"])
 @pytest.mark.parametrize(
     ("others", "excused"),
     [
@@ -136,13 +144,33 @@ def test_only_a_lost_log_keeps_a_node_excluded_once_it_is_back(totals, kind, exc
     ],
     ids=["held", "back too soon", "around", "held twice", "ran between", "only asleep"],
 )
-def test_a_lost_log_excuses_windows_until_the_node_first_runs_again(totals, loss, others, excused):
+def test_a_gap_excuses_windows_until_the_node_first_runs_again(totals, cut, others, excused):
     """The window starts at 150 s. A period and the slack before that is 138 s."""
-    without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="crash")
-    for kind, start_ms, end_ms in [(loss, 40_000, 60_000), *others]:
+    without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="pause")
+    for kind, start_ms, end_ms in [(cut, 40_000, 60_000), *others]:
         totals.schedule(kind, FAR_PROBE, start_ms, end_ms)
-    complaints = totals.verdict().broken().get(Promise.NOT_LOST, [])
-    assert any(f"still excludes {FAR_PROBE}" in each for each in complaints) != excused
+    assert is_excused(totals) == excused
+
+
+@pytest.mark.parametrize(
+    ("kind", "start_ms", "back_ms", "excused"),
+    [
+        ("crash", 200_000, 0, True),
+        ("crash", 200_001, 0, False),
+        ("rollback", 400_000, 200_000, True),
+        ("rollback", 400_000, 199_999, False),
+        ("wipe", 400_000, 0, True),
+        ("wipe", 900_000, 0, False),
+    ],
+    ids=["at once", "logged between", "back to it", "not back to it", "wiped", "wiped too late"],
+)
+def test_a_pause_excuses_a_window_if_the_log_holds_nothing_between_it_and_a_reboot(
+    totals, kind, start_ms, back_ms, excused
+):
+    """The pause ends at 188 s. A period and the slack after that is 200 s."""
+    without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="pause")
+    totals.schedule(kind, FAR_PROBE, start_ms, start_ms + 5_000, back_ms)
+    assert is_excused(totals) == excused
 
 
 def test_a_node_with_a_hole_stays_named_but_not_excluded(totals):

@@ -17,8 +17,6 @@ from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO
 
-from meshjoin.emulator.flash import ROLLBACK_MS
-
 # The log's format is given in section 4 of SQLite's "Database File Format".
 _LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 _FRAME_HEADER = struct.Struct(">4xI8s8x")  # the store's size if the frame ends a commit, and salt
@@ -26,8 +24,9 @@ _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the l
 
 
 class Backups:
-    def __init__(self, store_path: Path) -> None:
-        self._store_path = store_path
+    def __init__(self, store_path: Path, history_ms: int) -> None:
+        """`history_ms` is as far as any rollback may go."""
+        self._store_path, self._history_ms = store_path, history_ms
         self._log_path = Path(f"{store_path}-wal")
         self._folder = store_path.with_suffix(".backups")
         self._folder.mkdir(exist_ok=True)
@@ -49,8 +48,8 @@ class Backups:
     def wipe(self, now_ms: int) -> None:
         self._go_back(-1, now_ms)
 
-    def roll_back(self, now_ms: int) -> None:
-        self._go_back(now_ms - ROLLBACK_MS, now_ms)
+    def roll_back(self, now_ms: int, back_ms: int) -> None:
+        self._go_back(now_ms - back_ms, now_ms)
 
     def _go_back(self, then_ms: int, now_ms: int) -> None:
         """What is lost is lost from the backups too. The contract counts it as an outage of the base,
@@ -77,7 +76,8 @@ class Backups:
                 copy.execute("PRAGMA synchronous = OFF")
                 store.backup(copy)
         draft.replace(self._path(now_ms, "copy"))
-        self._remove_generations([ms for ms in self._generations_ms() if ms <= now_ms - ROLLBACK_MS][:-1])
+        old_ms = [ms for ms in self._generations_ms() if ms <= now_ms - self._history_ms]
+        self._remove_generations(old_ms[:-1])
 
     def _remove_generations(self, generations_ms: Iterable[int]) -> None:
         for ms in generations_ms:

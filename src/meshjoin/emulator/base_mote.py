@@ -13,19 +13,26 @@ from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Order, as_new, orders_behind, without
 from meshjoin.emulator.run_folder import RunFolder
+from meshjoin.scenario.model import Fault
 
 BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 
 
 class BaseMote(Mote):
     def __init__(
-        self, station: Station, agenda: Agenda, medium: Medium, batteries: Batteries, folder: RunFolder
+        self,
+        station: Station,
+        agenda: Agenda,
+        medium: Medium,
+        batteries: Batteries,
+        folder: RunFolder,
+        history_ms: int,
     ) -> None:
         super().__init__(station, None, agenda, medium, batteries, [])
         self.orders: list[Order] = []
         """Those that the base may not have carried out, or may have lost."""
         self._folder = folder
-        self._backups = Backups(folder.store_path)
+        self._backups = Backups(folder.store_path, history_ms)
 
     def start(self, device: Device) -> None:
         super().start(device)
@@ -43,12 +50,15 @@ class BaseMote(Mote):
             self.orders = list(without(self.orders, self._stored_orders()))
         super().release(kind)
 
-    def _spoil(self, kind: str, at_ms: int) -> None:
+    def _spoil(self, fault: Fault) -> None:
         stored = self._stored_orders()
         self.orders = [*stored, *without(self.orders, stored)]
         self._folder.write_ahead()
-        self._backups.update(at_ms)
-        {"wipe": self._backups.wipe, "rollback": self._backups.roll_back}[kind](at_ms)
+        self._backups.update(fault.start_ms)
+        if fault.kind == "wipe":
+            self._backups.wipe(fault.start_ms)
+        else:
+            self._backups.roll_back(fault.start_ms, fault.back_ms)
 
     def _catch_up(self) -> None:
         for order in self.orders:

@@ -13,6 +13,7 @@ from typing import NamedTuple, Protocol
 from meshjoin.deployment import Settings, Station, Values
 from meshjoin.emulator.flash import Chip, PowerCut
 from meshjoin.net.ports import Program
+from meshjoin.scenario.model import Fault
 
 
 class NodeProgram(Program, Protocol):
@@ -46,6 +47,8 @@ class Firmware:
     settings: Settings
     key: bytes
     seed: int
+    history_ms: int
+    """How far back its flash can be rolled. No program is told."""
 
     def seed_for(self, node: int, now_ms: int) -> int:
         return Random(f"{self.seed}/{node}/{now_ms}").getrandbits(63)
@@ -95,8 +98,11 @@ class Board:
         self.chip.cut_power()
         return now_ms in self.saved_times()
 
-    def spoil_flash(self, kind: str, now_ms: int) -> None:
-        {"wipe": self.chip.wipe, "rollback": self.chip.roll_back}[kind](now_ms)
+    def spoil_flash(self, fault: Fault) -> None:
+        if fault.kind == "wipe":
+            self.chip.wipe(fault.start_ms)
+        else:
+            self.chip.roll_back(fault.start_ms, fault.back_ms)
 
     def saved_times(self) -> list[int]:
         settings, read = self._firmware.settings, resolve_name(self._firmware.software.saved_times)

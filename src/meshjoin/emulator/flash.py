@@ -2,7 +2,7 @@
 
 Writes wait in RAM until they are synced, so a power cut (or SIGKILL) drops exactly the unsynced
 ones. Every change to the cells first notes what it replaces, wipes and rollbacks included, so the
-chip can always be put back as it was ten minutes ago.
+chip can always be put back as it was at any moment of the last `history_ms`.
 """
 
 import mmap
@@ -13,7 +13,7 @@ from pathlib import Path
 from random import Random
 from typing import Protocol
 
-ROLLBACK_MS = 600_000
+from meshjoin.scenario.model import DEFAULT_BACK_MS
 
 _CHANGE = struct.Struct("<qII")  # when, offset and length; then the bytes that were there before
 
@@ -23,7 +23,7 @@ class PowerCut(BaseException):
 
 
 class UndoLog(Protocol):
-    """Changes, filed by era: ROLLBACK_MS of mesh time. Only the last two eras are kept."""
+    """Changes, filed by era: `history_ms` of mesh time. Only the last two eras are kept."""
 
     def append(self, era: int, change: bytes) -> None: ...
 
@@ -33,28 +33,30 @@ class UndoLog(Protocol):
 class Chip:
     """Implements `Flash`. Its driver keeps `now_ms` up to date."""
 
-    def __init__(self, cells: mmap.mmap, undo: UndoLog, descriptor: int | None = None) -> None:
+    def __init__(
+        self, cells: mmap.mmap, undo: UndoLog, history_ms: int, descriptor: int | None = None
+    ) -> None:
         self.now_ms = 0
         self.peak_bytes = 0
         self.syncs = 0
         self._cells = cells
-        self._undo = undo
+        self._undo, self._history_ms = undo, history_ms
         self._descriptor = descriptor
         self._unsynced: list[tuple[int, bytes]] = []
         self._tear: Random | None = None
 
     @classmethod
-    def in_memory(cls, size_bytes: int) -> "Chip":
+    def in_memory(cls, size_bytes: int, history_ms: int = DEFAULT_BACK_MS) -> "Chip":
         """Anonymous pages take no memory until they are written."""
-        return cls(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), _UndoInMemory())
+        return cls(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), _UndoInMemory(), history_ms)
 
     @classmethod
-    def in_file(cls, path: Path, size_bytes: int) -> "Chip":
+    def in_file(cls, path: Path, size_bytes: int, history_ms: int = DEFAULT_BACK_MS) -> "Chip":
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         os.ftruncate(descriptor, size_bytes)
         cells = mmap.mmap(descriptor, size_bytes)
         cells.madvise(mmap.MADV_RANDOM)  # or read-ahead fills the page cache with a thousand empty files
-        return cls(cells, _UndoInFiles(path), descriptor)
+        return cls(cells, _UndoInFiles(path), history_ms, descriptor)
 
     def read(self, offset: int, length: int) -> bytes:
         self._check(offset, length)
@@ -79,7 +81,7 @@ class Chip:
         for offset, data in self._unsynced:
             span = slice(offset, offset + len(data))
             change = _CHANGE.pack(self.now_ms, offset, len(data)) + self._cells[span]
-            self._undo.append(self.now_ms // ROLLBACK_MS, change)
+            self._undo.append(self.now_ms // self._history_ms, change)
             self._cells[span] = data
         self._unsynced.clear()
         if self._descriptor is not None:
@@ -98,9 +100,9 @@ class Chip:
     def wipe(self, now_ms: int) -> None:
         self._rewrite(now_ms, [(0, bytes(len(self._cells[:].rstrip(b"\0"))))])
 
-    def roll_back(self, now_ms: int) -> None:
+    def roll_back(self, now_ms: int, back_ms: int) -> None:
         changes = _changes(self._undo.read())
-        recent = [(offset, old) for at_ms, offset, old in changes if at_ms > now_ms - ROLLBACK_MS]
+        recent = [(offset, old) for at_ms, offset, old in changes if at_ms > now_ms - back_ms]
         self._rewrite(now_ms, recent[::-1])
 
     def drop_cache(self) -> None:

@@ -16,6 +16,7 @@ from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.sensor import Sensor
 from meshjoin.net.ports import NEVER
+from meshjoin.scenario.model import Fault
 from meshjoin.wire.frame import Frame
 
 POWER_CUTS = ("crash", "wipe", "rollback")
@@ -37,7 +38,7 @@ class Device(Protocol):
 
     def cut_power(self, while_writing: Reading | None) -> None: ...
 
-    def spoil_flash(self, kind: str, now_ms: int) -> None:
+    def spoil_flash(self, fault: Fault) -> None:
         """Wipe or roll back, while the power is off."""
 
     def freeze(self, frozen: bool) -> None: ...
@@ -96,19 +97,19 @@ class Mote:
         else:
             self._unreported.append((dst, acked))
 
-    def strike(self, kind: str, from_ms: int, until_ms: int) -> None:
-        """`from_ms` is past when a run resumes. Spoiling a flash twice as of one time is like once."""
-        self._faults[kind] += 1
-        self._settle(until_ms)
-        if kind in ("wipe", "rollback"):
-            self._spoil(kind, from_ms)
+    def strike(self, fault: Fault) -> None:
+        """Its start is past when a run resumes. Spoiling a flash twice as of one time is like once."""
+        self._faults[fault.kind] += 1
+        self._settle(NEVER if fault.end_ms is None else fault.end_ms)
+        if fault.kind in ("wipe", "rollback"):
+            self._spoil(fault)
 
     def release(self, kind: str) -> None:
         self._faults[kind] -= 1
         self._settle(NEVER)
 
-    def _spoil(self, kind: str, at_ms: int) -> None:
-        self.device.spoil_flash(kind, at_ms)
+    def _spoil(self, fault: Fault) -> None:
+        self.device.spoil_flash(fault)
 
     def _settle(self, until_ms: int) -> None:
         """Bring the device and the radio into the state that the faults now dictate."""

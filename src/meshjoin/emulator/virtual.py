@@ -68,7 +68,7 @@ class Simulation:
         self.world = World(scenario, folder, seed)
         self.nodes: dict[int, Any] = {}
         """The program of each node that has power, the base's included."""
-        firmware = Firmware(software, deployment.settings, self.key, seed)
+        firmware = Firmware(software, deployment.settings, self.key, seed, scenario.longest_back_ms)
 
         def boot_base(now_ms: int) -> Any:
             make, base_seed = resolve_name(software.base), firmware.seed_for(BASE, now_ms)
@@ -176,7 +176,7 @@ class _VirtualDevice:
 class _VirtualNode(_VirtualDevice):
     def __init__(self, mote: Mote, agenda: Agenda, programs: dict[int, Any], firmware: Firmware) -> None:
         super().__init__(mote, agenda, programs)
-        self._chip = Chip.in_memory(firmware.settings.hardware.flash_bytes)
+        self._chip = Chip.in_memory(firmware.settings.hardware.flash_bytes, firmware.history_ms)
         self._board = Board(mote.station, firmware, self._chip)
 
     def boot(self, now_ms: int) -> None:
@@ -199,8 +199,8 @@ class _VirtualNode(_VirtualDevice):
         self._chip.cut_power()
         self._end_life()
 
-    def spoil_flash(self, kind: str, now_ms: int) -> None:
-        self._board.spoil_flash(kind, now_ms)
+    def spoil_flash(self, fault: Fault) -> None:
+        self._board.spoil_flash(fault)
 
     def _usage_since_boot(self) -> Usage:
         return self._board.usage()
@@ -223,5 +223,5 @@ class _VirtualBase(_VirtualDevice):
     def sample(self, now_ms: int, values: Values | None) -> None:
         raise AssertionError("the base has no sensor")
 
-    def spoil_flash(self, kind: str, now_ms: int) -> None:
+    def spoil_flash(self, fault: Fault) -> None:
         raise AssertionError("the base has no flash")

@@ -22,7 +22,6 @@ from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Order
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out
@@ -52,7 +51,9 @@ class World:
         )
         self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
         stations, surroundings = scenario.deployment.stations, (self.agenda, self.medium, self.batteries)
-        self.base = BaseMote(stations[scenario.deployment.index_of[BASE]], *surroundings, folder)
+        self.base = BaseMote(
+            stations[scenario.deployment.index_of[BASE]], *surroundings, folder, scenario.longest_back_ms
+        )
         self.motes = {
             s.node: self.base
             if s.node == BASE
@@ -83,7 +84,7 @@ class World:
             self._raise(storm)
         self._skip_sensors_past(stopped_ms)
         for mote in self.motes.values():  # until that outage strikes
-            mote.strike("crash", stopped_ms, NEVER)
+            mote.strike(Fault(stopped_ms, None, "crash", (mote.node,)))
             self.agenda.at(self.agenda.now_us + 1, mote.release, "crash")
 
     def start(self, device_for: Callable[[Mote], Device]) -> None:
@@ -117,6 +118,8 @@ class World:
             raise ValueError("a fault needs at least one node")
         if unknown := sorted(set(fault.nodes) - self.motes.keys()):
             raise ValueError(f"there is no node {unknown[0]}")
+        if not 0 <= fault.back_ms <= (most_ms := self.scenario.longest_back_ms):
+            raise ValueError(f"this run can roll back by at most {most_ms / 1000:g} s")
         start_ms = max(fault.start_ms, self.agenda.now_ms)
         if fault.end_ms is not None and fault.end_ms <= start_ms:
             raise ValueError("a fault must end after it starts")
@@ -188,9 +191,7 @@ class World:
             if fault.kind == "partition":
                 self.medium.transceivers[node].partitions |= 1 << number
             else:
-                self.motes[node].strike(
-                    fault.kind, fault.start_ms, NEVER if fault.end_ms is None else fault.end_ms
-                )
+                self.motes[node].strike(fault)
 
     def _release(self, number: int) -> None:
         fault = self._faults[number]
@@ -204,7 +205,7 @@ class World:
         fault = self._faults[number]
         self._faults[number] = replace(fault, kind=kind)
         for node in fault.nodes:
-            self.motes[node].strike(kind, self.agenda.now_ms, NEVER)
+            self.motes[node].strike(Fault(self.agenda.now_ms, None, kind, (node,)))
             self.motes[node].release(fault.kind)
 
     def _check_batteries(self) -> None:

@@ -16,7 +16,7 @@ import numpy as np
 from meshjoin.deployment import BASE, Settings
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.listener import listen
-from meshjoin.scenario.generate.faults import draw_fault, draw_kind
+from meshjoin.scenario.generate.faults import draw_fault, draw_kind, with_random_back
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.verify.question import understand
 from meshjoin.verify.record import EVERYONE, Frames
@@ -92,7 +92,8 @@ _MOMENTS: Sequence[Callable[[Scenario, Random], int]] = (
 def with_aimed_faults(scenario: Scenario, count: int, dice: Random) -> Scenario:
     for _ in range(count):
         start_ms = dice.choice(_MOMENTS)(scenario, dice)
-        scenario = _with(scenario, draw_fault(scenario.deployment, draw_kind(dice), start_ms, dice))
+        fault = draw_fault(scenario.deployment, draw_kind(dice), start_ms, dice)
+        scenario = _with(scenario, with_random_back(fault))
     return scenario
 
 

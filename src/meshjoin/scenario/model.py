@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 FAULT_KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
+DEFAULT_BACK_MS = 600_000  # how far a rollback goes, unless it says otherwise
 METRES_PER_DEGREE = 111_195  # of latitude, on a sphere of the Earth's mean radius
 
 
@@ -43,12 +44,16 @@ class ScheduledQuery:
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is one of FAULT_KINDS. With no `end_ms` it lasts for good."""
+    """`kind` is one of FAULT_KINDS. With no `end_ms` it lasts for good.
+
+    A rollback leaves the flash, or the base's store, as it was `back_ms` before `start_ms`.
+    """
 
     start_ms: int
     end_ms: int | None
     kind: str
     nodes: tuple[int, ...]
+    back_ms: int = DEFAULT_BACK_MS
 
 
 @dataclass(frozen=True)
@@ -121,6 +126,11 @@ class Scenario:
     readings: Mapping[int, Trace]
     origin: Origin | None = None
     air: Air = Air()
+
+    @property
+    def longest_back_ms(self) -> int:
+        """How much history the emulator keeps: enough for its rollbacks, and for one injected live."""
+        return max([DEFAULT_BACK_MS, *(fault.back_ms for fault in self.faults)])
 
     @property
     def true_loss(self) -> float:

@@ -141,7 +141,9 @@ def read_faults(path: Path | str, nodes: Container[int] | None = None) -> tuple[
             raise row.error("the fault ends before it starts")
         if kind not in FAULT_KINDS:
             raise row.error(f"kind must be one of {', '.join(FAULT_KINDS)}, not {kind!r}")
-        faults.append(Fault(start_ms, end_ms, kind, row.nodes("nodes", nodes)))
+        fault = Fault(start_ms, end_ms, kind, row.nodes("nodes", nodes))
+        back_ms = row.time_ms("back_s") if kind == "rollback" and "back_s" in row.cells else None
+        faults.append(fault if back_ms is None else replace(fault, back_ms=back_ms))
     return tuple(sorted(faults, key=lambda fault: fault.start_ms))
 
 

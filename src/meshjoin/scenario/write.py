@@ -36,9 +36,15 @@ def write_scenario(scenario: Scenario) -> None:
         _write_csv(folder / "links.csv", LINK_COLUMNS, ([*ends, pdr] for ends, pdr in scenario.links.items()))
 
 
-def write_faults(path: Path, faults: Iterable[Fault]) -> None:
-    rows = ([_seconds(f.start_ms), _seconds(f.end_ms), f.kind, " ".join(map(str, f.nodes))] for f in faults)
-    _write_csv(path, FAULT_COLUMNS, rows)
+def write_faults(path: Path, faults: Sequence[Fault]) -> None:
+    """The column `back_s` is there only if a rollback needs it."""
+    header = [*FAULT_COLUMNS, *["back_s"] * any(fault.kind == "rollback" for fault in faults)]
+    _write_csv(path, header, (_fault_row(fault)[: len(header)] for fault in faults))
+
+
+def _fault_row(fault: Fault) -> list[str]:
+    back_ms, nodes = fault.back_ms if fault.kind == "rollback" else None, " ".join(map(str, fault.nodes))
+    return [_seconds(fault.start_ms), _seconds(fault.end_ms), fault.kind, nodes, _seconds(back_ms)]
 
 
 def _write_queries(folder: Path, queries: Sequence[ScheduledQuery]) -> None:

@@ -55,13 +55,14 @@ def _check_still_named(
 
 
 def check_excluded(version: Version, deployment: Deployment, outages: Outages) -> Iterator[Violation]:
-    """A hole keeps a node named, but what it did save must be in a summary, unless its log was lost."""
+    """A hole keeps a node named, but excluded from a summary only if the hole ends in a reboot."""
     for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
         excluded = set(report.excluded).intersection(deployment.index_of)
+        window = report.window_start, report.window_end
         for at_ms in _moments_to_look(report, until_ms, outages) if excluded else ():
             cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, at_ms)
             back = (node for node in excluded if not cut_off[deployment.index_of[node]])
-            if overdue := {n for n in back if not outages.may_have_lost_log(n, report.window_start, at_ms)}:
+            if overdue := {node for node in back if not outages.log_in_doubt(node, *window, at_ms)}:
                 yield _overdue(report, "excludes", overdue, at_ms)
                 break
 

@@ -20,7 +20,6 @@ from meshjoin.verify.record import Integers, Mask
 
 FOREVER_MS = 1 << 50
 SLACK_MS = 2000
-ROLLBACK_MS = 600_000
 
 NOT_SAMPLING = frozenset({"crash", "wipe", "rollback", "pause"})
 LOSES_LOG = frozenset({"wipe", "rollback"})
@@ -30,6 +29,8 @@ class Spell(NamedTuple):
     start_ms: int
     end_ms: int
     kind: str
+    gap_from_ms: int
+    """Where the gap begins that it leaves in a log, or in the base's store."""
 
 
 class Outages:
@@ -38,11 +39,12 @@ class Outages:
     def __init__(self, scenario: Scenario, faults: Iterable[Fault], slack_ms: int) -> None:
         self.slack_ms = slack_ms
         deployment = scenario.deployment
-        self._longest_period_ms = max(table.period_ms for table in deployment.settings.tables.values())
+        # A log covers a window only from the sample before it to the sample after it.
+        self._margin_ms = max(table.period_ms for table in deployment.settings.tables.values()) + slack_ms
         self._spells: dict[int, list[Spell]] = defaultdict(list)
         self._partitions: list[tuple[Spell, Mask]] = []
         for fault in sorted(faults, key=lambda fault: fault.start_ms):
-            spell = Spell(fault.start_ms, FOREVER_MS if fault.end_ms is None else fault.end_ms, fault.kind)
+            spell = _spell_of(fault)
             if fault.kind == "partition":
                 self._partitions.append((spell, np.isin([s.node for s in deployment.stations], fault.nodes)))
             else:
@@ -114,26 +116,38 @@ class Outages:
         return moments[(moments >= from_ms) & (moments < to_ms)].tolist()
 
     def has_hole(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
-        margin_ms = self._longest_period_ms + self.slack_ms
-        return self.may_have_lost_log(node, window_start_ms, by_ms) or any(
-            spell.kind in NOT_SAMPLING
-            and window_start_ms - margin_ms <= spell.end_ms
-            and spell.start_ms <= window_end_ms + margin_ms
-            for spell in self._spells.get(node, ())
+        """Whether, as of `by_ms`, the window touches any gap in the node's log."""
+        return any(
+            self._touches(spell.gap_from_ms, spell.end_ms, window_start_ms, window_end_ms)
+            for spell in self._gaps(node, max(by_ms + self.slack_ms, window_end_ms + self._margin_ms))
         )
 
-    def may_have_lost_log(self, node: int, window_start_ms: int, by_ms: int) -> bool:
-        """A node cannot tell how much it has lost, so it may doubt any window up to its return."""
-        return any(
-            spell.kind in LOSES_LOG
-            and window_start_ms - self._longest_period_ms - self.slack_ms <= self._return_ms(node, spell)
-            and spell.start_ms <= by_ms + self.slack_ms
-            for spell in self._spells.get(node, ())
-        )
+    def log_in_doubt(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
+        """Whether, as of `by_ms`, the window touches a gap in the node's log that ends in a reboot.
+
+        Such a gap may have held readings that a rollback took, and nobody can tell. Faults leave one gap
+        between them unless the node had the time to log something in between.
+        """
+        from_ms = until_ms = -FOREVER_MS
+        for spell in self._gaps(node, by_ms + self.slack_ms):
+            if spell.gap_from_ms > until_ms + self._margin_ms:
+                from_ms = spell.gap_from_ms
+            until_ms = max(until_ms, spell.end_ms)
+            boot_ms = self._return_ms(node, spell)
+            if spell.kind != "pause" and self._touches(from_ms, boot_ms, window_start_ms, window_end_ms):
+                return True
+        return False
+
+    def _gaps(self, node: int, by_ms: int) -> list[Spell]:
+        """The faults so far that have left a gap in the node's log, in the order of those gaps."""
+        struck = (s for s in self._spells.get(node, ()) if s.kind in NOT_SAMPLING and s.start_ms <= by_ms)
+        return sorted(struck, key=lambda spell: spell.gap_from_ms)
+
+    def _touches(self, from_ms: int, until_ms: int, window_start_ms: int, window_end_ms: int) -> bool:
+        return window_start_ms - self._margin_ms <= until_ms and from_ms <= window_end_ms + self._margin_ms
 
     def _return_ms(self, node: int, spell: Spell) -> int:
-        """When the node first runs after the spell. If another fault holds it past the end, it boots to
-        the same flash as a node that went on sampling unheard, and lost its log at the last moment."""
+        """When the node first runs after the spell. Another fault may hold it past the end."""
         at_ms = spell.end_ms
         for other in self._spells[node]:  # in the order of their starts
             if other.kind in NOT_SAMPLING and other.start_ms <= at_ms:
@@ -145,8 +159,7 @@ class Outages:
         for node, mine in self._spells.items():
             for spell in mine:
                 if spell.kind in LOSES_LOG:
-                    from_ms = spell.start_ms - ROLLBACK_MS if spell.kind == "rollback" else 0
-                    yield node, from_ms - self.slack_ms, spell.start_ms
+                    yield node, spell.gap_from_ms - self.slack_ms, spell.start_ms
 
     def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
         """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""
@@ -165,13 +178,19 @@ class Outages:
         return max((spell.end_ms for spell in self._base_absences if spell.kind == "wipe"), default=0)
 
 
+def _spell_of(fault: Fault) -> Spell:
+    end_ms = FOREVER_MS if fault.end_ms is None else fault.end_ms
+    lost_from_ms = {"wipe": -FOREVER_MS, "rollback": fault.start_ms - fault.back_ms}
+    return Spell(fault.start_ms, end_ms, fault.kind, lost_from_ms.get(fault.kind, fault.start_ms))
+
+
 def _as_remembered(spell: Spell, finish_ms: int) -> Spell:
     """A stop of the base, stretched back over all that it forgets. It forgets only if it returns."""
     if spell.kind not in LOSES_LOG:
         return spell
     if spell.end_ms > finish_ms:
         return spell._replace(kind="crash")
-    return spell._replace(start_ms=spell.start_ms - ROLLBACK_MS if spell.kind == "rollback" else -FOREVER_MS)
+    return spell._replace(start_ms=spell.gap_from_ms)
 
 
 def _within(time_ms: Integers, spell: Spell, stretch_ms: int) -> Mask:

@@ -15,7 +15,7 @@ from tests.emulator.programs import RELAYS
 MESH = line().deployment
 SHARE = Share(
     {station.node: station for station in MESH.stations[1:]},
-    Firmware(RELAYS, MESH.settings, bytes(16), seed=1),
+    Firmware(RELAYS, MESH.settings, bytes(16), seed=1, history_ms=600_000),
     Path("share"),
     Rendezvous(("127.0.0.1", 9), b"secret"),
 )

@@ -123,7 +123,10 @@ class LiveRun:
         options, folder = self._options, self.world.folder
         if not folder.kept_key():
             folder.keep_key(secrets.token_bytes(16))
-        firmware = Firmware(options.software, self.world.settings, folder.kept_key(), options.seed)
+        history_ms = self.world.scenario.longest_back_ms
+        firmware = Firmware(
+            options.software, self.world.settings, folder.kept_key(), options.seed, history_ms
+        )
         node_folder = folder.path / "nodes"
         node_folder.mkdir(exist_ok=True)
         for stale in node_folder.glob("*.pid"):

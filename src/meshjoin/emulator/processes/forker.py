@@ -92,9 +92,9 @@ class Forker:
                 self._kill(node)
             case Freeze(node, frozen) if node in self._pid_of:
                 os.kill(self._pid_of[node], signal.SIGSTOP if frozen else signal.SIGCONT)
-            case Spoil(node, kind, now_ms):
+            case Spoil(node, fault):
                 with closing((board := self._board(node)).chip):
-                    board.spoil_flash(kind, now_ms)
+                    board.spoil_flash(fault)
             case Audit(node, times):
                 with closing((board := self._board(node)).chip):
                     self._pipe.send([Saved(node, sorted(set(times).intersection(board.saved_times())))])
@@ -138,9 +138,9 @@ class Forker:
         return self._share.node_folder / f"{node}.pid"
 
     def _board(self, node: int) -> Board:
-        share = self._share
-        chip = Chip.in_file(share.node_folder / f"{node}.flash", share.firmware.settings.hardware.flash_bytes)
-        return Board(share.stations[node], share.firmware, chip)
+        path, firmware = self._share.node_folder / f"{node}.flash", self._share.firmware
+        chip = Chip.in_file(path, firmware.settings.hardware.flash_bytes, firmware.history_ms)
+        return Board(self._share.stations[node], firmware, chip)
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.processes.children import spawn, tell
 from meshjoin.emulator.processes.datagrams import Address
 from meshjoin.emulator.processes.worker import Rendezvous
+from meshjoin.scenario.model import Fault
 
 LOOPBACK = "127.0.0.1"
 
@@ -37,8 +38,7 @@ class Freeze(NamedTuple):
 
 class Spoil(NamedTuple):
     node: int
-    kind: str
-    now_ms: int
+    fault: Fault
 
 
 class Audit(NamedTuple):

@@ -95,8 +95,8 @@ class RemoteDevice:
         """Note as saved those of these readings that are in its flash. The process must be dead."""
         self._host.post(Audit(self.node, times))
 
-    def spoil_flash(self, kind: str, now_ms: int) -> None:
-        self._host.post(Spoil(self.node, kind, now_ms))
+    def spoil_flash(self, fault: Fault) -> None:
+        self._host.post(Spoil(self.node, fault))
 
     def freeze(self, frozen: bool) -> None:
         """A process that owes an answer is never stopped, or the clock would wait for it before waking it."""

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 from random import Random
 
 from meshjoin.deployment import BASE, Deployment, Settings, Station
@@ -24,6 +25,7 @@ _TURNS = (
 )
 SHORTEST_S, LONGEST_S = 3, 420
 LONGEST_BASE_OUTAGE_S = 150
+LONGEST_BACK_S = 1_200
 FOR_GOOD_SHARE = 0.05
 PATCH_SHARE = 0.2  # of faults, which take a node's nearest neighbours with it
 NEAR_BASE_SHARE = 0.25  # of faults, which strike the relays that carry the most
@@ -39,7 +41,14 @@ def draw_faults(recipe: Recipe, deployment: Deployment) -> tuple[Fault, ...]:
         *_late_joiners(deployment, recipe.late_share, Random(f"late joiners {recipe.seed}")),
         *_base_disk_faults(deployment.settings, recipe.base_disk_faults, Random(f"base disk {recipe.seed}")),
     ]
-    return tuple(sorted(faults, key=lambda fault: fault.start_ms))
+    return tuple(sorted(map(with_random_back, faults), key=lambda fault: fault.start_ms))
+
+
+def with_random_back(fault: Fault) -> Fault:
+    """A rollback of any length. The fault is its own seed, so no other draw is disturbed."""
+    if fault.kind != "rollback":
+        return fault
+    return replace(fault, back_ms=_length_ms(LONGEST_BACK_S, Random(f"back {fault.start_ms} {fault.nodes}")))
 
 
 def _last_start_ms(settings: Settings) -> int:
