@@ -18,6 +18,9 @@ complete that lacked rows.
 It takes 0.09 s of `creek`'s 5.2 s, and 0.9 s of `tarrow`'s 96 s. A full copy is still made for each 4 MB that is
 written, so a store of gigabytes would need more thought.
 
+A rollback may now be of any length. Flash and store keep 600 s of history, or as much as the scenario's longest rollback
+needs. Keeping all of it would make the emulator's memory grow with the run, so a longer rollback cannot be injected live.
+
 **The mend.** Nothing in a store can show that it is old, so every restart is taken for a restore.
 
 - Slots are numbered from the map alone, so every life of the base gives the same ones.

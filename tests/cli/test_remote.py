@@ -82,6 +82,7 @@ def test_a_fault_shows_in_the_status_and_the_run_can_be_reported_on(tmp_path):
             1,
             True,
         )
+        assert meshjoin("fault", "rollback", gauge, "--for=1", "--back=601", *run).returncode == 1
         assert meshjoin("fault", "heal", *run).stdout == "Healed 1 faults.\n"
         next(report for report in client.watch() if report.revision)
     assert meshjoin("status", *run).returncode == 3

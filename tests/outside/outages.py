@@ -15,7 +15,6 @@ from tests.outside.record import Record
 
 BASE = 0
 SLACK_MS = 2_000
-ROLLBACK_MS = 600_000
 NOT_SAMPLING = ("crash", "pause", "wipe", "rollback")
 NOT_HEARD = (*NOT_SAMPLING, "sleep")
 
@@ -27,6 +26,7 @@ class Outage(NamedTuple):
     latest_ms: int
     surely_from_ms: int
     surely_until_ms: int
+    back_ms: int
 
     def touches(self, start_ms: float, end_ms: float) -> bool:
         return self.earliest_ms <= end_ms and start_ms <= self.latest_ms
@@ -34,7 +34,7 @@ class Outage(NamedTuple):
     @property
     def lost_from_ms(self) -> float:
         """Readings from then until the end of the outage may be gone from the flash."""
-        return {"wipe": 0, "rollback": self.earliest_ms - ROLLBACK_MS}.get(self.kind, math.inf)
+        return {"wipe": 0, "rollback": self.earliest_ms - self.back_ms}.get(self.kind, math.inf)
 
 
 class Outages:
@@ -43,7 +43,7 @@ class Outages:
         self.deadline_ms = self.settings["deadline_s"] * 1000
         self.all = [
             Outage(e["kind"], frozenset(e["nodes"]), e["start_ms"][0] - SLACK_MS, e["end_ms"][1] + SLACK_MS,
-                   e["start_ms"][1] + SLACK_MS, e["end_ms"][0] - SLACK_MS)
+                   e["start_ms"][1] + SLACK_MS, e["end_ms"][0] - SLACK_MS, e.get("back_ms", 0))
             for e in record.events["outage"]
         ]  # fmt: skip
         with (record.scenario / "nodes.csv").open() as file:

@@ -25,6 +25,7 @@ from tests.outside.record import Pen
 
 KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
 LONGEST_FAULT_S = 150
+BACK_S = 45, 600  # the least and the most; even the least undoes all of a sleep of 40 s
 VICTIM_SHARE = 0.04
 RESTART_MS = 2_000  # the documented second, and as much again
 BRIEF_STOP_S = 1.5
@@ -38,6 +39,7 @@ class Saboteur:
         with (folder / "scenario" / "nodes.csv").open() as file:
             self._places = {int(row["node"]): (int(row["x"]), int(row["y"])) for row in csv.DictReader(file)}
         self._nodes = sorted(self._places.keys() - {BASE})
+        self._lengths = Random(str(random.getstate()))  # of rollbacks; no other draw is disturbed
         self._stopped_until_ms: Counter[int] = Counter()
         self._count = max(2, round(VICTIM_SHARE * len(self._nodes)))
 
@@ -86,16 +88,18 @@ class Saboteur:
 
     def _inject(self, kind: str, nodes: list[int], duration_s: int) -> int:
         """A fault is not safe to send twice, so one that gets no answer is noted as possible."""
-        order = {"kind": kind, "nodes": nodes, "duration_s": duration_s}
+        back_s = self._lengths.randint(*BACK_S) if kind == "rollback" else None
+        order = {"kind": kind, "nodes": nodes, "duration_s": duration_s, "back_s": back_s}
+        more = {"back_ms": back_s * 1000} if back_s else {}
         before_ms = self._api.now_ms()
         try:
             fault = self._api.send_once("POST", "/emulator/faults", json=order).raise_for_status().json()
         except httpx.TransportError:
-            self._note(kind, "unanswered", nodes, before_ms, duration_s * 1000 + RESTART_MS)
+            self._note(kind, "unanswered", nodes, before_ms, duration_s * 1000 + RESTART_MS, **more)
             return before_ms
         start_ms, end_ms = fault["start_ms"], fault["end_ms"]
         self._pen.note(
-            "outage", kind=kind, by="api", nodes=nodes, start_ms=[start_ms] * 2, end_ms=[end_ms] * 2
+            "outage", kind=kind, by="api", nodes=nodes, start_ms=[start_ms] * 2, end_ms=[end_ms] * 2, **more
         )
         if kind in NOT_SAMPLING:
             self._stopped_until_ms |= Counter(dict.fromkeys(nodes, end_ms))
@@ -130,9 +134,11 @@ class Saboteur:
                 break
         self._note("pause", "SIGSTOP", list(pids), before_ms)
 
-    def _note(self, kind: str, by: str, nodes: list[int], before_ms: int, more_ms: int = RESTART_MS) -> None:
+    def _note(
+        self, kind: str, by: str, nodes: list[int], before_ms: int, more_ms: int = RESTART_MS, **more: int
+    ) -> None:
         span_ms = [before_ms, self._api.later_ms() + more_ms]
-        self._pen.note("outage", kind=kind, by=by, nodes=nodes, start_ms=span_ms, end_ms=span_ms)
+        self._pen.note("outage", kind=kind, by=by, nodes=nodes, start_ms=span_ms, end_ms=span_ms, **more)
 
     def _await_successors(self, pids: dict[int, int]) -> None:
         for _ in self._api.attempts("the killed processes to be replaced"):

@@ -25,6 +25,9 @@ def fault(
     duration_s: Annotated[
         float | None, Option("--for", min=1, help="Seconds of mesh time.", show_default="until healed")
     ] = None,
+    back_s: Annotated[
+        float | None, Option("--back", min=1, help="Seconds that a rollback undoes.", show_default="600")
+    ] = None,
     run: Run = None,
     as_json: Json = False,
 ) -> None:
@@ -43,7 +46,7 @@ def fault(
             struck += [s.node for s in stations if math.dist((s.x, s.y), area[:2]) <= area[2]]
         if not struck:
             raise typer.BadParameter("name some, or give an --area that holds some", param_hint="NODES")
-        begun = mesh.inject(kind, struck, duration_s)
+        begun = mesh.inject(kind, struck, duration_s, back_s)
     until = "healed" if begun.end_ms is None else clock(begun.end_ms)
     text = f"{kind} of {listed(begun.nodes)} from {clock(begun.start_ms)} until {until}"
     return print_json(begun) if as_json else print(text)

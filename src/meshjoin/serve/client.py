@@ -162,8 +162,10 @@ class Client:
     def emulated(self) -> schemas.Emulated:
         return self._get(schemas.Emulated, "/emulator")
 
-    def inject(self, kind: str, nodes: Sequence[int], duration_s: float | None = None) -> schemas.Fault:
-        order = {"kind": kind, "nodes": list(nodes), "duration_s": duration_s}
+    def inject(
+        self, kind: str, nodes: Sequence[int], duration_s: float | None = None, back_s: float | None = None
+    ) -> schemas.Fault:
+        order = {"kind": kind, "nodes": list(nodes), "duration_s": duration_s, "back_s": back_s}
         return self._send(schemas.Fault, "POST", "/emulator/faults", **order)
 
     def heal(self) -> schemas.Healed:

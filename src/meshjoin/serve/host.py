@@ -14,7 +14,9 @@ T = TypeVar("T")
 class Emulator(Protocol):
     """A request that makes no sense raises ValueError."""
 
-    def inject(self, kind: str, nodes: list[int], duration_s: float | None) -> Fault: ...
+    def inject(
+        self, kind: str, nodes: list[int], duration_s: float | None, back_s: float | None
+    ) -> Fault: ...
 
     def heal(self) -> int: ...
 

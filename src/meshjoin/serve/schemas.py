@@ -311,6 +311,7 @@ class FaultOrder(_Request):
     kind: FaultKind
     nodes: list[NodeId] = Field(min_length=1)
     duration_s: Seconds | None = Field(None, description="In mesh time. Without it, until healed.")
+    back_s: Seconds | None = Field(None, description="How far a rollback goes. By default, 600.")
 
 
 class Fault(BaseModel):

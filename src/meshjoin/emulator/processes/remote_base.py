@@ -98,10 +98,10 @@ class RemoteBase(RemoteDevice):
                 else:
                     self.call("resolve", self._agenda.now_ms, ticket, *outcome)
 
-    def _inject(self, kind: str, nodes: list[int], duration_ms: int | None) -> object:
+    def _inject(self, kind: str, nodes: list[int], duration_ms: int | None, back_ms: int) -> object:
         start_ms = self._in_a_moment_ms()
         end_ms = None if duration_ms is None else start_ms + duration_ms
-        number = self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes)))
+        number = self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes), back_ms))
         if end_ms is None:
             self._context.world.until_healed.append(number)
         return start_ms, end_ms

@@ -18,7 +18,7 @@ from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment, Table
-from meshjoin.scenario.model import Fault
+from meshjoin.scenario.model import DEFAULT_BACK_MS, Fault
 
 T = TypeVar("T")
 
@@ -47,13 +47,13 @@ class EmulatorHandle:
         self._waiting: dict[int, Future[Any]] = {}
         self._tickets = count()
 
-    def inject(self, kind: str, nodes: list[int], duration_s: float | None) -> Fault:
+    def inject(self, kind: str, nodes: list[int], duration_s: float | None, back_s: float | None) -> Fault:
         """Start a fault in a moment, for good if it has no duration. Returns it as outages.csv will."""
         nodes = sorted({int(node) for node in nodes})
-        start_ms, end_ms = self._ask(
-            "inject", str(kind), nodes, None if duration_s is None else _ms(duration_s)
-        )
-        return Fault(start_ms, end_ms, str(kind), tuple(nodes))
+        duration_ms = None if duration_s is None else _ms(duration_s)
+        back_ms = DEFAULT_BACK_MS if back_s is None else _ms(back_s)
+        start_ms, end_ms = self._ask("inject", str(kind), nodes, duration_ms, back_ms)
+        return Fault(start_ms, end_ms, str(kind), tuple(nodes), back_ms)
 
     def heal(self) -> int:
         """End, in a moment, every fault that was injected with no duration. Returns how many."""

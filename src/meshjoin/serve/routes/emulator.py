@@ -28,7 +28,9 @@ def inject_fault(backend: Served, order: FaultOrder) -> Fault:
             409, f"a {order.kind} of the base needs a duration: nothing would be left to heal it"
         )
     with _refusals():
-        return Fault(**vars(backend.host.emulator.inject(order.kind, order.nodes, order.duration_s)))
+        return Fault(
+            **vars(backend.host.emulator.inject(order.kind, order.nodes, order.duration_s, order.back_s))
+        )
 
 
 @router.delete("/faults", dependencies=[OPERATOR])
