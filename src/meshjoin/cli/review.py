@@ -31,7 +31,7 @@ def report(
     from rich.console import Console
     from rich.progress import track
 
-    from meshjoin.review.page import caveat, render
+    from meshjoin.review.page import render
     from meshjoin.review.played import as_played
     from meshjoin.review.wiretap import Wiretap, frame_log
     from meshjoin.verify.verdict import verify
@@ -48,8 +48,8 @@ def report(
     print(
         f"Wrote {out}.", "Every promise holds." if verdict.ok else f"Broken: {', '.join(verdict.broken())}."
     )
-    if note := caveat(played, run):
-        print(note)
+    for caveat in verdict.caveats:
+        print(caveat)
     raise typer.Exit(0 if verdict.ok else 1)
 
 

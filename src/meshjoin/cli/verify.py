@@ -70,6 +70,4 @@ def _as_text(verdict: Verdict) -> str:
         f"median {energy.median_mw:.3f} mW; {verdict.frames:,} frames in all",
         f"Memory   at most {verdict.peak_ram_bytes:,} bytes at a node",
     ]
-    if verdict.live_changes:
-        lines.append(f"Queries  {verdict.live_changes} added or ended by operators, going by queries.json")
-    return "\n".join(lines)
+    return "\n".join([*lines, *verdict.caveats])

@@ -10,10 +10,10 @@ from pathlib import Path
 from string import Template
 
 from meshjoin.review import charts, joules
-from meshjoin.review.played import rewritten_queries
 from meshjoin.review.wiretap import Tapped
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify.record import Record, read_record
+from meshjoin.verify.stopped import cut_short
 from meshjoin.verify.verdict import Verdict, delivery_of
 from meshjoin.verify.violation import Promise
 
@@ -32,6 +32,7 @@ MEANINGS = {
 
 
 def render(scenario: Scenario, run: Path, verdict: Verdict, tapped: Iterable[Tapped]) -> str:
+    scenario = cut_short(scenario, verdict.stopped_ms)
     deployment, record = scenario.deployment, read_record(run)
     settings = deployment.settings
     pace = f"real processes at {record.speed:g} times real time" if record.speed else "virtual time"
@@ -41,21 +42,13 @@ def render(scenario: Scenario, run: Path, verdict: Verdict, tapped: Iterable[Tap
         f"over {settings.duration_ms / 60_000:.0f} minutes; "
         f"strategy {escape(record.strategy)}, in {pace}.",
         figures=_figures(scenario, verdict),
-        caveat=escape(caveat(scenario, run)),
+        caveat=escape(" ".join(verdict.caveats)),
         promises=_promises(verdict),
         energy_map=charts.energy_map(deployment, verdict.energy),
         by_kind=charts.joules_by_kind(joules.by_kind(scenario, run, tapped)),
         by_hops=charts.joules_by_hops(joules.by_hops(scenario, verdict.energy)),
         delays=charts.delays(record.reports, settings.deadline_ms),
         queries=_queries(record),
-    )
-
-
-def caveat(scenario: Scenario, run: Path) -> str:
-    names = ", ".join(rewritten_queries(scenario, run))
-    return (
-        names
-        and f"Resumed or replaced during the run, which the verifier takes for broken promises: {names}."
     )
 
 

@@ -85,6 +85,7 @@ class Record:
     folder: Path
     strategy: str
     speed: float | None
+    ended_ms: int | None  # None if the run does not say
     admissions: list[Admission]
     history: list[Submission] | None  # oldest first; None if the run folder has none
     reports: list[Report]  # in order of publication
@@ -139,6 +140,7 @@ def read_record(folder: Path) -> Record:
         folder=folder,
         strategy=strategy,
         speed=speed,
+        ended_ms=run.get("ended_ms"),
         admissions=admissions,
         history=history,
         reports=_read_reports(folder / "reports.parquet"),

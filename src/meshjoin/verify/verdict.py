@@ -14,8 +14,9 @@ from meshjoin.verify.energy import Energy, charges_for, energy_of, flat_batterie
 from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import Record, Report, read_frames, read_record
 from meshjoin.verify.results import ResultCheck
+from meshjoin.verify.stopped import cut_short
 from meshjoin.verify.submissions import History
-from meshjoin.verify.violation import Promise, Violation
+from meshjoin.verify.violation import Promise, Violation, seconds
 
 
 @dataclass(frozen=True)
@@ -39,10 +40,21 @@ class Verdict:
     frames: int
     peak_ram_bytes: int
     live_changes: int  # queries that were added, or ended early, on the word of the base's history alone
+    stopped_ms: int | None  # if that was before the scenario's end
 
     @property
     def ok(self) -> bool:
         return not self.violations
+
+    @property
+    def caveats(self) -> list[str]:
+        """What a reader should know of how far the verdict goes."""
+        caveats = []
+        if self.live_changes:
+            caveats.append(f"Operators added or ended {self.live_changes} queries, going by queries.json.")
+        if self.stopped_ms is not None:
+            caveats.append(f"The run was stopped at {seconds(self.stopped_ms)}, and is judged that far.")
+        return caveats
 
     def broken(self) -> dict[Promise, list[str]]:
         """What was found against each promise that does not hold."""
@@ -57,10 +69,12 @@ def verify(
 
     A run in real time has an API, through which operators may have changed its queries. One in virtual
     time is held to the scenario's queries and no others, unless the caller says that it was `operated`.
+    A run that was stopped early is judged as far as it got.
     """
-    deployment, ratios = scenario.deployment, delivery_ratios(scenario)
-    record, frames = read_record(run), read_frames(run, deployment)
-    faults = [*scenario.faults, *also_faults]
+    record, planned_ms = read_record(run), scenario.deployment.settings.finish_ms
+    scenario = cut_short(replace(scenario, faults=(*scenario.faults, *also_faults)), record.ended_ms)
+    deployment, faults, ratios = scenario.deployment, scenario.faults, delivery_ratios(scenario)
+    frames = read_frames(run, deployment)
     slack_ms = max(SLACK_MS, round(1000 * (record.speed or 0)))
     outages = Outages(scenario, faults, slack_ms)
     charges = charges_for(frames, deployment, ratios, outages)
@@ -80,7 +94,10 @@ def verify(
     )
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     delivery = delivery_of(record.reports)
-    return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, history.live_changes)
+    stopped_ms = record.ended_ms if deployment.settings.finish_ms < planned_ms else None
+    return Verdict(
+        violations, energy, delivery, len(frames.src), peak_ram_bytes, history.live_changes, stopped_ms
+    )
 
 
 def delivery_of(reports: Sequence[Report]) -> Delivery:
