@@ -4,7 +4,9 @@ A seed means something only while the generator and `lab/draw.py` stay as they a
 failed are kept as archives of their scenarios.
 """
 
+import json
 import os
+import shutil
 from dataclasses import replace
 from pathlib import Path
 
@@ -16,7 +18,7 @@ from meshjoin.deployment import Hardware
 from meshjoin.lab.archive import SUFFIX, unpack
 from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.spread import on_local_cores
-from meshjoin.lab.swarm import run_saved, run_seed, swarm
+from meshjoin.lab.swarm import Replay, run_saved, run_seed, swarm
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
@@ -44,14 +46,14 @@ def test_every_promise_holds(seed):
 
 @pytest.mark.parametrize("archive", saved_in("first_dozen") + saved_in("once_failed"))
 def test_every_promise_holds_in_a_saved_trial(archive):
-    outcome = run_saved(archive)
+    outcome = run_saved(Replay(archive))
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
 
 
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
 def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archive):
     """These are open bugs, described in journal/{necks,swarm}.md. A mended one moves to once_failed/."""
-    outcome = run_saved(archive)
+    outcome = run_saved(Replay(archive))
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
     if not outcome.ok:
@@ -64,6 +66,24 @@ def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_p
     assert sorted(elsewhere) == sorted(QUICK_SEEDS)
     assert replace(elsewhere[here.seed], took_s=0) == replace(here, took_s=0)
     assert verify(read_scenario(tmp_path / "scenario"), tmp_path / "run").delivery.windows == here.windows > 0
+
+
+def test_a_folder_of_saved_trials_is_replayed_with_other_luck_on_the_air(tmp_path):
+    archive = min((Path(__file__).parent / "first_dozen").iterdir(), key=lambda path: path.stat().st_size)
+    (folder := tmp_path / "saved").mkdir()
+    shutil.copy(archive, folder)
+    (folder / f"7-full{SUFFIX}").write_text("Too large, and so left alone.")
+    replayed = meshjoin(
+        "swarm", "--replay", folder, "--air-seed=77", "--air-seed=78", "--workers=2", "--json"
+    )
+    lines = [json.loads(line) for line in replayed.stdout.splitlines()]
+    assert sorted(line["replay"]["air_seed"] for line in lines) == [77, 78]
+
+    same, other = tmp_path / "same", tmp_path / "other"
+    run_saved(Replay(archive), same)
+    run_saved(Replay(archive, air_seed=77), other)
+    for name, is_same in (("scenario/scenario.toml", True), ("run/frames.parquet", False)):
+        assert ((same / name).read_bytes() == (other / name).read_bytes()) == is_same
 
 
 def test_a_trial_that_dies_is_a_failure_whose_reason_is_the_exception(tmp_path):
@@ -88,7 +108,10 @@ def test_a_failing_seed_is_saved_exactly_and_fails_in_the_same_way_without_the_g
     )
 
     replayed = meshjoin("swarm", "--replay", archive)
-    assert (replayed.returncode, replayed.stdout.splitlines()[0]) == (1, printed.splitlines()[0])
+    assert (replayed.returncode, replayed.stdout.splitlines()[0]) == (
+        1,
+        printed.splitlines()[0].replace(f"Seed {recipe.seed}", str(archive)),
+    )
 
     unpack(archive, tmp_path / "saved")
     drawn, saved = build_scenario(recipe, tmp_path / "saved"), read_scenario(tmp_path / "saved")

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
-from typer import Option
+from typer import Argument, Option
 
 from meshjoin.cli.run import Cluster
 
@@ -20,30 +20,52 @@ FAILURES = Path("runs/failed-seeds")
 
 
 def swarm(
+    saved: Annotated[
+        list[Path] | None,
+        Argument(exists=True, metavar="[PATH]...", help="For --replay: saved trials, or folders of them."),
+    ] = None,
     count: Annotated[int, Option(min=1, help="How many seeds to try.")] = 100,
     first: Annotated[int, Option(min=0, help="The first of them.")] = 1,
     seed: Annotated[int | None, Option(min=0, help="Run this one seed, in this process.")] = None,
-    replay: Annotated[Path | None, Option(help="Run this saved trial, instead of drawing any.")] = None,
+    replay: Annotated[bool, Option("--replay", help="Run saved trials, instead of drawing any.")] = False,
+    air_seed: Annotated[
+        list[int] | None, Option(min=0, help="Replay with this seed for the air. Repeatable.")
+    ] = None,
     keep: Annotated[Path | None, Option(help="A new folder for the one trial's scenario and run.")] = None,
     failures: Annotated[Path, Option(help="Where to save the scenarios of seeds that fail.")] = FAILURES,
-    full_size: Annotated[bool, Option("--full-size", help="900 nodes, instead of 8 to 80.")] = False,
+    full_size: Annotated[
+        bool,
+        Option("--full-size", help="900 nodes, instead of 8 to 80. This also picks among a folder's trials."),
+    ] = False,
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each seed.")] = False,
 ) -> None:
     """Draw a map, queries, weather and faults from each seed; simulate; verify. Exits 1 if any fails."""
     from meshjoin.lab import swarm as lab
+    from meshjoin.lab.archive import archives_in
     from meshjoin.lab.spread import on_cluster, on_local_cores
 
-    if keep and ((seed is None and replay is None) or keep.exists()):
-        raise typer.BadParameter("needs --seed or --replay, and a new folder", param_hint="--keep")
+    archives = [
+        each for path in saved or () for each in (archives_in(path, full_size) if path.is_dir() else [path])
+    ]
+    air_seeds: list[int | None] = [*air_seed] if air_seed else [None]
+    replays = [lab.Replay(archive, each) for archive in archives for each in air_seeds]
+    if (replay or saved or air_seed) and not (replay and replays):
+        raise typer.BadParameter("needs saved trials, and they and --air-seed need it", param_hint="--replay")
+    if keep and (keep.exists() or (len(replays) != 1 if replay else seed is None)):
+        raise typer.BadParameter(
+            "needs --seed or one trial to --replay, and a new folder", param_hint="--keep"
+        )
+    mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
-    if replay is not None:
-        outcomes, count = [lab.run_saved(replay, keep)], 1
+    if len(replays) == 1:
+        outcomes, count = [lab.run_saved(replays[0], keep)], 1
+    elif replays:
+        outcomes, count = mapper(lab.run_saved, replays), len(replays)
     elif seed is not None:
         outcomes, count = [lab.run_seed(seed, full_size, keep)], 1
     else:
-        mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
         outcomes = lab.swarm(range(first, first + count), mapper, full_size)
     raise typer.Exit(0 if follow(outcomes, count, as_json, failures) else 1)
 
@@ -59,30 +81,30 @@ def follow(outcomes: Iterable[Outcome], count: int, as_json: bool, failures: Pat
         saved = _save(outcome, failures)
         if as_json:
             facts = asdict(outcome) | {"archive": saved and str(saved), "reason": outcome.reason}
-            print(json.dumps({"ok": outcome.ok} | facts), flush=True)
+            print(json.dumps({"ok": outcome.ok} | facts, default=str), flush=True)
         elif not outcome.ok:
-            lines = [f"Seed {outcome.seed} FAILED: {outcome.reason}", outcome.summary]
+            lines = [f"{outcome.name} FAILED: {outcome.reason}", outcome.summary]
             if count == 1:
                 lines += outcome.problems
             if saved:
                 lines.append(f"Replay: meshjoin swarm --replay {saved} --keep runs/seed-{outcome.seed}")
             print(*lines, sep="\n  ", flush=True)
-    failed = sorted(outcome.seed for outcome in done if not outcome.ok)
+    failed = [o.replay or o.seed for o in sorted(done, key=lambda o: (o.seed, o.name)) if not o.ok]
     if not as_json:
         windows, complete = sum(o.windows for o in done), sum(o.complete_at_first for o in done)
         print(f"{len(done) - len(failed)} of {len(done)} seeds passed.", end=" ")
         print(f"{windows:,} windows, {complete:,} of them complete at their first report.")
         if failed:
-            print("Failed:", *failed)
+            print("Failed:", *failed, sep="\n  " if done[0].replay else " ")
     return not failed
 
 
 def _save(outcome: Outcome, failures: Path) -> Path | None:
-    from meshjoin.lab.archive import SUFFIX
+    from meshjoin.lab.archive import archive_name
 
     if outcome.archive is None:
         return None
     failures.mkdir(parents=True, exist_ok=True)
-    path = failures / f"{outcome.seed}{'-full' * outcome.full_size}{SUFFIX}"
+    path = failures / archive_name(outcome.seed, outcome.full_size)
     path.write_bytes(outcome.archive)
     return path

@@ -35,6 +35,15 @@ class Notes:
     rehearsal_draws: int | None = None
 
 
+def archive_name(seed: int, full_size: bool) -> str:
+    return f"{seed}{'-full' * full_size}{SUFFIX}"
+
+
+def archives_in(folder: Path, full_size: bool) -> list[Path]:
+    """Those of one size, at any depth."""
+    return sorted(path for path in folder.rglob(f"*{SUFFIX}") if ("-full" in path.name) == full_size)
+
+
 def pack(scenario_folder: Path, notes: Notes) -> bytes:
     files = {_NOTES: json.dumps(asdict(notes), indent=2).encode()}
     for path in sorted(scenario_folder.rglob("*.*")):

@@ -30,6 +30,17 @@ REHEARSED_SHARE = 0.8  # of trials with aimed faults; a rehearsal makes a trial 
 
 
 @dataclass(frozen=True)
+class Replay:
+    """A saved trial. With an `air_seed`, other frames are lost than when it was saved."""
+
+    archive: Path
+    air_seed: int | None = None
+
+    def __str__(self) -> str:
+        return str(self.archive) + f" --air-seed {self.air_seed}" * (self.air_seed is not None)
+
+
+@dataclass(frozen=True)
 class Outcome:
     """`problems` holds broken promises, or the traceback if the trial itself died.
 
@@ -44,6 +55,11 @@ class Outcome:
     complete_at_first: int
     took_s: float
     archive: bytes | None = field(default=None, repr=False)
+    replay: Replay | None = None
+
+    @property
+    def name(self) -> str:
+        return str(self.replay or f"Seed {self.seed}")
 
     @property
     def ok(self) -> bool:
@@ -77,18 +93,20 @@ def run_seed(seed: int, full_size: bool = False, keep: Path | None = None) -> Ou
         return replace(outcome, archive=pack(folder / "scenario", notes))
 
 
-def run_saved(archive: Path, keep: Path | None = None) -> Outcome:
-    """Replays a trial from its archive. `keep` is as for `run_seed`."""
+def run_saved(replay: Replay, keep: Path | None = None) -> Outcome:
+    """`keep` is as for `run_seed`."""
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
-        notes = unpack(archive, Path(scratch, "saved"))
+        notes = unpack(replay.archive, Path(scratch, "saved"))
         scenario = replace(read_scenario(Path(scratch, "saved")), folder=folder / "scenario")
-        dice = None
+        air_seed, dice = scenario.seed if replay.air_seed is None else replay.air_seed, None
         if notes.rehearsal_draws is not None:
             dice = _aiming_dice(scenario.seed)
             dice.getrandbits(32 * notes.rehearsal_draws)
-        prepare = partial(_write_rehearsed, scenario, notes.strategy, Path(scratch, "rehearsal"), dice)
-        return _judge(scenario.seed, notes, prepare, folder / "run")
+        prepare = partial(
+            _write_rehearsed, scenario, notes.strategy, air_seed, Path(scratch, "rehearsal"), dice
+        )
+        return replace(_judge(air_seed, notes, prepare, folder / "run"), seed=scenario.seed, replay=replay)
 
 
 def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> Outcome:
@@ -116,23 +134,30 @@ def _write_trial(trial: Trial, folder: Path, rehearsal: Path) -> Path:
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
     is_rehearsed = trial.aimed_faults and dice.random() < REHEARSED_SHARE
     target = Random(f"target {trial.recipe.seed}").choice(TARGETS)
-    return _write_rehearsed(scenario, trial.strategy, rehearsal, dice if is_rehearsed else None, target)
+    return _write_rehearsed(
+        scenario, trial.strategy, scenario.seed, rehearsal, dice if is_rehearsed else None, target
+    )
 
 
 def _write_rehearsed(
-    scenario: Scenario, strategy: str, rehearsal: Path, dice: Random | None, target: Target = Target.HANDOVER
+    scenario: Scenario,
+    strategy: str,
+    seed: int,
+    rehearsal: Path,
+    dice: Random | None,
+    target: Target = Target.HANDOVER,
 ) -> Path:
     """With no `dice` there is no rehearsal. If the rehearsal dies, the scenario that killed it is written."""
     try:
         if dice:
-            scenario = _with_rehearsed_fault(scenario, strategy, rehearsal, dice, target)
+            scenario = _with_rehearsed_fault(scenario, strategy, seed, rehearsal, dice, target)
     finally:
         write_scenario(scenario)
     return scenario.folder
 
 
 def _with_rehearsed_fault(
-    scenario: Scenario, strategy: str, folder: Path, dice: Random, target: Target
+    scenario: Scenario, strategy: str, seed: int, folder: Path, dice: Random, target: Target
 ) -> Scenario:
     """Runs the scenario part of the way, and adds a fault at one of the last such moments that were seen.
 
@@ -141,7 +166,7 @@ def _with_rehearsed_fault(
     """
     settings = scenario.deployment.settings
     until_ms = dice.randint(settings.warmup_ms + ROUND_MS, settings.duration_ms)
-    simulation = Simulation(scenario, folder, strategy, scenario.seed)
+    simulation = Simulation(scenario, folder, strategy, seed)
     watched = watch(simulation, settings)
     simulation.run_until(until_ms)
     simulation.finish()
