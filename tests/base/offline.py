@@ -45,7 +45,7 @@ class Offline:
         self.sources = [s.node for s in self.deployment.stations if s.kind in WET]
         self.logs = {}
         self.measure(lambda kind, node, ts: WET[kind])
-        self.was_away, self.now_ms = False, END_MS + 1_000
+        self.now_ms = END_MS + 1_000
         self.store = Store(self._path, durable=False, now_ms=0)
         desk = CatalogApi(Catalog(self.deployment, self.store), lambda query, others: [], False)
         for sql in queries:
@@ -66,7 +66,11 @@ class Offline:
         )
         self.dossier = self.windows.dossier
         self.subscriptions = Subscriptions(self.dossier.ledger.anything, is_first_life)
-        self.intake = Intake(self.deployment, self.dossier, self.subscriptions, lambda *_: self.was_away)
+        self.intake = Intake(self.deployment, self.dossier, self.subscriptions)
+
+    def save(self) -> None:
+        Publisher(self.store, self.catalog).submit(self.now_ms, [], self.dossier.unsaved())
+        self.dossier.mark_saved()
 
     def edition(self, strategy="path", round_ms=60_000) -> Edition:
         queries = {entry.record.id: entry.query for entry in self.catalog.owing}

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.needs import Need, Needs
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
@@ -42,8 +41,6 @@ class Inbox:
     malformed: int = 0
     joined: list[JoinedBatch] = field(default_factory=list)
     """Those that have yet to be saved."""
-    unread: Needs = field(default_factory=dict)
-    """Readings that continue some that never came. Until they are fetched, the next cannot be read either."""
 
     def take(self, now_ms: int, end_ms: int, sender: int, arrival: Arrival) -> None:
         """`end_ms` is that of the latest round."""
@@ -114,7 +111,6 @@ class Inbox:
         if joined and len(coverage.covered) > 1:
             self.joined.append(JoinedBatch(coverage.start_ms, coverage.end_ms, joined, coverage.covered))
         self.controller.statistics.note_batch(taken, is_banded=Mode.BAND in modes.values())
-        self.unread |= dict.fromkeys(coverage.unread, Need(coverage.start_ms, coverage.end_ms, frozenset()))
         # Its sources were alive when its round ended, which may be old news.
         suspected_ms, called_ms = self.monitor.detector.suspected_ms, self.roll_call.called_ms or 0
         return [s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms)]

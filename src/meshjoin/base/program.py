@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.needs import Needs, Rechecks
+from meshjoin.base.backfill.needs import Need, Needs, Rechecks
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
@@ -325,17 +325,12 @@ class Base:
 
     def _backlog(self, now_ms: int, until_end_ms: int) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""
-        windows, inbox, ledger = self.windows, self._inbox, self.windows.dossier.ledger
+        windows, anchors = self.windows, self._inbox.intake.lacking_anchors(self._end_ms)
         backlog = windows.catch_up(now_ms, self._standing(now_ms)) if windows.incomplete_windows else {}
         has_time = until_end_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
         is_free = windows.next_deadline_ms is None and has_time
         past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}
-        inbox.unread = {
-            station: need
-            for station, need in inbox.unread.items()
-            if need.end_ms >= self._end_ms and ledger.unseen(station, need.start_ms, need.end_ms)
-        }
-        return past | inbox.unread | backlog
+        return past | {station: Need(*span, frozenset()) for station, span in anchors.items()} | backlog
 
     def _mesh_state(self) -> MeshState:
         is_surveyed = len(self.topology.hellos) > 1 and self._roll_call.called_ms is None

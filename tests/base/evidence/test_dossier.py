@@ -1,6 +1,5 @@
 import pytest
 
-from meshjoin.base.results.publisher import Publisher
 from tests.base.offline import KEY, MIDDLE_MS, START_MS, Offline
 from tests.stories.mesh import TOTAL
 
@@ -45,8 +44,7 @@ def test_a_source_can_be_left_out_unless_it_is_inside_a_sum(tmp_path):
 def test_what_was_saved_survives_a_restart_and_the_rest_is_lacking_again(tmp_path):
     base = Offline(tmp_path, FIELD, TOTAL)
     base.take_batch([1, 3, 4])
-    Publisher(base.store, base.catalog).submit(base.now_ms, [], base.dossier.unsaved())
-    base.dossier.mark_saved()
+    base.save()
     base.take_batch([2])
     base.restart()
     view = base.dossier.view(KEY, *WINDOW)

@@ -1,8 +1,10 @@
 """Takes facts and batches into the dossier: decodes them, and translates a plan's numbers to stations."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import NamedTuple
 
+from meshjoin.base.evidence.chains import Chains, Link
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.rounds import Coverage
@@ -41,8 +43,12 @@ class Intake:
     def __init__(self, deployment: Deployment, dossier: Dossier, subscriptions: Subscriptions) -> None:
         self._deployment, self._dossier, self._subscriptions = deployment, dossier, subscriptions
         self._shape = usual_shape(deployment.settings)
-        # By station: its latest, and the end of their round.
-        self._peaks: dict[int, tuple[int, Readings]] = {}
+        self._chains = Chains()
+
+    def lacking_anchors(self, since_ms: int) -> dict[int, tuple[int, int]]:
+        """By station: the span to request, with no band, so that the series which it has been sending until
+        this moment can be read, and so can those that follow."""
+        return self._chains.lacking(since_ms)
 
     def take_fact(self, station: int, fact: Logged | Bounded | Hole) -> Readings:
         """Returns the readings that it holds. Raises Malformed."""
@@ -62,29 +68,33 @@ class Intake:
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
             dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
+        self._resume(station)
         return readings
 
     def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
         plan, dossier, end_ms = edition.plan, self._dossier, batch.end_ms
         start_ms, index_of = end_ms - plan.round_ms, self._deployment.index_of
         station_of = {source: index_of[plan.nodes[source]] for source in members(batch.covered)}
+        ran = {key: plan.running[numbers[0]] for key, numbers in edition.serves.items()}
+        blocks = {key: (fragment.mode, fragment.window_ms) for key, fragment in ran.items()}
         readings, peaks, unread, shipped_bits = {}, {}, [], {}
         for source, kept in batch.tuples.items():
             station = station_of[source]
             if batch.wanted >> source & 1:
                 shipped_bits[station] = kept.length if isinstance(kept, Series) else 0
-            if (decoded := self._decoded(plan, source, station, kept, start_ms)) is None:
-                unread.append(station)
-            elif plan.table_of[source] in plan.peaks:
-                readings[station] = peaks[station] = decoded
-                self._peaks[station] = end_ms, decoded
+            if isinstance(kept, Series):
+                decoded = self._read(station, Link(kept, plan, source, end_ms, blocks))
             else:
-                readings[station] = decoded
-                dossier.add_readings(station, start_ms, end_ms, decoded)
+                decoded = self._take_tuple(plan, source, station, end_ms, kept)
+            if decoded is None:
+                unread.append(station)
+                continue
+            readings[station] = decoded
+            if plan.table_of[source] in plan.peaks:
+                peaks[station] = decoded
         blank = [station_of[source] for source in members(batch.blank)]
         for station in blank:
             dossier.add_readings(station, start_ms, end_ms, ())
-        ran = {key: plan.running[numbers[0]] for key, numbers in edition.serves.items()}
         quiet = (
             members(batch.covered & ~batch.held & ~batch.wanted)
             if any(f.mode == Mode.BAND for f in ran.values())
@@ -104,7 +114,6 @@ class Intake:
             for key, numbers in edition.serves.items()
             if number in numbers
         }
-        blocks = {key: (fragment.mode, fragment.window_ms) for key, fragment in ran.items()}
         coverage = Coverage(
             start_ms, end_ms, blocks, tuple(station_of.values()), tuple(unread), bands, peaks, results
         )
@@ -112,35 +121,38 @@ class Intake:
         # and to keep it would cut windows into panes where the mesh never did.
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
+        for station in (*readings, *unread):
+            self._resume(station)
         return Taken(coverage, blank, readings, shipped_bits)
 
-    def _decoded(
-        self, plan: Fragments, source: int, station: int, kept: Readings | Series, start_ms: int
-    ) -> Readings | None:
-        """None if it continues readings that the base does not have."""
-        ledger, before_ms, end_ms = self._dossier.ledger, start_ms - plan.round_ms, start_ms + plan.round_ms
-        if not isinstance(kept, Series):
-            return self._checked(station, kept, start_ms, end_ms)
-        anchor: Readings = ()
-        if (
-            kept.anchored
-            and self._peaks.get(station, (0,))[0] == start_ms
-            and plan.table_of[source] in plan.peaks
-        ):
-            anchor = self._peaks[station][1]
-        elif kept.anchored:
-            if ledger.unseen(station, before_ms, start_ms):
-                return None
-            anchor = plan.thinned(source, tuple(ledger.readings_of(station, before_ms, start_ms)))
-        try:
-            return self._checked(
-                station,
-                series.decode(kept, start_ms, end_ms, plan.shape_of(source), anchor),
-                start_ms,
-                end_ms,
-            )
-        except Malformed:
-            return None
+    def _resume(self, station: int) -> None:
+        for link in self._chains.resumed(self._dossier.ledger, station):
+            decoded = self._read(station, link)
+            if decoded is not None and link.plan.table_of[link.source] in link.plan.peaks:
+                # Flags and totals never waited for it, and a second batch for them could displace the first.
+                blocks = {key: ran for key, ran in link.blocks.items() if ran[0] < Mode.FLAGS}
+                self._dossier.add_batch(
+                    Coverage(link.start_ms, link.end_ms, blocks, (station,), (), {}, {station: decoded}, {})
+                )
+
+    def _read(self, station: int, link: Link) -> Readings | None:
+        """None if it continues readings that the base does not have, or is damaged."""
+        if (decoded := self._chains.read(self._dossier.ledger, station, link)) is not None:
+            with suppress(Malformed):
+                return self._take_tuple(link.plan, link.source, station, link.end_ms, decoded)
+        return None
+
+    def _take_tuple(
+        self, plan: Fragments, source: int, station: int, end_ms: int, kept: Readings
+    ) -> Readings:
+        """Raises Malformed."""
+        start_ms = end_ms - plan.round_ms
+        readings = self._checked(station, kept, start_ms, end_ms)
+        if plan.table_of[source] in plan.peaks:
+            self._chains.note_peaks(station, plan, end_ms, readings)
+        else:
+            self._dossier.add_readings(station, start_ms, end_ms, readings)
+        return readings
 
     def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:
         columns = self._dossier.ledger.columns[station]
