@@ -1,6 +1,7 @@
 """A few gauges and probes, real queries compiled for them, and readings to go with them."""
 
 from functools import cache
+from itertools import cycle
 from random import Random
 
 from meshjoin.deployment import Column, Deployment, Settings, Station, Table
@@ -44,14 +45,18 @@ SELECTS = {
 
 
 class Compiled:
-    """The named queries, all joined in the mesh."""
+    """The named queries, all joined in the mesh. With several sizes of window, they take them in turn."""
 
-    def __init__(self, *names: str, previous: bytes = b"", size_s: int = 30) -> None:
-        window = f"WINDOW TUMBLING (SIZE {size_s} SECONDS)"
-        queries = {n: plan_query(f"CREATE QUERY {n} AS {SELECTS[n]} {window}", DEPLOYMENT) for n in names}
-        placed = place(WORKLOAD, queries, Strategy.PATH, ROUND_MS)
-        thinned = peaks(WORKLOAD, queries, placed, ROUND_MS)
-        self.log, serves = compile_plan(WORKLOAD, placed, ROUND_MS, thinned, previous)
+    def __init__(
+        self, *names: str, previous: bytes = b"", sizes_s: tuple[int, ...] = (30,), round_ms: int = ROUND_MS
+    ) -> None:
+        queries = {
+            n: plan_query(f"CREATE QUERY {n} AS {SELECTS[n]} WINDOW TUMBLING (SIZE {s} SECONDS)", DEPLOYMENT)
+            for n, s in zip(names, cycle(sizes_s), strict=False)
+        }
+        placed = place(WORKLOAD, queries, Strategy.PATH, round_ms)
+        thinned = peaks(WORKLOAD, queries, placed, round_ms)
+        self.log, serves = compile_plan(WORKLOAD, placed, round_ms, thinned, previous)
         self.plan = fragments.load(self.log, SETTINGS)
         self.joins = {serves[key][0]: WORKLOAD.join(each.block) for key, each in placed.items()}
         """By the number of its fragment: each query's join as the base would work it out."""
@@ -60,16 +65,26 @@ class Compiled:
 compiled = cache(Compiled)
 
 
-def weather(random: Random, end_ms: int) -> dict[int, tuple]:
+WINDOWS = [((30,), 60_000), ((30,), 30_000), ((60,), 30_000), ((60, 30), 30_000), ((45, 30), 30_000)]
+"""Sizes in seconds, and a round: it holds two windows, or one, or half of one, or they end in its middle."""
+
+
+def weather(random: Random, end_ms: int, span_ms: int = ROUND_MS) -> dict[int, tuple]:
     """By node: a round's readings. Some sources are dry, some silent, and some sample in a burst."""
     readings = {}
     for station in (station for station in STATIONS if station.kind in TABLES):
         level = random.choice([0, 0, 30, 90, 150] if station.kind == "rain" else [400, 950, 990])
         step_ms, jitter = random.choice([PERIOD_MS] * 5 + [3_000]), random.choice([0, 12])
-        times = range(end_ms - ROUND_MS + station.node * 701 % step_ms, end_ms, step_ms)
+        times = range(end_ms - span_ms + station.node * 701 % step_ms, end_ms, step_ms)
         taken = tuple((ts, (level + random.randint(0, jitter),)) for ts in times)
         readings[station.node] = taken if random.random() > 0.05 else ()
     return readings
+
+
+def logs(random: Random, end_ms: int, round_ms: int) -> dict[int, tuple]:
+    """By node: all its readings until then, in weather that changes from round to round."""
+    rounds = [weather(random, at_ms, round_ms) for at_ms in range(round_ms, end_ms + 1, round_ms)]
+    return {node: sum((each[node] for each in rounds), ()) for node in rounds[0]}
 
 
 def batch_of(plan, end_ms: int, readings: dict[int, tuple]):

@@ -29,10 +29,10 @@ def test_a_source_has_the_partners_that_the_base_finds_for_it(name):
     assert name == "one_table" or pairs[1] == {pair[::-1] for pair in pairs[0]}
 
 
-def plan_with(round_ms=ROUND_MS, peaks=(), tables=((1,), (2,)), **changes):
+def plan_with(round_ms=ROUND_MS, peaks=(), nodes=((1,), (2,)), **changes):
     fragment = wire.Fragment(wire.Mode.FLAGS, (0, 1), 0, (0, 0), wire.NO_LEAD, 0, 30_000)._replace(**changes)
     codes = (wire.Code((), program) for program in (TRUE, THIRD_FIELD_IS_SMALL, b"", b"\x04", b"\x09"))
-    records = wire.Directory(tables), *codes, fragment, wire.Selection(round_ms, (0,), peaks)
+    records = wire.Directory(nodes), *codes, fragment, wire.Selection(round_ms, (0,), peaks)
     return b"".join(map(wire.encode, records))
 
 
@@ -42,9 +42,9 @@ def plan_with(round_ms=ROUND_MS, peaks=(), tables=((1,), (2,)), **changes):
         {"round_ms": 0},
         {"round_ms": 3 * 10**12},
         {"window_ms": 0},
-        {"window_ms": 7_000},
-        {"window_ms": 2 * ROUND_MS},
-        {"tables": ((1,), (2,), (3,))},
+        {"window_ms": 7_000, "tables": (0,), "own": (0,)},
+        {"window_ms": 45_000, "peaks": (wire.Peak(0, 1, 30_000),)},
+        {"nodes": ((1,), (2,), (3,))},
         {"peaks": (wire.Peak(0, 1, 0),)},
         {"static": 1},
         {"own": (0, 1)},

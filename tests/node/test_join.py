@@ -10,33 +10,39 @@ from hypothesis import strategies as st
 
 from meshjoin.node.join import add_row, merge, start_batch
 from meshjoin.query.boxes import Readings
-from meshjoin.wire import band, series
-from meshjoin.wire.batch import Batch, read_batch, write_batch
+from meshjoin.wire import band
+from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
-from tests.node.basin import ROUND_MS, SELECTS, batch_of, compiled, weather
+from tests.node.basin import ROUND_MS, SELECTS, WINDOWS, batch_of, compiled, logs, weather
 
 END_MS = 3 * ROUND_MS
-WINDOWS_MS = (END_MS - ROUND_MS, END_MS - ROUND_MS // 2)
+
+
+def due(plan, number, end_ms):
+    """The fragment's windows that end in this round."""
+    size_ms = plan.running[number].window_ms
+    ends_ms = range(size_ms, end_ms + 1, size_ms)
+    return [(at_ms - size_ms, at_ms) for at_ms in ends_ms if at_ms > end_ms - plan.round_ms]
 
 
 def over_a_link(plan, batch):
     write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
-    return read_batch(BitReader.of(out.to_bytes()), END_MS, plan, None)
+    return read_batch(BitReader.of(out.to_bytes()), batch.end_ms, plan, None)
 
 
-def up_a_random_tree(plan, readings, random, overflow):
+def up_a_random_tree(plan, end_ms, readings, random, overflow):
     """The batches that reach the base. A full node passes one on, and any ancestor may join it in."""
     nodes = [*readings, *range(100, 104)]  # with some relays
     random.shuffle(nodes)
     arrived = {node: [] for node in (*nodes, 0)}
     for place, node in enumerate(nodes):
         if node in readings:
-            arrived[node].append(start_batch(plan, plan.number_of[node], END_MS, readings[node], None))
+            arrived[node].append(start_batch(plan, plan.number_of[node], end_ms, readings[node], None))
         random.shuffle(arrived[node])
-        kept, passed_on = Batch(END_MS), []
+        kept, passed_on = Batch(end_ms), []
         for batch in arrived[node]:
             passed_on.append(batch) if random.random() < overflow else merge(plan, kept, batch)
         parent = random.choice([*nodes[place + 1 :], 0][: random.choice([1, 3, 20])])
@@ -44,38 +50,33 @@ def up_a_random_tree(plan, readings, random, overflow):
     return arrived[0]
 
 
-def in_window(readings, start_ms):
-    rows = [
-        (n, ts, *v) for n in sorted(readings) for ts, v in readings[n] if 0 <= ts - start_ms < ROUND_MS // 2
-    ]
+def in_window(readings, start_ms, end_ms):
+    rows = [(n, ts, *v) for n in sorted(readings) for ts, v in readings[n] if start_ms <= ts < end_ms]
     table = np.array(rows, np.int64).reshape(-1, 3)
     return Readings(table[:, 0], table[:, 1], table[:, 2:])
 
 
-def matches(join, readings):
+def matches(join, readings, windows):
     found = Counter()
-    for window in (in_window(readings, start_ms) for start_ms in WINDOWS_MS):
+    for window in (in_window(readings, *span) for span in windows):
         i, j = join.matches(window, window)
         found.update(zip(window.station[i], window.ts[i], window.station[j], window.ts[j], strict=True))
     return found
 
 
-def results(plan, number, join, readings, pairs=None):
+def results(plan, number, join, readings, windows):
     """By window and by the first source of each group, as a batch holds them."""
     folds, found = [fold for fold, _ in plan.terms[number]], {}
-    for start_ms in WINDOWS_MS:
-        for node, row in join.partials(in_window(readings, start_ms), pairs).items():
+    for start_ms, end_ms in windows:
+        for node, row in join.partials(in_window(readings, start_ms, end_ms), None).items():
             add_row(found.setdefault(start_ms, {}), plan.groups[number][plan.number_of[node]], row, folds)
     return found
 
 
 def shipped(plan, batch):
     """By node: the readings that came with the batch."""
-    span = END_MS - ROUND_MS, END_MS
     return {
-        plan.nodes[s]: tuple(series.decode(kept, *span, plan.shape_of(s)))
-        if isinstance(kept, Series)
-        else kept
+        plan.nodes[s]: decode_tuple(kept, plan, s, batch.end_ms, ()) if isinstance(kept, Series) else kept
         for s, kept in batch.tuples.items()
     }
 
@@ -86,34 +87,38 @@ def assert_joined_exactly_among_its_sources(query, batch, readings):
     wanted = {
         node: log for node, log in shipped(plan, batch).items() if batch.wanted >> plan.number_of[node] & 1
     }
-    assert {plan.nodes[s] for s in members(batch.blank)} == {node for node in covered if not readings[node]}
+    silent = {node for node in covered if all(ts < batch.end_ms - plan.round_ms for ts, _ in readings[node])}
+    assert {plan.nodes[s] for s in members(batch.blank)} == silent
     matching = set()
     for number, join in query.joins.items():
-        mode = plan.running[number].mode
+        mode, windows = plan.running[number].mode, due(plan, number, batch.end_ms)
         assert mode >= Mode.MATCHES, "it should run in the mesh"
         if mode == Mode.MATCHES:
-            expected = matches(join, inside)
-            assert matches(join, wanted) == expected
+            expected = matches(join, inside, windows)
+            assert matches(join, wanted, windows) == expected
             matching |= {node for match in expected for node in match[::2]}
         elif mode == Mode.FLAGS:
             flags = {w: dict.fromkeys(members(s), (1,)) for (n, w), s in batch.flags.items() if n == number}
-            assert flags == results(plan, number, join, inside)
+            assert flags == results(plan, number, join, inside, windows)
         else:
             totals = {window: groups for (n, window), groups in batch.totals.items() if n == number}
-            assert totals == results(plan, number, join, inside)
+            assert totals == results(plan, number, join, inside, windows)
     assert wanted.keys() == matching, "only readings that are in some result go on"
 
 
+@pytest.mark.parametrize(("sizes_s", "round_ms"), WINDOWS, ids=str)
 @settings(deadline=None, max_examples=150)
 @given(
     st.sampled_from([*((name,) for name in SELECTS), ("flags", "totals"), tuple(SELECTS)]),
     st.randoms(use_true_random=True),
     st.sampled_from([0, 0.2, 0.6, 1]),
 )
-def test_each_pair_is_joined_exactly_once_on_any_tree(names, random, overflow):
-    query, readings = compiled(*names), weather(random, END_MS)
-    whole = Batch(END_MS)
-    for batch in up_a_random_tree(query.plan, readings, random, overflow):
+def test_each_pair_is_joined_exactly_once_on_any_tree(sizes_s, round_ms, names, random, overflow):
+    if 45 in sizes_s and "one_table" in names:  # its panes must not end in mid-round
+        names = ("listing", *names[:-1]) if len(names) == 1 else names[:-1]
+    query, end_ms = compiled(*names, sizes_s=sizes_s, round_ms=round_ms), round_ms * random.randint(2, 5)
+    whole, readings = Batch(end_ms), logs(random, end_ms, round_ms)
+    for batch in up_a_random_tree(query.plan, end_ms, readings, random, overflow):
         assert_joined_exactly_among_its_sources(query, batch, readings)
         merge(query.plan, whole, batch)
     assert_joined_exactly_among_its_sources(query, whole, readings)
@@ -152,7 +157,18 @@ def test_a_source_with_a_band_sends_its_readings_when_one_leaves_it(held_band, i
 
 
 def test_a_window_longer_than_the_round_is_summed_once_as_it_ends():
-    plan, log = compiled("one_table", size_s=120).plan, ((130_000, (20,)), (190_000, (30,)))
+    plan, log = compiled("one_table", sizes_s=(120,)).plan, ((130_000, (20,)), (190_000, (30,)))
     assert start_batch(plan, 0, 180_000, log[:1], None).totals == {}
     ((output, groups),) = start_batch(plan, 0, 240_000, log, None).totals.items()
     assert (output[1], *groups.values()) == (120_000, (2, 50))
+
+
+def test_a_join_over_two_rounds_holds_nothing_in_the_first_and_joins_the_whole_window_in_the_second():
+    plan = compiled("totals", sizes_s=(60,), round_ms=30_000).plan
+    (role,) = plan.roles(plan.number_of[5])
+    probe = plan.nodes[next(iter(members(plan.partners(role, plan.number_of[5]))))]
+    first = batch_of(plan, 90_000, {5: ((61_000, (90,)),), probe: ()})
+    second = batch_of(plan, 120_000, {5: ((61_000, (90,)),), probe: ((119_000, (970,)),)})
+    assert (first.held, first.totals) == (0, {})
+    ((output, groups),) = second.totals.items()
+    assert (output[1], [row[:2] for row in groups.values()]) == (60_000, [(1, 90 * 970)])

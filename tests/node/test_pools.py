@@ -85,7 +85,7 @@ def test_a_join_whose_results_outgrow_its_pool_sends_them_on():
     """Short windows and several sums make far more bytes of results than the two tuples had."""
     parents, hardware = {10: 0, 1: 10, 4: 10}, Hardware(ram_bytes=SMALLEST_RAM_BYTES)
     air = Air(*parents.items(), settings=replace(SETTINGS, hardware=hardware))
-    air.collecting(compiled("totals", "by_probe", size_s=10), parents).run_to(3 * ROUND_MS - 1).crash(4)
+    air.collecting(compiled("totals", "by_probe", sizes_s=(10,)), parents).run_to(3 * ROUND_MS - 1).crash(4)
     for _ in range(100):
         assert overdrafts(air.run_for(50).programs[10]) == {}
     assert [

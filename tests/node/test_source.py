@@ -8,8 +8,8 @@ from tests.node.basin import ROUND_MS, compiled
 GAUGE, PROBE = 1, 10
 
 
-def dry():
-    query, air = compiled("totals"), Air((0, GAUGE, PROBE))
+def dry(**options):
+    query, air = compiled("totals", **options), Air((0, GAUGE, PROBE))
     air.measure = lambda node, now_ms: (0,)
     air.surveyed().publish(query.log, query.plan).run_to(65_000)
     return air.order([GAUGE], m.Order(0)).order([GAUGE, PROBE], m.Order(GAUGE)).run_to(130_000)
@@ -18,7 +18,7 @@ def dry():
 def speakers(air):
     """In the next round."""
     air.root.batches.clear()
-    air.run_for(ROUND_MS)
+    air.run_for(air.root.plan.round_ms)
     return sorted(
         air.root.plan.nodes[source] for batch in air.root.batches for source in members(batch.covered)
     )
@@ -39,6 +39,21 @@ def test_a_follower_that_is_sent_to_sleep_keeps_the_promise_that_it_has_made():
     air.order([GAUGE, PROBE], m.Order(awake=False))
     assert (speakers(air), speakers(air)) == ([GAUGE, PROBE], [GAUGE])
     assert air.said(m.Nack) == []
+
+
+def test_a_follower_stays_awake_until_the_join_is_due():
+    air = dry(sizes_s=(60,), round_ms=10_000).run_to(172_000).order([GAUGE, PROBE], m.Order(awake=True))
+    air.run_to(194_000).order([GAUGE, PROBE], m.Order(awake=False)).run_to(235_000)
+    assert (speakers(air), speakers(air)) == ([GAUGE, PROBE], [GAUGE])
+
+
+def test_rain_in_the_first_round_of_a_window_is_joined_in_the_second():
+    air = dry(sizes_s=(60,), round_ms=30_000).run_to(185_000)
+    air.measure = lambda node, now_ms: (90 if (node == GAUGE) == (now_ms < 210_000) else 0,)
+    assert speakers(air) == [GAUGE, PROBE] and not air.root.batches[-1].totals
+    assert speakers(air) == [GAUGE, PROBE]
+    ((output, groups),) = air.root.batches[-1].totals.items()
+    assert output[1] == 180_000 and [row[1] > 0 for row in groups.values()] == [True]
 
 
 def test_a_follower_that_is_woken_with_a_band_just_after_a_round_still_speaks_in_it():

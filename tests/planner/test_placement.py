@@ -16,7 +16,7 @@ from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, deployment_of, query, 
 HOURLY = "SELECT node, sum(mm) FROM rain GROUP BY node"
 
 
-def placed(*statements, strategy="auto", round_ms=60_000, workload=WORKLOAD):
+def placed(*statements, strategy="auto", round_ms=30_000, workload=WORKLOAD):
     queries = queries_of(*statements, deployment=workload.deployment)
     return list(place(workload, queries, Strategy(strategy), round_ms).values())
 
@@ -34,13 +34,22 @@ def test_each_strategy_joins_where_it_says(strategy):
     "window",
     [
         "TUMBLING (SIZE 5 MINUTES)",
-        "TUMBLING (SIZE 25 SECONDS)",
+        "TUMBLING (SIZE 61 SECONDS)",
         "HOPPING (SIZE 1 MINUTE, ADVANCE BY 30 SECONDS)",
     ],
 )
-def test_not_even_a_forced_path_joins_a_window_that_no_round_holds_whole(window):
+def test_not_even_a_forced_path_joins_a_long_or_a_hopping_window(window):
     [block] = placed(TOTAL.replace("TUMBLING (SIZE 30 SECONDS)", window), strategy="path")
     assert block.mode == Mode.FILTER
+
+
+@pytest.mark.parametrize("round_ms", [15_000, 20_000, 30_000])
+@pytest.mark.parametrize("size_s", [25, 45, 60])
+def test_a_window_of_up_to_a_minute_is_joined_in_the_mesh_however_short_the_round(size_s, round_ms):
+    statements = (sql.replace("30 SECONDS", f"{size_s} SECONDS") for sql in (FLASH_FLOOD, FLAGS, TOTAL))
+    assert [(each.mode, each.window_ms) for each in placed(*statements, round_ms=round_ms)] == [
+        (mode, 1000 * size_s) for mode in (Mode.MATCHES, Mode.FLAGS, Mode.TOTALS)
+    ]
 
 
 @pytest.mark.parametrize(
@@ -54,7 +63,7 @@ def test_not_even_a_forced_path_joins_a_window_that_no_round_holds_whole(window)
             (Mode.TOTALS, 300_000, True),
         ),
         (HOURLY, "TUMBLING (SIZE 30 SECONDS)", (Mode.FILTER, 0, False)),  # no smaller than its three readings
-        (HOURLY, "TUMBLING (SIZE 630 SECONDS)", (Mode.FILTER, 0, False)),  # it would end in mid-round
+        (HOURLY, "TUMBLING (SIZE 615 SECONDS)", (Mode.FILTER, 0, False)),  # it would end in mid-round
     ],
 )
 def test_one_table_is_summed_up_at_the_source_in_panes(select, window, expected):
@@ -96,7 +105,7 @@ def test_only_rare_matches_between_distant_regions_are_left_to_bands(road, selec
 
 def peaks_of(*statements):
     queries = queries_of(*statements)
-    return peaks(WORKLOAD, queries, place(WORKLOAD, queries, Strategy.AUTO, 60_000), 60_000)
+    return peaks(WORKLOAD, queries, place(WORKLOAD, queries, Strategy.AUTO, 30_000), 30_000)
 
 
 def test_a_table_is_thinned_to_its_peaks_only_if_that_is_enough_for_every_query():
@@ -105,4 +114,6 @@ def test_a_table_is_thinned_to_its_peaks_only_if_that_is_enough_for_every_query(
 
     assert peaks_of(FLAGS) == (Peak(0, 1, 30_000), Peak(1, 1, 30_000))
     assert peaks_of(FLAGS, flags(where="r.mm > 2 AND s.saturation < 10")) == (Peak(0, 1, 30_000),)
-    assert peaks_of(FLAGS, flags(size_s=60)) == peaks_of(FLAGS, TOTAL) == peaks_of(FLAGS, FLASH_FLOOD) == ()
+    assert peaks_of(FLAGS, flags(size_s=60)) == peaks_of(flags(size_s=300)) == peaks_of(FLAGS)
+    assert peaks_of(FLAGS, flags(size_s=45)) == (Peak(0, 1, 15_000), Peak(1, 1, 15_000))
+    assert peaks_of(FLAGS, flags(size_s=31)) == peaks_of(FLAGS, TOTAL) == peaks_of(FLAGS, FLASH_FLOOD) == ()

@@ -4,11 +4,10 @@ from random import Random
 import pytest
 
 from meshjoin.node.join import merge
-from meshjoin.wire import series
-from meshjoin.wire.batch import Batch, read_batch, write_batch
+from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.series import Series
-from tests.node.basin import PERIOD_MS, ROUND_MS, SELECTS, SOURCES, batch_of, compiled, weather
+from tests.node.basin import PERIOD_MS, ROUND_MS, SELECTS, SOURCES, WINDOWS, batch_of, compiled, logs, weather
 from tests.wire.strategies import damaged, noise
 
 MIXES = [("flags",), ("listing",), ("totals", "self_totals"), tuple(SELECTS)]
@@ -26,14 +25,20 @@ def steady(end_ms, levels):
 
 @pytest.mark.parametrize("names", MIXES)
 @pytest.mark.parametrize("seed", range(5))
-def test_round_after_round_a_parent_reads_what_its_child_had(names, seed):
+@pytest.mark.parametrize(("sizes_s", "round_ms"), WINDOWS, ids=str)
+def test_round_after_round_a_parent_reads_what_its_child_had(names, seed, sizes_s, round_ms):
     """Sources come and go, rounds are skipped, and now and then a batch is sent in full."""
-    plan, random, end_ms, anchored = compiled(*names).plan, Random(seed), 0, 0
+    plan, random = compiled(*names, sizes_s=sizes_s, round_ms=round_ms).plan, Random(seed)
     childs = parents = None
     at_base = {}  # by source and the end of the round
+    end_ms, anchored, taken = 0, 0, logs(random, 80 * round_ms, round_ms)
     for _ in range(40):
-        end_ms += ROUND_MS * random.choice([1, 1, 1, 1, 2])
-        readings = {n: log for n, log in weather(random, end_ms).items() if n < 11 and random.random() < 0.9}
+        end_ms += round_ms * random.choice([1, 1, 1, 1, 2])
+        readings = {
+            n: tuple(reading for reading in log if end_ms - 90_000 <= reading[0] < end_ms)
+            for n, log in taken.items()
+            if n < 11 and random.random() < 0.9
+        }
         batch, is_relative = batch_of(plan, end_ms, readings), bool(childs) and random.random() < 0.8
         out = written(batch, plan, childs, is_relative)
         source = BitReader(out.bits, out.length)
@@ -41,13 +46,13 @@ def test_round_after_round_a_parent_reads_what_its_child_had(names, seed):
         childs, parents = batch.as_context(), arrived.as_context()
         for number, kept in arrived.tuples.items():
             if isinstance(kept, Series):
-                anchor = at_base[number, end_ms - ROUND_MS] if kept.anchored else ()
-                decoded = series.decode(kept, end_ms - ROUND_MS, end_ms, plan.shape_of(number), anchor)
-                arrived.tuples[number], anchored = tuple(decoded), anchored + kept.anchored
+                before = at_base[number, end_ms - round_ms] if kept.anchored else ()
+                arrived.tuples[number] = decode_tuple(kept, plan, number, end_ms, before)
+                anchored += kept.anchored
             if arrived.wanted >> number & 1:
                 at_base[number, end_ms] = arrived.tuples[number]
         assert (arrived, source.left) == (batch, 0)
-    assert anchored or "listing" not in names
+    assert anchored or "listing" not in names or sizes_s[0] == 2 * round_ms // 1000  # not due twice in a row
 
 
 def test_a_branch_in_which_nothing_has_changed_takes_two_bits():
@@ -62,6 +67,17 @@ def test_results_and_held_tuples_that_stay_as_they_were_cost_under_half_as_much(
     before, batch = (batch_of(plan, end_ms, steady(end_ms, wet)) for end_ms in (ROUND_MS, 2 * ROUND_MS))
     assert batch.held and (batch.flags or batch.totals)
     assert written(batch, plan, before, is_relative=True).length < 0.5 * written(batch, plan).length
+
+
+def test_a_tuple_over_two_rounds_leaves_out_the_readings_that_crossed_the_link_in_the_first():
+    def second_round_bits(*sizes_s):
+        plan = compiled("listing", "self_listing", sizes_s=sizes_s, round_ms=30_000).plan
+        log = tuple((ts, (90 + ts // 10_000 % 2,)) for ts in range(1, 60_000, PERIOD_MS))
+        before, batch = batch_of(plan, 30_000, {5: log[:3]}), batch_of(plan, 60_000, {5: log})
+        assert batch.held and [*batch.tuples.values()] == [log[-max(sizes_s) // 10 :]]
+        return written(batch, plan, before, is_relative=True).length
+
+    assert second_round_bits(30, 60) == second_round_bits(30)
 
 
 @pytest.mark.parametrize("reading", [(ROUND_MS, (1,)), (5, (40_000,)), (5, (1, 2))])

@@ -4,11 +4,12 @@ All of it is a pure function of the plan's bytes, which lie in the node's flash.
 spares the time of working it out again, as an index on flash would.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 from meshjoin.deployment import Settings, Values
+from meshjoin.net.timing import next_multiple
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
@@ -38,7 +39,7 @@ class Role(NamedTuple):
 
 
 class Operand(NamedTuple):
-    """One source's round, as the join sees it."""
+    """One source's tuple, as the joins that are due see it."""
 
     awaits: int  # the sources that it could match in the mesh
     passing: dict[tuple[int, int], dict[int, list[Values]]]  # by fragment and side, then by window
@@ -72,13 +73,14 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
     """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
     round_ms, numbers, peaks = plan.selection
     sound = [0 < round_ms <= LONGEST_ROUND_MS, len(plan.directory.nodes) == len(shapes)]
-    sound += [round_ms % peak.window_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
+    sound += [round_ms % peak.pane_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
     for fragment in (plan.fragments[number] for number in numbers):
         columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
         sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
         uses = [(fragment.static, 0, 0), *((own, n, n) for own, n in zip(fragment.own, columns, strict=True))]
         if fragment.mode >= Mode.MATCHES:
-            sound.append(round_ms % window_ms == 0 or (len(columns) == 1 and window_ms % round_ms == 0))
+            sound.append(round_ms % window_ms == 0 or len(columns) == 2 or window_ms % round_ms == 0)
+            sound += [window_ms % peak.pane_ms == 0 for peak in peaks if peak.table in fragment.tables]
             uses += [(code, columns[0], columns[-1]) for _, code in ((0, fragment.joint), *fragment.terms)]
         for number, left, right in uses:
             (statics, program) = plan.codes[number]
@@ -86,6 +88,10 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
             sound.append(max(needs[0] - left, needs[1] - right) <= 1 + len(statics))
     if not all(sound):
         raise ValueError("the plan could not run")
+
+
+def _joins_in_mesh(fragment: Fragment) -> bool:
+    return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2
 
 
 class Fragments:
@@ -100,7 +106,8 @@ class Fragments:
         self._own_passed = lru_cache(maxsize=REMEMBERED)(self._try_own)
         self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
         self.outputs = lru_cache(maxsize=2)(self._outputs)
-        self._operands: dict[int, tuple[Readings, Operand]] = {}  # by source: the latest
+        self._tuple_starts_ms = lru_cache(maxsize=4)(self._find_tuple_starts_ms)
+        self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         self.checksum, self.round_ms = plan.checksum, plan.selection.round_ms
@@ -111,7 +118,7 @@ class Fragments:
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self._shapes = [
-            Shape(self.peaks[t].window_ms, 1) if t in self.peaks else s for t, s in enumerate(shapes)
+            Shape(self.peaks[t].pane_ms, 1) if t in self.peaks else s for t, s in enumerate(shapes)
         ]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
@@ -132,6 +139,10 @@ class Fragments:
             table for f in self.running.values() for side, table in enumerate(f.tables) if f.lead == side
         }
         self._roles: list[list[Role]] = [[] for _ in shapes]
+        self._joins = [  # by table: the fragments that join it with another in the mesh
+            [f for f in self.running.values() if table in f.tables and _joins_in_mesh(f)]
+            for table in range(len(shapes))
+        ]
         self._pairs, self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}, {}
         for number, fragment in self.running.items():
             static, sides = plan.codes[fragment.static], tuple(spans[table] for table in fragment.tables)
@@ -165,8 +176,26 @@ class Fragments:
 
     def windows(self, fragment: Fragment, end_ms: int) -> range:
         """The starts of the fragment's windows that end in this round."""
-        size_ms = fragment.window_ms
-        return range((end_ms - self.round_ms) // size_ms * size_ms, end_ms - size_ms + 1, size_ms)
+        return records.due_windows(fragment.window_ms, self.round_ms, end_ms)
+
+    def log_start_ms(self, source: int, end_ms: int) -> int:
+        """From when the source's batch of that round vouches for anything."""
+        return self._earliest_ms((r.fragment for r in self.roles(source) if r.fragment.window_ms), end_ms)
+
+    def tuple_start_ms(self, source: int, end_ms: int) -> int:
+        """The start of that round, or of the earliest window in which the source's table is then joined."""
+        return self._tuple_starts_ms(end_ms)[self.table_of[source]]
+
+    def last_due_ms(self, source: int, ts: int) -> int:
+        """The end of the last round in which the mesh joins a reading of this table and time."""
+        ends_ms = (next_multiple(ts, fragment.window_ms) for fragment in self._joins[self.table_of[source]])
+        return next_multiple(max(ends_ms, default=ts + 1) - 1, self.round_ms)
+
+    def _find_tuple_starts_ms(self, end_ms: int) -> list[int]:
+        return [self._earliest_ms(joins, end_ms) for joins in self._joins]
+
+    def _earliest_ms(self, fragments: Iterable[Fragment], end_ms: int) -> int:
+        return min([end_ms - self.round_ms, *(ms for f in fragments for ms in self.windows(f, end_ms)[:1])])
 
     def _outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
         return [
@@ -181,11 +210,14 @@ class Fragments:
         ]
 
     def periods_ms(self, source: int) -> set[int]:
-        """At multiples of which the source speaks without being woken."""
+        """At multiples of which the source speaks without being woken.
+
+        A lead speaks in every round, so that its followers are awake by the time that the join is due."""
         if source not in self._periods:
             self._periods[source] = periods = set()
             for role in self.roles(source):
-                period_ms = max(self.round_ms, role.fragment.window_ms)
+                pane_ms = 0 if _joins_in_mesh(role.fragment) else role.fragment.window_ms
+                period_ms = max(self.round_ms, pane_ms)
                 if (
                     period_ms not in periods
                     and role.fragment.lead in (NO_LEAD, role.side)
@@ -224,32 +256,35 @@ class Fragments:
         return tuple(roles), followers
 
     def thinned(self, source: int, readings: Readings) -> Readings:
-        """All that the plan needs of them. A peak stands at the start of its window."""
+        """All that the plan needs of them. A peak stands at the start of its pane."""
         peak, best = self.peaks.get(self.table_of[source]), {}  # type: ignore[var-annotated]
         if not peak:
             return readings
         for ts, values in readings:
-            start_ms = ts - ts % peak.window_ms
+            start_ms = ts - ts % peak.pane_ms
             best[start_ms] = (max if peak.sign > 0 else min)(values, best.get(start_ms, values))
         return tuple(best.items())
 
-    def operand(self, source: int, readings: Readings) -> Operand:
+    def operand(self, source: int, readings: Readings, end_ms: int) -> Operand:
         latest = self._operands.get(source)
-        if latest is None or latest[0] is not readings:
-            operand = latest[1] if latest and latest[0] == readings else self._operand(source, readings)
-            self._operands[source] = latest = readings, operand
-        return latest[1]
+        if latest is None or latest[0] != end_ms or latest[1] is not readings:
+            is_same = latest is not None and latest[:2] == (end_ms, readings)
+            operand = latest[2] if latest and is_same else self._operand(source, readings, end_ms)
+            self._operands[source] = latest = end_ms, readings, operand
+        return latest[2]
 
-    def _operand(self, source: int, readings: Readings) -> Operand:
+    def _operand(self, source: int, readings: Readings, end_ms: int) -> Operand:
         awaits, passing = 0, {}  # type: ignore[var-annotated]
         for ts, values in readings:
             for role in self.passes(source, values):
                 number, side, fragment = role
-                if fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2:
+                if not _joins_in_mesh(fragment):
+                    continue
+                if (window_ms := ts - ts % fragment.window_ms) in self.windows(fragment, end_ms):
                     if (number, side) not in passing:
                         awaits |= self.partners(role, source)
                         passing[number, side] = {}
-                    passing[number, side].setdefault(ts - ts % fragment.window_ms, []).append(values)
+                    passing[number, side].setdefault(window_ms, []).append(values)
         return Operand(awaits, passing)
 
     def partners_in(self, number: int, side: int, source: int) -> int:

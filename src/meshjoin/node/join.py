@@ -4,6 +4,9 @@ A source starts a batch of its own. Where two batches meet, the tuples that one 
 partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined
 exactly once, at the first node that has both, whatever the shape of the tree, and only results go further.
 Batches that share a source are never merged, and so nothing can count twice.
+
+A join is due in the round in which its window ends. Its tuples are then read from the logs, whole, so no node
+keeps another's readings from one round to the next.
 """
 
 from collections.abc import Callable, Iterable
@@ -13,7 +16,7 @@ from typing import cast
 from meshjoin.deployment import Values
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import band
-from meshjoin.wire.batch import Batch, Groups, Readings
+from meshjoin.wire.batch import Batch, Groups, Readings, since
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
@@ -24,10 +27,10 @@ def start_batch(
     plan: Fragments, source: int, end_ms: int, log: Readings, held_band: band.Band | None
 ) -> Batch:
     """`log` has all the source's readings of every window that ends in this round."""
-    own, start_ms = 1 << source, end_ms - plan.round_ms
-    readings = plan.thinned(source, tuple(reading for reading in log if reading[0] >= start_ms))
-    batch = Batch(end_ms, covered=own, blank=0 if readings else own)
-    if _must_ship(plan, source, [values for _, values in readings], held_band):
+    own, readings = 1 << source, plan.thinned(source, since(log, plan.tuple_start_ms(source, end_ms)))
+    latest = [values for _, values in since(readings, end_ms - plan.round_ms)]
+    batch = Batch(end_ms, covered=own, blank=0 if latest else own)
+    if _must_ship(plan, source, latest, held_band):
         batch.wanted = own
     for ts, values in log:
         for number, _, fragment in plan.passes(source, values):
@@ -87,7 +90,7 @@ def _join(
     plan: Fragments, batch: Batch, source: int, readings: Readings, among: int, only_side: int | None = None
 ) -> None:
     """Joins one source's tuple with those of its partners that are among these held ones."""
-    operand = plan.operand(source, readings)
+    operand = plan.operand(source, readings, batch.end_ms)
     if not operand.awaits & among:
         return
     for (number, side), windows in operand.passing.items():
@@ -98,7 +101,8 @@ def _join(
             pair = 1 << source | 1 << partner
             if only_marks and batch.wanted & pair == pair:
                 continue
-            theirs = plan.operand(partner, _held(batch, partner)).passing.get((number, 1 - side), {})
+            other = plan.operand(partner, _held(batch, partner), batch.end_ms)
+            theirs = other.passing.get((number, 1 - side), {})
             for window_ms in windows.keys() & theirs.keys():
                 if side:
                     _join_window(
@@ -153,7 +157,7 @@ def _join_window(
 
 def _release(plan: Fragments, batch: Batch) -> None:
     for source in members(batch.held):
-        if not plan.operand(source, _held(batch, source)).awaits & ~batch.covered:
+        if not plan.operand(source, _held(batch, source), batch.end_ms).awaits & ~batch.covered:
             batch.held ^= 1 << source
             if not batch.wanted >> source & 1:
                 del batch.tuples[source]

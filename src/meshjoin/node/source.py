@@ -59,10 +59,13 @@ class Source:
         self._awake_until_ms, self._woken_ms = NEVER, now_ms
 
     def sleep(self, now_ms: int) -> None:
-        """After the round that it has promised, unless a lead has woken it since the base decided."""
+        """After the round that it has promised, unless a lead has woken it since the base decided.
+
+        The base has seen a round in which no lead needed it. A join of earlier readings may yet be due."""
         round_ms = self._plan.round_ms if self._plan else 0
+        due_ms = self._plan.last_due_ms(self._number, now_ms - round_ms) if self._plan else 0
         if now_ms - self._woken_ms > round_ms:
-            self._awake_until_ms = min(self._awake_until_ms, now_ms + round_ms)
+            self._awake_until_ms = min(self._awake_until_ms, max(now_ms + round_ms, due_ms))
 
     def take_band(self, issued_ms: int, new: band.Band) -> None:
         self._band, self._unconfirmed_ms = new, issued_ms // 1000 * 1000
@@ -77,14 +80,10 @@ class Source:
                     self._transport.deliver(now_ms, node, Wake())
 
     def end_round(self, now_ms: int, end_ms: int) -> tuple[Batch | None, list[Fact]]:
-        """No batch if the log has a hole in the round, or too many readings: then they go as they are."""
+        """No batch if the log has a hole in what is due, or too many readings: then they go as they are."""
         plan, number = self._plan, self._number
         assert plan
-        start_ms = end_ms - plan.round_ms
-        ending = (
-            role.fragment.window_ms for role in plan.roles(number) if role.fragment.window_ms > plan.round_ms
-        )
-        from_ms = max(0, min([start_ms, *(end_ms - size_ms for size_ms in ending if end_ms % size_ms == 0)]))
+        start_ms, from_ms = end_ms - plan.round_ms, max(0, plan.log_start_ms(number, end_ms))
         stretches = self.log.read(from_ms, end_ms, now_ms)
         readings = tuple(reading for stretch in stretches for reading in stretch.readings)
         latest = [values for ts, values in readings if ts >= start_ms]
@@ -102,7 +101,8 @@ class Source:
                 for kept in batch.tuples.values()
             ):
                 return batch, notes
-        return None, notes + self.answer(now_ms, Request(start_ms, end_ms, band.NOTHING))
+        request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
+        return None, notes + self.answer(now_ms, request)
 
     def status(self, now_ms: int) -> Status | None:
         """If there is more to say than that it is alive: it needs followers, or has read nothing lately."""

@@ -87,8 +87,9 @@ def traffic_of(
         sides = profile.members
         awake = [sides[side] if each.lead in (NO_LEAD, side) else profile.woken[side] for side in (0, 1)]
         passes = (profile.passes[0] & awake[0]) | (profile.passes[1] & awake[1])
-        # A pane that is longer than a round is spoken of only as it ends.
-        is_due = np.arange(length)[:, None] % max(each.window_ms // round_ms, 1) == 0
+        # One table's pane that is longer than a round is spoken of only as it ends.
+        rounds = max(each.window_ms // round_ms, 1) if len(each.block.tables) == 1 else 1
+        is_due = np.arange(length)[:, None] % rounds == 0
         speaks |= _stretched(np.broadcast_to(awake[0] | awake[1], passes.shape), length) & is_due
         if each.mode >= Mode.FLAGS:
             summarised |= _stretched(profile.sends, length)
@@ -171,11 +172,11 @@ def _stretched(mask: np.ndarray, length: int) -> np.ndarray:
 def _series_bits(
     workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
 ) -> np.ndarray:
-    """By station, for a round. Where its peaks are enough, a source sends one value for each window."""
+    """By station, for a round. Where its peaks are enough, a source sends one value for each pane."""
     bits = full_bits(workload.deployment, round_ms)
     if any(each.mode >= Mode.FLAGS for each in placed.values()):
         for peak in peaks(workload, queries, placed, round_ms):
-            bits[workload.directory[peak.table]] = SERIES_BITS + VALUE_BITS * round_ms / peak.window_ms
+            bits[workload.directory[peak.table]] = SERIES_BITS + VALUE_BITS * round_ms / peak.pane_ms
     return bits
 
 

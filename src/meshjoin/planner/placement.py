@@ -1,7 +1,7 @@
 """Where each block is joined, and which of its sides may sleep.
 
     the block                                                 runs as
-    two tables, in tumbling windows that divide the round     a join in the mesh, unless bands are cheaper
+    two tables, in short tumbling windows                     a join in the mesh, unless bands are cheaper
     one table, with flags or totals over whole panes          a summary at the source, merged on the way
     any other, or one whose readings all go to the base       a filter at the source, and a join at the base
 
@@ -26,6 +26,7 @@ from meshjoin.wire.plan import NO_LEAD, Mode, Peak
 DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long before the base
 BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
+LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
 BlockKey = tuple[int, int]
 """A query's id, and the place of one of its blocks."""
@@ -94,22 +95,25 @@ def _place_all(
 def peaks(
     workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
 ) -> tuple[Peak, ...]:
-    """The tables of which every block needs only the highest reading in each window, or only the lowest."""
-    needs: dict[str, set[tuple[int, int]]] = {}
+    """The tables of which every block needs only the highest reading in each window, or only the lowest.
+
+    A window's peak is the peak of its panes', so a table is cut into panes that suit all its windows."""
+    signs: dict[str, set[int]] = {}
+    panes_ms: dict[str, int] = {}
     for (id_, _), (block, *_) in placed.items():
-        query = queries[id_]
-        is_whole = _is_whole(query, round_ms)
         for side, table in enumerate(block.tables):
-            needs.setdefault(table, set()).add(
-                (workload.join(block).direction(side) * is_whole, query.size_ms)
-            )
-    names = list(workload.deployment.settings.tables)
-    agreed = ((names.index(table), *min(need)) for table, need in needs.items() if len(need) == 1)
-    return tuple(sorted(Peak(*peak) for peak in agreed if peak[1]))
+            signs.setdefault(table, set()).add(workload.join(block).direction(side))
+            panes_ms[table] = math.gcd(panes_ms.get(table, round_ms), pane_ms(queries[id_]))
+    return tuple(
+        Peak(number, min(signs[name]), panes_ms[name])
+        for number, (name, table) in enumerate(workload.deployment.settings.tables.items())
+        if signs.get(name) in ({1}, {-1}) and panes_ms[name] >= min(table.period_ms, round_ms)
+    )
 
 
-def _is_whole(query: Query, round_ms: int) -> bool:
-    return query.size_ms == query.advance_ms and round_ms % query.size_ms == 0
+def _is_short(query: Query, round_ms: int) -> bool:
+    longest_ms = max(LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS * round_ms)
+    return query.size_ms == query.advance_ms <= longest_ms
 
 
 def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, round_ms: int) -> Placement:
@@ -127,7 +131,7 @@ def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, r
         return Placement(block, Mode.BAND)
     return (
         Placement(block, mode, window_ms=query.size_ms)
-        if _is_whole(query, round_ms)
+        if _is_short(query, round_ms)
         else Placement(block, Mode.FILTER)
     )
 

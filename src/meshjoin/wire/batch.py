@@ -6,14 +6,19 @@ Its meaning, which every merge keeps true:
 2. A covered source is `held`, with its readings, for as long as it could match one that is not covered.
 3. A covered source whose readings the base needs is `wanted`, and its readings are in the batch.
 
+A join is *due* in the round in which its window ends, and the batch speaks for the whole of that window. So
+a source's tuple has its readings of the round, and before those, back to the start of the earliest due join.
+
 On a link, a batch is coded against the one that crossed it in the round before, as in header compression.
-A quiet branch, however large, then takes one byte. Readings that only the base will read continue
-those that the base was sent in the round before, and relays pass them on without decoding them.
+A quiet branch, however large, then takes one byte, and a tuple leaves out the readings that crossed before.
+Readings that only the base will read continue those that the base was sent in the round before, and relays
+pass them on without decoding them.
 """
 
+from bisect import bisect_left
 from dataclasses import dataclass, field
 from functools import lru_cache
-from typing import Protocol
+from typing import Protocol, cast
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.wire import series
@@ -75,6 +80,9 @@ class Layout(Protocol):
 
     def shape_of(self, source: int) -> Shape: ...
 
+    def tuple_start_ms(self, source: int, end_ms: int) -> int:
+        """From when the source's tuple of that round has all its readings."""
+
     def outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
         """For each output of that round: the sources that may stand in it, and its width (0 for flags)."""
 
@@ -107,7 +115,7 @@ def write_batch(
             can_anchor = (context.held if batch.held >> source & 1 else follows.wanted) >> source & 1
             anchor = follows.tuples.get(source, ()) if can_anchor else ()
             anchor = () if isinstance(anchor, Series) else anchor
-            kept = _encode(kept, start_ms, batch.end_ms, layout.shape_of(source), anchor)
+            kept = _encode_tuple(kept, layout, source, batch.end_ms, anchor)
         out.put(*kept)
     if (outputs := layout.outputs(batch.end_ms)) and out.flag(batch.flags or batch.totals):
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
@@ -124,7 +132,7 @@ def write_batch(
 
 def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | None) -> Batch:
     """`before` is given exactly if the batch is relative to it."""
-    context, start_ms = before or _EMPTY, end_ms - layout.round_ms
+    context = before or _EMPTY
     batch = Batch(end_ms, context.covered, context.blank, context.held, context.wanted)
     if source.flag():
         batch.covered = covered = context.covered ^ read_runs(source, layout.size)
@@ -132,11 +140,12 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
         batch.held = read_subset(source, covered) ^ context.held & covered
         batch.wanted = read_subset(source, covered) ^ context.wanted & covered
     for number in members(batch.held | batch.wanted):
-        shape = layout.shape_of(number)
-        batch.tuples[number] = coded = series.read(source, layout.round_ms, shape)
+        is_anchored = Series(source.bits, source.left).anchored
+        span_ms = layout.round_ms if is_anchored else end_ms - layout.tuple_start_ms(number, end_ms)
+        batch.tuples[number] = coded = series.read(source, span_ms, layout.shape_of(number))
         if batch.held >> number & 1:
-            anchor = context.tuples[number] if coded.anchored and context.held >> number & 1 else ()
-            batch.tuples[number] = _decode(coded, start_ms, end_ms, shape, anchor)
+            anchor = context.tuples[number] if is_anchored and context.held >> number & 1 else ()
+            batch.tuples[number] = decode_tuple(coded, layout, number, end_ms, cast(Readings, anchor))
     if (outputs := layout.outputs(end_ms)) and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -154,6 +163,31 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
                 if flags:
                     batch.flags[output] = flags
     return batch
+
+
+def decode_tuple(coded: Series, layout: Layout, source: int, end_ms: int, before: Readings) -> Readings:
+    """`before` are the source's readings before this round: those of the round before, and any earlier ones
+    that belong in the tuple. Only an anchored series needs them. Raises Malformed."""
+    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), end_ms - layout.round_ms
+    if not coded.anchored:
+        return _decode(coded, from_ms, end_ms, layout.shape_of(source), ())
+    anchor = since(before, start_ms - layout.round_ms)
+    return since(before, from_ms) + _decode(coded, start_ms, end_ms, layout.shape_of(source), anchor)
+
+
+def since(readings: Readings, start_ms: int) -> Readings:
+    if not readings or readings[0][0] >= start_ms:
+        return readings
+    return readings[bisect_left(readings, (start_ms,)) :]
+
+
+def _encode_tuple(kept: Readings, layout: Layout, source: int, end_ms: int, before: Readings) -> Series:
+    """Only this round's readings, if the tuple of the round before has the others. Otherwise all of them."""
+    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), end_ms - layout.round_ms
+    anchor, fresh = since(before, start_ms - layout.round_ms), since(kept, start_ms)
+    if anchor and fresh and layout.tuple_start_ms(source, start_ms) <= from_ms:
+        return _encode(fresh, start_ms, end_ms, layout.shape_of(source), anchor)
+    return _encode(kept, from_ms, end_ms, layout.shape_of(source), ())
 
 
 def _air_bits(kept: Readings | Series) -> int:
@@ -202,7 +236,7 @@ _encode = lru_cache(maxsize=4_096)(series.encode)
 def _decode(coded: Series, start_ms: int, end_ms: int, shape: Shape, anchor: Readings) -> Readings:
     readings = tuple(series.decode(coded, start_ms, end_ms, shape, anchor))
     if not readings or len(readings[0][1]) != shape.columns:
-        raise Malformed("a held tuple does not fit its table")
+        raise Malformed("a tuple does not fit its table")
     for ts, values in readings:
         if not (start_ms <= ts < end_ms and VALUE_MIN <= min(values) <= max(values) <= VALUE_MAX):
             raise Malformed("a reading that its source cannot have taken")

@@ -44,18 +44,18 @@ class Fragment(NamedTuple):
     own: tuple[int, ...]
     lead: int  # the side that always speaks, and wakes the other when it passes its predicate; or NO_LEAD
     joint: int = 0
-    window_ms: int = 0  # it divides the round, or with one table may be a multiple of it
+    window_ms: int = 0  # tumbling. With one table, it divides the round or is a multiple of it
     side: int = 0  # whose flags or groups
     keys: tuple[int, ...] = ()  # the columns that make a group
     terms: tuple[tuple[int, int], ...] = ()  # fold and code
 
 
 class Peak(NamedTuple):
-    """All that any fragment needs of this table is its highest (sign 1) or lowest reading in each window."""
+    """All that any fragment needs of this table is its highest (sign 1) or lowest reading in each pane."""
 
     table: int
     sign: int
-    window_ms: int
+    pane_ms: int  # it divides the round, and every window that reads the table
 
 
 class Selection(NamedTuple):
@@ -91,6 +91,11 @@ class QueryPlan(NamedTuple):
     selection: Selection
 
 
+def due_windows(window_ms: int, round_ms: int, end_ms: int) -> range:
+    """The starts of the windows that end in this round. The round's batches vouch for those, whole."""
+    return range((end_ms - round_ms) // window_ms * window_ms, end_ms - window_ms + 1, window_ms)
+
+
 def encode(record: Record) -> bytes:
     out = BitWriter()
     out.put(_KINDS.index(type(record)), 3)
@@ -117,7 +122,7 @@ def encode(record: Record) -> bytes:
         case Selection(round_ms, fragments, peaks):
             out.golomb(round_ms // 1000, 6)
             _write_list(out, [later - earlier - 1 for earlier, later in pairwise((-1, *fragments))], 0)
-            _write_list(out, [n for p in peaks for n in (p.table, p.sign + 1, p.window_ms // 1000)])
+            _write_list(out, [n for p in peaks for n in (p.table, p.sign + 1, p.pane_ms // 1000)])
     return out.to_bytes()
 
 

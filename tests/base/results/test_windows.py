@@ -138,6 +138,11 @@ QUERIES = {
     "self-join": summary("q", "SELECT count(*) FROM rain a JOIN rain b ON a.mm <= b.mm AND b.x - a.x = 180"),
     "one table": READINGS,
     "flags in panes": summary("q", "SELECT DISTINCT node FROM rain WHERE mm > 8", HOPPING),
+    "listing over a minute": query(where=JOINT, size_s=60),
+    "flags over a minute": FLAGS.replace("30 SECONDS", "60 SECONDS"),
+    "sum over a minute": TOTAL.replace("30 SECONDS", "60 SECONDS"),
+    "flags that end in mid-round": FLAGS.replace("30 SECONDS", "40 SECONDS"),
+    "sum that ends in mid-round": TOTAL.replace("30 SECONDS", "40 SECONDS"),
     "long window": summary("q", "SELECT sum(mm) FROM rain", "TUMBLING (SIZE 2 MINUTES)"),
 }
 
@@ -151,7 +156,9 @@ def something_arrives(base, random, editions, bands):
         round_ms = edition.plan.round_ms
         end_ms = random.randrange(START_MS + round_ms, 360_001, round_ms)
         held = bands if any(f.mode == Mode.BAND for f in edition.plan.running.values()) else None
-        base.take_batch(random.sample(nodes, random.randint(1, len(nodes))), edition, end_ms, held)
+        nodes = random.sample(nodes, random.randint(1, len(nodes)))
+        before = base.joined(nodes, edition, end_ms - round_ms, held) if luck < 0.3 else None
+        base.take_batch(nodes, edition, end_ms, held, before)
     elif luck < 0.9:
         base.take_log(node, start_ms, end_ms)
     elif readings := base.log(node, start_ms, end_ms):
@@ -177,7 +184,7 @@ def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatev
         base = Offline(folder, FIELD, QUERIES[name])
         base.now_ms, levels = 361_000, {"rain": [0, 0, 81, 90, 110], "soil": [400, 400, 945, 950, 990]}
         base.measure(lambda kind, node, ts, levels=levels, random=random: random.choice(levels[kind]))
-        plans = ("at-base", 60_000), ("path", 60_000), ("path", 60_000), ("path", 30_000), ("path", 15_000)
+        plans = ("at-base", 30_000), ("path", 60_000), ("path", 30_000), ("path", 30_000), ("path", 15_000)
         editions = [base.edition(*plan) for plan in plans]
         bands = {node: ((0, random.choice([80, 90, 945, 990])),) for node in base.sources}
         for node, given in bands.items():

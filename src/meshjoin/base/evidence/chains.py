@@ -13,8 +13,7 @@ from typing import NamedTuple
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.node.fragments import Fragments
 from meshjoin.planner.placement import BlockKey
-from meshjoin.wire import series
-from meshjoin.wire.batch import Readings
+from meshjoin.wire.batch import Readings, decode_tuple
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
@@ -37,8 +36,13 @@ class Link(NamedTuple):
         return self.end_ms - self.plan.round_ms
 
     @property
+    def tuple_span(self) -> tuple[int, int]:
+        return self.plan.tuple_start_ms(self.source, self.end_ms), self.end_ms
+
+    @property
     def anchor_span(self) -> tuple[int, int]:
-        return self.start_ms - self.plan.round_ms, self.start_ms
+        """The round before, and any earlier part of the tuple."""
+        return min(self.start_ms - self.plan.round_ms, self.tuple_span[0]), self.start_ms
 
 
 class Chains:
@@ -54,8 +58,7 @@ class Chains:
             _keep(self._unread.setdefault(station, {}), link.end_ms, link)
             return None
         try:
-            shape = link.plan.shape_of(link.source)
-            return tuple(series.decode(link.series, link.start_ms, link.end_ms, shape, anchor))
+            return decode_tuple(link.series, link.plan, link.source, link.end_ms, anchor)
         except Malformed:
             return None
 
@@ -66,7 +69,7 @@ class Chains:
         """The kept series whose anchors have come, oldest first. Take in each before asking for the next."""
         unread = self._unread.get(station, {})
         for end_ms, link in sorted(unread.items()):
-            if not ledger.unseen(station, link.start_ms, end_ms):
+            if not ledger.unseen(station, *link.tuple_span):
                 del unread[end_ms]  # its readings have come by another way
             elif self._anchor(ledger, station, link) is not None:
                 yield unread.pop(end_ms)

@@ -15,7 +15,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.planner.placement import BlockKey
 from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING
-from meshjoin.wire.batch import Batch, Readings
+from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Bounded, Hole, Logged
 from meshjoin.wire.plan import Mode
@@ -35,7 +35,7 @@ class Taken(NamedTuple):
 
     coverage: Coverage
     blank: list[int]
-    readings: dict[int, Readings]
+    readings: dict[int, Readings]  # of its round
     shipped_bits: dict[int, int]  # of the tuples that were for the base
 
 
@@ -89,7 +89,7 @@ class Intake:
             if decoded is None:
                 unread.append(station)
                 continue
-            readings[station] = decoded
+            readings[station] = since(decoded, start_ms)
             if plan.table_of[source] in plan.peaks:
                 peaks[station] = decoded
         blank = [station_of[source] for source in members(batch.blank)]
@@ -146,7 +146,7 @@ class Intake:
         self, plan: Fragments, source: int, station: int, end_ms: int, kept: Readings
     ) -> Readings:
         """Raises Malformed."""
-        start_ms = end_ms - plan.round_ms
+        start_ms = plan.tuple_start_ms(source, end_ms)
         readings = self._checked(station, kept, start_ms, end_ms)
         if plan.table_of[source] in plan.peaks:
             self._chains.note_peaks(station, plan, end_ms, readings)

@@ -1,8 +1,9 @@
 """What the batches of each round vouch for.
 
-A batch speaks only for the blocks that its plan ran. For those, a covered source has nothing left to say: it
-failed its own predicate, or it met all its partners on the way, or its readings came with the batch. Batches
-are translated from their plan's numbers as they arrive, so nothing here depends on a plan.
+A batch speaks only for the blocks that its plan ran, and for one that ran in the mesh, only for the windows
+that ended in its round. There a covered source has nothing left to say: it failed its own predicate, or it
+met all its partners on the way, or its readings came with the batch. Batches are translated from their plan's
+numbers as they arrive, so nothing here depends on a plan.
 """
 
 from bisect import bisect_right, insort
@@ -17,7 +18,7 @@ from meshjoin.planner.rounds import LONGEST_ROUND_MS
 from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
 from meshjoin.wire.batch import Readings
-from meshjoin.wire.plan import Mode
+from meshjoin.wire.plan import Mode, due_windows
 
 
 class Coverage(NamedTuple):
@@ -58,11 +59,11 @@ class Round:
     peaks: dict[int, Readings] = field(default_factory=dict)
 
     def span_of(self, key: BlockKey) -> tuple[int, int]:
-        """That it vouches for, for this block. A pane longer than a round is vouched for as it ends."""
-        size_ms = self.blocks[key][1]
-        if size_ms <= self.end_ms - self.start_ms:
+        """That it vouches for: the round if the base joins the block, else the windows that end in it."""
+        if not (size_ms := self.blocks[key][1]):
             return self.start_ms, self.end_ms
-        return self.end_ms - size_ms * (self.end_ms % size_ms == 0), self.end_ms
+        due = due_windows(size_ms, self.end_ms - self.start_ms, self.end_ms)
+        return (due[0], due[-1] + size_ms) if due else (self.end_ms, self.end_ms)
 
 
 class Rounds:

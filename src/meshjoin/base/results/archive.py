@@ -118,11 +118,11 @@ class Archive:
         totals = map(Total._make, self._select("SELECT * FROM totals", []))
         return [total._replace(revised=bool(total.revised)) for total in totals]
 
-    def joined_batches(self, start_ms: int, end_ms: int) -> list[JoinedBatch]:
-        """Those whose rounds hold the whole of this span."""
+    def joined_batches(self, end_ms: int) -> list[JoinedBatch]:
+        """Those of the round that joined the windows with this end."""
         sql = "SELECT data FROM batches WHERE last_ms >= ? AND first_ms <= ?"
-        found = (batch for (data,) in self._select(sql, [end_ms, start_ms]) for batch in unpack_batches(data))
-        return [batch for batch in found if batch.start_ms <= start_ms and end_ms <= batch.end_ms]
+        found = (batch for (data,) in self._select(sql, [end_ms, end_ms]) for batch in unpack_batches(data))
+        return [batch for batch in found if batch.start_ms < end_ms <= batch.end_ms]
 
     def joining_in_mesh(self) -> set[int]:
         """The ids of the queries that the mesh joined in the latest round in which it joined any."""
@@ -141,7 +141,7 @@ class Archive:
             inside = np.sort(by_time[slice(*times_ms.searchsorted([start_ms, end_ms]))])
             readings, came = (
                 Readings(*(column[inside] for column in saved)),
-                self.joined_batches(start_ms, end_ms),
+                self.joined_batches(end_ms),
             )
             for at, join in enumerate(self.answerer(query_id).joins):
                 if len(join.block.tables) == 2:
