@@ -98,6 +98,8 @@ class Inbox:
                 self.monitor.topology.degrade(now_ms, station, index_of[node], quality)
             case m.Broken(neighbour=node, probed=probed) if node in index_of:
                 self._take_failure(now_ms, station, index_of[node], probed)
+        if isinstance(fact, m.Status | m.Hello | m.Alive):
+            self.roll_call.answered_ms = now_ms
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
             self.downlink.answered(now_ms, station, fact)
 
@@ -137,6 +139,6 @@ class Inbox:
     def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
         reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station
         self.monitor.broken(now_ms, station, neighbour, probed)
-        reconciler.note_lost(self.downlink.broken(station, neighbour))
+        reconciler.note_lost(self.downlink.broken(now_ms, station, neighbour))
         reconciler.note_broken(station, neighbour)
         self.batteries.charge(now_ms, is_it * FAILURE_MJ * (1 + probed))

@@ -48,6 +48,7 @@ from meshjoin.wire.frame import Frame
 
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
+AWAY_MS = 8_000  # that it may take the base to notice that a node is back
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 PAST_HUSH_MS = (
     12_000  # before a round ends, in which questions about the past rest, as their replies are long
@@ -112,7 +113,7 @@ class Base:
         self._is_commissioning = now_ms < self._timing.surveyed_ms
         self._step_at_ms = self.wake_at_ms = now_ms
         self._replan_effort: Effort | None = None
-        self._failed_ms, self._given_up_ms = np.full((2, size), -1)
+        self._failed_ms, self._given_up_ms, self._away_ms, self._reached_ms = np.full((4, size), -1)
 
     @property
     def rejected_frames(self) -> int:
@@ -240,11 +241,16 @@ class Base:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
         called_ms = roll_call.called_ms
-        if (silent := roll_call.end(now_ms, radio.last_frame_ms)) is not None:
-            self._flooded.note_call(called_ms or 0, silent)
+        if outcome := roll_call.end(now_ms, radio.last_frame_ms, radio.last_heard_ms):
+            self._flooded.note_call(outcome.called_ms, outcome.silent)
+            if outcome.is_isolated:
+                self._away_ms[:] = outcome.called_ms
+                self._given_up_ms[:] = (
+                    outcome.called_ms // self.controller.round_ms * self.controller.round_ms
+                )
             self._replan_effort = self._replan_effort or Effort.KEEP
         left_ms = self.windows.urgent_deadline_ms - now_ms
-        if left_ms > self._deployment.settings.deadline_ms // 3 and roll_call.is_due(now_ms):
+        if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(now_ms):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
             radio.flood(now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms))))
@@ -292,11 +298,12 @@ class Base:
         return has_begun and has_settled and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
 
     def _standing(self, now_ms: int) -> Standing:
-        due, known = self._round.due, (self._given_up_ms, self._failed_ms)
+        due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)
         if len(self.topology.hellos) <= 1:
             return Standing(~np.zeros_like(due), np.zeros_like(due), *known, due)
         reach = self.monitor.reach
-        self._failed_ms[~reach.reachable] = now_ms
+        self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
+        self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
         self._given_up_ms[self._scheduler.confirmed_cut_off(now_ms)] = self._round.end_ms
         return Standing(reach.reachable, reach.cut_off, *known, due)
 

@@ -76,7 +76,8 @@ class Radio:
         self._started_ms, self.timing = now_ms, transport.timing
         self.heard_flood = m.Flood(0)
         """The latest that the neighbours know of."""
-        self.last_frame_ms = now_ms
+        self.last_frame_ms = self.last_heard_ms = now_ms
+        """When a frame for the base last came, and when any did."""
 
     @property
     def wake_at_ms(self) -> int:
@@ -147,6 +148,7 @@ class Radio:
         """None unless the frame is genuine and new."""
         if (data := self._transport.on_frame(now_ms, frame)) is None:
             return None
+        self.last_heard_ms = now_ms
         if frame.dst != BROADCAST:
             self.last_frame_ms = now_ms
         try:
@@ -154,7 +156,8 @@ class Radio:
                 return self._on_message(
                     now_ms, frame, codec.decode(data, now_ms, self._transport.shape)
                 ) or Arrival([])
-            self._children.on_progress(now_ms, frame.src)
+            if frame.dst != BROADCAST:
+                self._children.on_progress(now_ms, frame.src)
         except Malformed:
             self.note_rejected()
         return Arrival([])

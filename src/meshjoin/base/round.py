@@ -12,7 +12,7 @@ from enum import Enum, auto
 
 import numpy as np
 
-from meshjoin.net.timing import Timing
+from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 
 HUSH_MS = 2_000
 COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
@@ -67,7 +67,7 @@ class Round:
         self._usual_delay_ms = int(np.percentile(earlier_ms or [0], USUAL_PERCENTILE))
 
     def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
-        self._delays_ms[-1] += [now_ms - end_ms] * sources
+        self._delays_ms[-1] += [min(now_ms - end_ms, PACKET_LIFE_MS)] * sources
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
 

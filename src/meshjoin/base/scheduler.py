@@ -51,15 +51,15 @@ class Scheduler:
     radio: Radio
     _backlog_at_ms: int = field(default=0, init=False)
     _fed_ms: int = field(default=0, init=False)  # when the backlog last had its turn
-    _asked_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when each source is sought
+    _asked_ms: dict[int, int] = field(default_factory=dict, init=False)  # when each source was first asked
 
     def step(self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_roll_call: bool) -> None:
         """`backlog` is called only when it is its turn."""
         is_open = self.round.phase == Phase.REPAIRING and not is_roll_call
-        if is_open:
+        if not self._is_wave_near(now_ms):
             self._mend(now_ms)
         needs = self._not_merely_slow(now_ms, lacking)
-        self._asked_ms = {station: self._asked_ms.get(station, now_ms) for station in needs}
+        self._asked_ms = {station: ms for station, ms in self._asked_ms.items() if station in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
         may_ask = within_reach <= MANY_SOURCES or not self._is_wave_near(now_ms)
         if is_roll_call:
@@ -106,7 +106,7 @@ class Scheduler:
         has_time = len(mending) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
         is_overdue = now_ms - controller.reconciler.mending_since_ms > STARVED_MS
         if not controller.is_planning and (has_time or is_overdue):
-            self._send(now_ms, mending)
+            self._send(now_ms, mending, self.downlink.mending_bytes())
 
     def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
         is_hedged = self._is_last_chance(now_ms, lacking) and len(needs) <= FEW_SOURCES
@@ -115,6 +115,9 @@ class Scheduler:
         for each in (lacking.earliest, needs):
             orders = orders_for({s: needs[s] for s in each if s in needs}, self.monitor.reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
+        reach = self.monitor.reach
+        sought = (s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s]))
+        self._asked_ms = dict.fromkeys(sought, now_ms) | self._asked_ms
 
     def _flood(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
         """For those that probes should have settled by now, or that a verdict still waits for."""
@@ -127,18 +130,19 @@ class Scheduler:
         if not flooded.is_ready(now_ms):
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
-        patience_ms = timing.give_up_ms(is_harsh, is_probe=True) + STALLED_TRIES * timing.try_ms
-        is_stalled = now_ms - self.downlink.answered_ms > STALLED_TRIES * timing.try_ms
+        stalled_ms = STALLED_TRIES * timing.try_ms
+        patience_ms = stalled_ms + timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
         is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, round_ms)
-        sought = sorted(needs, key=lambda station: (self._asked_ms[station], station))
-        within_reach = [station for station in sought if reach.reachable[station]]
-        is_busy = not is_stalled and len(within_reach) > (MANY_SOURCES if is_last_chance else FEW_SOURCES)
-        called = [station for station in sought if not reach.reachable[station]]
-        called += [] if is_busy else within_reach[: 2 * MANY_SOURCES]
-        patience_ms = STALLED_TRIES * timing.try_ms if is_last_chance else patience_ms
-        if any(
-            is_worth[s] and (reach.cut_off[s] or now_ms - self._asked_ms[s] > patience_ms) for s in called
-        ):
+        overdue = [s for s, asked_ms in self._asked_ms.items() if now_ms - asked_ms > patience_ms]
+        is_stalled = now_ms - self.downlink.progress_ms > stalled_ms
+        is_late = 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
+        is_light = reach.reachable[list(needs)].sum() <= (MANY_SOURCES if is_last_chance else FEW_SOURCES)
+        called = [station for station in needs if not reach.reachable[station]]
+        if is_light or is_stalled:
+            called += [station for station in overdue if reach.reachable[station]][:MANY_SOURCES]
+        causes = [s for s in overdue if (is_stalled or is_late) and s in called]
+        causes += [s for s in called if reach.cut_off[s] and is_stalled]
+        if is_worth[causes].any():
             flood = self.radio.next_flood(now_ms, is_harsh)
             pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach.reachable, 2 * round_ms)
             self.radio.flood(now_ms, flood, pages)

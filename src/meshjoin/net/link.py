@@ -10,7 +10,7 @@ acknowledgements cause.
 from collections import deque
 from dataclasses import dataclass, field
 
-from meshjoin.net.neighbours import GOOD_ETX, Neighbours
+from meshjoin.net.neighbours import GOOD_ETX, POOR_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
 from meshjoin.net.timing import HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
@@ -31,6 +31,9 @@ _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
 _ASSEMBLY_BYTES = 8  # kept with each partial packet: its sender, first counter and length
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 _FRAME_BYTES = 4  # kept with a frame that belongs to no such packet: its counter
+
+_Key = tuple[int, bool | None]
+"""Of a partial packet: its sender, and whether it is acknowledged, or None for a broadcast."""
 
 
 @dataclass(slots=True)
@@ -74,11 +77,11 @@ class Link:
         self.rejected_frames = 0
         self.harsh_until_ms = 0
         self.has_seen_spell = False
-        """A link has come back after a silence for which it would be given up in calm air."""
+        """A good link has come back after a silence for which it would be given up in calm air."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
-        self._assemblies: dict[tuple[int, bool], _Assembly] = {}  # by sender and mode, oldest first
+        self._assemblies: dict[_Key, _Assembly] = {}  # oldest first
 
     def send(self, now_ms: int, dst: int, data: bytes, about: object, tries: int = TRIES) -> bool:
         """False if there is no room for it. `about` is handed back if the neighbour has to be given up."""
@@ -135,7 +138,9 @@ class Link:
         elif acked and frame in flow.unacknowledged:
             flow.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
-            self.has_seen_spell |= is_harsh and flow.failures >= TRIES
+            self.has_seen_spell |= (
+                is_harsh and flow.failures >= TRIES and self._neighbours.etx(dst) < POOR_ETX
+            )
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
@@ -170,7 +175,8 @@ class Link:
 
     def _note_sign_of_life(self, now_ms: int, node: int) -> None:
         given_up_ms = self._neighbours.on_heard(now_ms, node)
-        self.has_seen_spell |= given_up_ms is not None and given_up_ms < TOO_SOON_MS
+        if given_up_ms is not None and given_up_ms < TOO_SOON_MS:
+            self.has_seen_spell |= self._neighbours.table[node].etx < POOR_ETX
 
     def _transmit(self, frame: Frame) -> None:
         self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)
@@ -227,7 +233,7 @@ class Link:
         ]
 
     def _assemble(self, frame: Frame, payload: bytes) -> bytes:
-        key, number = (frame.src, frame.wants_ack), payload[0] & _NUMBER
+        key, number = (frame.src, None if frame.dst == BROADCAST else frame.wants_ack), payload[0] & _NUMBER
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
         if key in self._assemblies and self._assemblies[key].first_count != first_count:
             self._drop(key)
@@ -247,6 +253,6 @@ class Link:
         self._drop(key)
         return b"".join(assembly.frames[number] for number in range(len(assembly.frames)))
 
-    def _drop(self, key: tuple[int, bool]) -> None:
+    def _drop(self, key: _Key) -> None:
         if assembly := self._assemblies.pop(key, None):
             self._memory.reassembly.give_back(assembly.size_bytes)

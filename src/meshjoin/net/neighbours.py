@@ -15,6 +15,7 @@ from meshjoin.deployment import BASE
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, QUALITY_STEPS
 
 GOOD_ETX = 1.6
+POOR_ETX = 3.0  # such a link fails by chance, and loses so many NACKs that waves are acknowledged
 UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this node
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed

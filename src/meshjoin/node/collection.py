@@ -9,6 +9,7 @@ itself, and any ancestor that is still gathering and has room joins it in.
 from dataclasses import dataclass
 
 from meshjoin.net.children import Children
+from meshjoin.net.neighbours import POOR_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
@@ -40,7 +41,6 @@ NACKING_TRIES = 14  # that a parent spends on NACKs before it polls
 LARGEST_BATCH_FRAMES = 28
 NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
-POOR_ETX = 3.0  # on such a link NACKs are lost too often, so waves are acknowledged
 LONGEST_ROUTE_HOPS = 64
 _SPARE_BYTES = 300  # of the queue, that a kept wave must leave for requests and their replies
 _SENT_BYTES = 12  # kept with a wave: its promise and its first counter
@@ -398,4 +398,5 @@ class Collection:
 
     def _rearm(self, now_ms: int) -> None:
         round_ms = self._until_ms if self._batch else self._next_end_ms(now_ms)
-        self.wake_at_ms = min(round_ms, self.children.wake_at_ms, self._enrol_at_ms)
+        kept_ms = self._sent.batch.end_ms + PACKET_LIFE_MS if self._sent else NEVER
+        self.wake_at_ms = min(round_ms, kept_ms, self.children.wake_at_ms, self._enrol_at_ms)

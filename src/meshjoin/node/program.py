@@ -11,13 +11,14 @@ from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import NO_PLAN, Dissemination
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.link import PROBE_TRIES
+from meshjoin.net.neighbours import POOR_ETX
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
-from meshjoin.node.collection import NOTES_WAIT_MS, POOR_ETX, Collection
+from meshjoin.node.collection import NOTES_WAIT_MS, Collection
 from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
 from meshjoin.node.replies import Replies
@@ -101,7 +102,7 @@ class Node:
         try:
             if data:
                 self._on_message(now_ms, frame, codec.decode(data, now_ms, self._transport.shape))
-            else:
+            elif frame.dst != BROADCAST:
                 self.collection.children.on_progress(now_ms, frame.src)
         except Malformed:
             self._transport.rejected_frames += 1
@@ -197,6 +198,8 @@ class Node:
                 self._discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
                 if frame.dst == BROADCAST and (src == BASE or not has_route):
                     collection.on_reboot(now_ms, src)
+                    if self._source:
+                        self._source.on_reboot(src)
             case m.FloodedRequest():
                 self._on_page(now_ms, src, message)
             case m.Fetch():

@@ -22,6 +22,7 @@ from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
 ANSWER_BYTES = 400
+SHORT_SPAN_MS = 60_000
 PIECE_VALUES = 256  # so that any series fits a packet
 WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
 
@@ -66,6 +67,11 @@ class Source:
         due_ms = self._plan.last_due_ms(self._number, now_ms - round_ms) if self._plan else 0
         if now_ms - self._woken_ms > round_ms:
             self._awake_until_ms = min(self._awake_until_ms, max(now_ms + round_ms, due_ms))
+
+    def on_reboot(self, neighbour: int) -> None:
+        """A follower that starts again is dormant."""
+        if self._plan and neighbour in self._plan.number_of:
+            self._woken &= ~(1 << self._plan.number_of[neighbour])
 
     def take_band(self, issued_ms: int, new: band.Band) -> None:
         self._band, self._unconfirmed_ms = new, issued_ms // 1000 * 1000
@@ -118,7 +124,11 @@ class Source:
         """Newest first, and only as much as fits: the base asks again for the rest."""
         facts: list[Fact] = []
         room_bytes, until_ms = self._answer_bytes, min(request.end_ms, now_ms)
-        for stretch in reversed(self.log.read(request.start_ms, until_ms, now_ms)):
+        stretches = self.log.read(request.start_ms, until_ms, now_ms)
+        has_hole = [stretch[:2] for stretch in stretches] != [(request.start_ms, until_ms)]
+        if has_hole and until_ms - request.start_ms <= SHORT_SPAN_MS:  # then no band would satisfy the base
+            request = request._replace(band=band.NOTHING)
+        for stretch in reversed(stretches):
             if stretch.end_ms < until_ms:
                 facts.append(Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms)))
             until_ms = stretch.start_ms

@@ -74,7 +74,8 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
-        self._issued_ms = self._shrunk_ms = self.answered_ms = 0
+        self._issued_ms = self._shrunk_ms = self._answered_ms = self.progress_ms = 0
+        """When an urgent order was last answered, or found to have failed."""
 
     @property
     def is_idle(self) -> bool:
@@ -89,6 +90,12 @@ class Downlink:
             for station in flight.routes
             if flight.orders[station].wants_reply
         }
+
+    def mending_bytes(self) -> float:
+        """Orders that want no reply have a window of their own."""
+        flights = self._flights.values()
+        silent = (f.size_bytes[s] for f in flights for s in f.routes if not f.orders[s].wants_reply)
+        return self._first_window_bytes - sum(silent)
 
     def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
         """That orders which can wait may ask for now, if the air is to be clear again after so long."""
@@ -158,7 +165,7 @@ class Downlink:
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole)
-        self.answered_ms = now_ms if is_evidence else self.answered_ms
+        self._answered_ms = now_ms if is_evidence else self._answered_ms
         for flight in self._flights.values():
             if station not in flight.routes or not flight.orders[station].wants_reply:
                 continue
@@ -167,6 +174,7 @@ class Downlink:
                     continue
                 self._weigh(station, fact)
             del flight.routes[station]
+            self.progress_ms = now_ms if flight.is_urgent else self.progress_ms
             self._window_bytes = min(
                 self._window_bytes + flight.size_bytes[station] / 2, self._most_window_bytes
             )
@@ -183,7 +191,7 @@ class Downlink:
         elif (late := self._recent.get(issued_ms)) and late.is_timed:
             self._time(now_ms, late)  # or a timeout that is too short would stay so
 
-    def broken(self, station: int, neighbour: int) -> dict[int, Order]:
+    def broken(self, now_ms: int, station: int, neighbour: int) -> dict[int, Order]:
         """Returns the orders that were routed over this link, by station."""
         lost = {}
         for issued_ms, recent in self._recent.items():
@@ -193,7 +201,8 @@ class Downlink:
                     del recent.routes[target]
                     recent.is_timed = False
                     if flight := self._flights.get(issued_ms):
-                        flight.routes.pop(target, None)
+                        if flight.routes.pop(target, None) and flight.is_urgent:
+                            self.progress_ms = now_ms
                         flight.is_timed = False
         return lost
 
@@ -201,7 +210,7 @@ class Downlink:
         """Returns the orders whose replies have not come in time, by station."""
         unanswered: dict[int, Order] = {}
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
-        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
+        is_flowing = now_ms - self._answered_ms < FLOWING_TRIES * self._try_ms
         for issued_ms, flight in list(self._flights.items()):
             if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
                 del self._flights[issued_ms]

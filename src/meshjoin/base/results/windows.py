@@ -39,6 +39,9 @@ class Standing(NamedTuple):
     reachable: np.ndarray
     cut_off: np.ndarray  # found so in this round
     given_up_ms: np.ndarray  # the end of the latest round after which that was found, and confirmed
+    away_ms: (
+        np.ndarray
+    )  # a moment at which it was most likely cut off, as it was long silent before and after
     failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
     is_due: np.ndarray  # it should have spoken unasked
 
@@ -130,7 +133,9 @@ class Windows:
                 if is_in_turn:
                     ready.append(window)
                 else:
-                    may_name |= self._watched_from_ms(window) < self.back_ms
+                    from_ms = self._watched_from_ms(window)
+                    may_name |= (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
+                    may_name |= from_ms < self.back_ms
                     waiting.append((self._deadline_ms(window), window.needs, may_name.tolist()))
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
         if waiting != self._lacking[0]:
@@ -306,7 +311,14 @@ class Windows:
         has_failed = standing.failed_ms >= self._watched_from_ms(window)
         is_silent, is_due = has_failed & ~standing.reachable, standing.is_due
         sure = [wanted & was_cut_off, was_cut_off, wanted & standing.cut_off]
-        likely = [wanted & is_silent & is_due, wanted & is_silent, is_silent, wanted & has_failed, has_failed]
+        likely = [
+            wanted & (standing.away_ms >= window.end_ms),
+            wanted & is_silent & is_due,
+            wanted & is_silent,
+            is_silent,
+            wanted & has_failed,
+            has_failed,
+        ]
         return [*sure, *likely, wanted & is_due, wanted]
 
     def _watched_from_ms(self, window: Window) -> int:
