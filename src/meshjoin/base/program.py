@@ -23,7 +23,7 @@ from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
-from meshjoin.base.health.roll_call import QUIET_TRIES, RollCall
+from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.overview import Overview
@@ -49,6 +49,7 @@ from meshjoin.wire.frame import Frame
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 AWAY_MS = 8_000  # that it may take the base to notice that a node is back
+QUIET_TRIES = 12
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 PAST_HUSH_MS = (
     12_000  # before a round ends, in which questions about the past rest, as their replies are long
@@ -206,7 +207,7 @@ class Base:
         lacking = windows.settle(now_ms, self._standing(now_ms)) if is_waiting else NOTHING_LACKING
         if len(self.topology.hellos) <= 1:
             return True
-        self._scheduler.step(now_ms, lacking, lambda: self._backlog(now_ms), is_roll_call)
+        self._scheduler.step(now_ms, lacking, lambda: self._backlog(now_ms), self._roll_call.called_ms)
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
         return is_busy or not self._downlink.is_idle
 
@@ -241,7 +242,7 @@ class Base:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
         called_ms = roll_call.called_ms
-        if outcome := roll_call.end(now_ms, radio.last_frame_ms, radio.last_heard_ms):
+        if outcome := roll_call.end(now_ms, radio.last_heard_ms):
             self._flooded.note_call(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
                 self._away_ms[:] = outcome.called_ms
@@ -253,6 +254,7 @@ class Base:
         if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(now_ms):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
+            self._flooded.note_roll_call(now_ms)
             radio.flood(now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms))))
         elif air.is_news(now_ms) and roll_call.has_ended_once and now_ms - (called_ms or 0) > HUSH_MS:
             radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
@@ -295,7 +297,11 @@ class Base:
         )
         orphans_ms = ORPHAN_TRIES * try_ms + self._timing.give_up_ms(self.monitor.air.is_harsh)
         has_settled = now_ms - self.monitor.detector.suspected_ms.max() > orphans_ms
-        return has_begun and has_settled and now_ms - self._radio.last_frame_ms > QUIET_TRIES * try_ms
+        return (
+            has_begun
+            and has_settled
+            and now_ms - self._radio.last_frame_ms > QUIET_TRIES * self._timing.crowded_ms
+        )
 
     def _standing(self, now_ms: int) -> Standing:
         due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)

@@ -79,4 +79,4 @@ class Round:
     def is_wave_flowing(self, now_ms: int) -> bool:
         """Whether batches of this round may well be on their way still."""
         is_early = now_ms - self.end_ms < self._usual_delay_ms + SPARE_MS
-        return is_early or now_ms - self._batch_ms < FLOWING_TRIES * self._timing.try_ms
+        return is_early or now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms

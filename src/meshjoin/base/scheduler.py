@@ -53,21 +53,22 @@ class Scheduler:
     _fed_ms: int = field(default=0, init=False)  # when the backlog last had its turn
     _asked_ms: dict[int, int] = field(default_factory=dict, init=False)  # when each source was first asked
 
-    def step(self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_roll_call: bool) -> None:
-        """`backlog` is called only when it is its turn."""
-        is_open = self.round.phase == Phase.REPAIRING and not is_roll_call
+    def step(
+        self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
+    ) -> None:
+        """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
+        is_open = self.round.phase == Phase.REPAIRING and roll_call_ms is None
         if not self._is_wave_near(now_ms):
             self._mend(now_ms)
         needs = self._not_merely_slow(now_ms, lacking)
         self._asked_ms = {station: ms for station, ms in self._asked_ms.items() if station in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
-        may_ask = within_reach <= MANY_SOURCES or not self._is_wave_near(now_ms)
-        if is_roll_call:
-            may_ask = len(needs) <= FEW_SOURCES
-        if needs and (may_ask or self._is_last_chance(now_ms, lacking)):
+        is_air_taken = roll_call_ms is not None or self._is_wave_near(now_ms)
+        if needs and (
+            within_reach <= MANY_SOURCES or not is_air_taken or self._is_last_chance(now_ms, lacking)
+        ):
             self._request(now_ms, needs, lacking)
-            if not is_roll_call:
-                self._flood(now_ms, needs, lacking)
+            self._flood(now_ms, needs, lacking)
         is_starved = now_ms - self._fed_ms >= STARVED_MS and not self._is_wave_near(now_ms)
         if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
             self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
@@ -110,10 +111,11 @@ class Scheduler:
 
     def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
         is_hedged = self._is_last_chance(now_ms, lacking) and len(needs) <= FEW_SOURCES
-        since_ms = now_ms - HEDGE_TRIES * self.radio.timing.try_ms if is_hedged else 0
+        since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
         awaited = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
-        for each in (lacking.earliest, needs):
-            orders = orders_for({s: needs[s] for s in each if s in needs}, self.monitor.reach, self.workload)
+        is_plentiful = len(needs) <= MANY_SOURCES  # then one request serves all the windows
+        for each in (needs,) if is_plentiful else (lacking.earliest, needs):
+            orders = orders_for({s: each[s] for s in each if s in needs}, self.monitor.reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
         reach = self.monitor.reach
         sought = (s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s]))
@@ -130,7 +132,7 @@ class Scheduler:
         if not flooded.is_ready(now_ms):
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
-        stalled_ms = STALLED_TRIES * timing.try_ms
+        stalled_ms = STALLED_TRIES * timing.crowded_ms
         patience_ms = stalled_ms + timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
         is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, round_ms)
         overdue = [s for s, asked_ms in self._asked_ms.items() if now_ms - asked_ms > patience_ms]
@@ -138,13 +140,19 @@ class Scheduler:
         is_late = 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
         is_light = reach.reachable[list(needs)].sum() <= (MANY_SOURCES if is_last_chance else FEW_SOURCES)
         called = [station for station in needs if not reach.reachable[station]]
+        if (
+            reach.border[called].sum() > FEW_SOURCES
+        ):  # scattered, they would fill many pages, and probes reach them
+            called = [s for s in called if not reach.border[s] and self.monitor.detector.state[s] < DOWN]
         if is_light or is_stalled:
             called += [station for station in overdue if reach.reachable[station]][:MANY_SOURCES]
         causes = [s for s in overdue if (is_stalled or is_late) and s in called]
         causes += [s for s in called if reach.cut_off[s] and is_stalled]
         if is_worth[causes].any():
             flood = self.radio.next_flood(now_ms, is_harsh)
-            pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach.reachable, 2 * round_ms)
+            end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in called)
+            end_ms = end_ms or max(needs[station].end_ms for station in called)
+            pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach.reachable, end_ms)
             self.radio.flood(now_ms, flood, pages)
 
     def _use_spare_air(self, now_ms: int, backlog: Needs, is_starved: bool) -> None:

@@ -2,7 +2,7 @@
 
 A node passes a flood on with its own cost, after a wait in proportion to its link's ETX, so that the best
 routes tend to be heard first. Its neighbours' copies are its acknowledgements: it repeats the flood while
-many are lacking, so that a flood does not die in a bottleneck. A flood is either a beacon, or up to four
+many are lacking, so that a flood does not die in a bottleneck. A flood is either a beacon, or one or two
 pages of a request, each in one frame.
 """
 
@@ -64,7 +64,7 @@ class Flooding:
         return True
 
     def on_timer(self, now_ms: int) -> None:
-        transport, try_ms = self._transport, self._transport.timing.try_ms
+        transport, try_ms = self._transport, self._transport.timing.crowded_ms
         if self._told_cost < NO_ROUTE and transport.is_busy(BROADCAST):
             self.wake_at_ms = now_ms + ECHO_TRIES * try_ms // 2
         elif self._copies_left and (self._has_news(now_ms) or self._neighbours.lack_the_flood(now_ms)):
@@ -83,7 +83,7 @@ class Flooding:
         return self._neighbours.best(now_ms)[0] <= self._told_cost - WORTH_TELLING
 
     def _pass_on_soon(self, now_ms: int, src: int) -> None:
-        try_ms, etx = self._transport.timing.try_ms, min(self._neighbours.etx(src), UNTRIED_ETX)
+        try_ms, etx = self._transport.timing.crowded_ms, min(self._neighbours.etx(src), UNTRIED_ETX)
         self.wake_at_ms = min(
             self.wake_at_ms, now_ms + int(etx * try_ms) + self._transport.random.randrange(try_ms)
         )

@@ -13,18 +13,23 @@ CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
 """How long a working link may stay silent. The base tells which holds, from what nodes have measured."""
 PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
+CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
 
 
 class Timing(NamedTuple):
     try_ms: int  # one full frame and its acknowledgement, in clear air
+    crowded_ms: (
+        int  # the same when all the neighbours speak too, as in a flood. No latency is short enough to help
+    )
     survey_ms: int  # from time 0, every node counts its neighbours' beacons for this long
 
     @classmethod
     def of(cls, settings: Settings) -> "Timing":
         radio = settings.radio
         try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) // 1000
-        return cls(try_ms, max(10_000, min(settings.warmup_ms // 15, 40_000)))
+        crowded_ms = max(try_ms, int(CROWDED_FRAMES * radio.airtime_us(radio.payload_bytes)) // 1000)
+        return cls(try_ms, crowded_ms, max(10_000, min(settings.warmup_ms // 15, 40_000)))
 
     @property
     def exchange_ms(self) -> int:
@@ -38,7 +43,7 @@ class Timing(NamedTuple):
 
     def turn_ms(self, farther_etx: int) -> int:
         """From hearing a roll call to answering it, if the mesh reaches so much farther."""
-        return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.try_ms
+        return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.crowded_ms
 
     @property
     def surveyed_ms(self) -> int:

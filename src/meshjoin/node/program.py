@@ -255,7 +255,7 @@ class Node:
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_page(now_ms, src, page) and self._source:
-            wait_ms = ANSWER_TRIES * self._transport.timing.try_ms
+            wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
             self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
         self._discovery.consider_proving(now_ms, src)
 

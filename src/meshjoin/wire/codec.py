@@ -32,7 +32,7 @@ CHUNK_NUMBER_BITS = 12
 CHUNK_HEADER_BYTES = 3
 MOST_CHUNKS_FETCHED = 256
 MOST_HOPS = 128
-COST_BITS, PAGE_BITS = 10, 2  # fixed, so that a page which fits a frame at the base does so at every hop
+COST_BITS, PAGE_BITS = 10, 1  # fixed, so that a page which fits a frame at the base does so at every hop
 MOST_TABLES = 64
 
 _KINDS = (

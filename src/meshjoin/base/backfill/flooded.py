@@ -17,9 +17,13 @@ from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
 from meshjoin.wire.sets import members
 
-GAP_TRIES = 80  # for a flood to cross the mesh, and its answers to come back
+GAP_TRIES, PAGE_TRIES = (
+    50,
+    30,
+)  # for a flood to cross the mesh and its answers to come back, and more by the page
 INSISTENT_FLOODS = 4
 MOST_PAGES = 1 << codec.PAGE_BITS
+LONGEST_SPAN_MS = 90_000
 MOST_BYSTANDERS = 16  # sources that may be made to answer needlessly, if that saves a page
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16)
 
@@ -30,7 +34,8 @@ class FloodedRequests:
     def __init__(self, workload: Workload) -> None:
         deployment = workload.deployment
         self._workload, self._frame_bytes = workload, deployment.settings.radio.payload_bytes
-        self._gap_ms = GAP_TRIES * Timing.of(deployment.settings).try_ms
+        self._try_ms = Timing.of(deployment.settings).crowded_ms
+        self._gap_ms = (GAP_TRIES + PAGE_TRIES) * self._try_ms
         self._number_of = {station: number for number, station in enumerate(workload.station_of.tolist())}
         self._sent_ms = -self._gap_ms
         self._called_ms = np.full(len(deployment.stations), -1)
@@ -48,16 +53,22 @@ class FloodedRequests:
         is_hopeful = self.ignored(now_ms, heard_ms) < INSISTENT_FLOODS
         return is_hopeful | (now_ms - self._called_ms >= round_ms - self._gap_ms)
 
+    def note_roll_call(self, now_ms: int) -> None:
+        """It is a flood too."""
+        self._sent_ms = now_ms
+
     def note_call(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
         self._called_ms[stations] = called_ms
         self._calls[stations] += 1
 
     def pages(
-        self, now_ms: int, flood: Flood, needs: Needs, reachable: np.ndarray, longest_ms: int
+        self, now_ms: int, flood: Flood, needs: Needs, reachable: np.ndarray, end_ms: int
     ) -> list[FloodedRequest]:
-        """They ask for no more than the latest `longest_ms`. A source that answers can be asked for the rest."""
-        workload, end_ms = self._workload, max(need.end_ms for need in needs.values())
-        start_ms = max(min(need.start_ms for need in needs.values()), end_ms - longest_ms)
+        """They ask for a short span that ends then. A source that answers can be asked for the rest.
+        If the pages cannot name everyone, those that were called longest ago come first."""
+        workload = self._workload
+        start_ms = max(min(need.start_ms for need in needs.values()), end_ms - LONGEST_SPAN_MS)
+        start_ms = min(start_ms, end_ms - 1)
         bands = []
         for table in workload.directory:
             own = [workload.failing_bands(needs[s].joins)[s] for s in table if s in needs and needs[s].joins]
@@ -69,8 +80,12 @@ class FloodedRequests:
             sources = _bridged(wanted, gap)
             if reachable[workload.station_of[members(sources ^ wanted)]].sum() <= MOST_BYSTANDERS:
                 options.append(self._cut(now_ms, blank, sources))
-        pages = min(options, key=len)[:MOST_PAGES]
-        self._sent_ms = now_ms
+        pages = min(options, key=len)
+        pages.sort(
+            key=lambda page: self._called_ms[workload.station_of[members(page.sources & wanted)]].min()
+        )
+        pages = [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
+        self._sent_ms, self._gap_ms = now_ms, (GAP_TRIES + PAGE_TRIES * len(pages)) * self._try_ms
         self.note_call(now_ms, workload.station_of[members(wanted & sum(page.sources for page in pages))])
         return pages
 
@@ -82,7 +97,7 @@ class FloodedRequests:
             if not pages[-1].sources or len(codec.encode(longer, now_ms)) <= self._frame_bytes:
                 pages[-1] = longer
             else:
-                pages.append(blank._replace(number=len(pages) % MOST_PAGES, sources=run))
+                pages.append(blank._replace(sources=run))
             sources ^= run
         return pages
 

@@ -41,12 +41,12 @@ class Lacking(NamedTuple):
     """What the windows that have no report yet are waiting for."""
 
     urgent: Needs
-    earliest: frozenset[int]  # those of the urgent whose deadline comes first
+    earliest: Needs  # those of the urgent whose deadline comes first
     deadline_ms: int  # that deadline
     excused: Needs  # that a report may rightly name: they were cut off, or the base was down
 
 
-NOTHING_LACKING = Lacking({}, frozenset(), NEVER, {})
+NOTHING_LACKING = Lacking({}, {}, NEVER, {})
 
 
 def oldest_run(needs: Iterable[Need]) -> Need:

@@ -22,8 +22,8 @@ from meshjoin.planner.mesh import Mesh
 from meshjoin.wire.messages import Flood
 
 HELLO_TRIES = 1.0  # the air near the base that one node's hello takes
-LEAST_TRIES, QUIET_TRIES = 24, 12
-FLOWING_TRIES = 36  # between answers, at most, while they are queued behind other traffic
+LEAST_TRIES = 24
+FLOWING_TRIES = 30  # between answers, at most, while they are queued behind other traffic
 UNHEARD_TRIES = 48  # in which the base has sent all its copies, and some neighbour would have passed one on
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS = 15_000  # after a call that was answered, so that its own stragglers do not set off the next
@@ -67,25 +67,24 @@ class RollCall:
         costs = mesh.tree(BASE, mesh.tries)[0]
         known = np.isfinite(costs) & (wants_hellos | np.isin(np.arange(mesh.size), list(topology.hellos)))
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
-        spread_s = (int(HELLO_TRIES * timing.try_ms * mesh.size) // 1000 + 1) * wants_hellos
-        wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.try_ms * (1 + 2 * flood.is_harsh)
+        spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
+        wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + 2 * flood.is_harsh)
         self.called_ms, self._next_at_ms = now_ms, NEVER
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
         return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
 
-    def end(self, now_ms: int, last_frame_ms: int, last_heard_ms: int) -> Outcome | None:
-        """If it is over. The times are those of the latest frame for the base, and of the latest at all."""
-        monitor, called_ms, try_ms = self._monitor, self.called_ms, self._timing.try_ms
+    def end(self, now_ms: int, last_heard_ms: int) -> Outcome | None:
+        """If it is over. `last_heard_ms` is when the base last heard any frame."""
+        monitor, called_ms, try_ms = self._monitor, self.called_ms, self._timing.crowded_ms
         if called_ms is None:
             return None
         silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
         unheard_ms = UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh)
         is_isolated = last_heard_ms < called_ms < now_ms - unheard_ms
-        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * try_ms
-        is_quiet = now_ms - last_frame_ms > QUIET_TRIES * try_ms or not is_flowing
+        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
         has_everyone = not len(silent) and len(monitor.topology.hellos) == len(self._deployment.stations)
-        is_over = has_everyone or is_isolated or (is_quiet and now_ms >= self._earliest_end_ms)
+        is_over = has_everyone or is_isolated or (not is_flowing and now_ms >= self._earliest_end_ms)
         if not is_over and now_ms < self._latest_end_ms:
             return None
         self.called_ms, self.has_ended_once, self._ended_ms = None, True, now_ms

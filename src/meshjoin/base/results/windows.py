@@ -9,6 +9,7 @@ the next revision.
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +31,7 @@ HORIZON_MS = 24 * 3_600_000
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
+FEW_AWAITED = 4
 REVISED_AT_ONCE = 400  # windows
 
 
@@ -136,7 +138,11 @@ class Windows:
                     from_ms = self._watched_from_ms(window)
                     may_name |= (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
                     may_name |= from_ms < self.back_ms
-                    waiting.append((self._deadline_ms(window), window.needs, may_name.tolist()))
+                    needs, excuses = window.needs, may_name.tolist()
+                    if 2 * (self._deadline_ms(window) - now_ms) < self._deployment.settings.deadline_ms:
+                        needs = needs | self._partners_needs(window, set(compress(stations, ~may_name)))
+                        excuses += [False] * (len(needs) - len(excuses))
+                    waiting.append((self._deadline_ms(window), needs, excuses))
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
         if waiting != self._lacking[0]:
             self._lacking = waiting, _lacking(waiting)
@@ -236,6 +242,22 @@ class Windows:
         involved += [np.flatnonzero(join.sources) for join in sums]
         window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
         self._index(window, is_waiting=window in self._open)
+
+    def _partners_needs(self, window: Window, awaited: set[int]) -> Needs:
+        """What would be needed next, if these few sources turned out to pass their predicates. Late in the day,
+        there is no time to find that out first."""
+        needs = []
+        for (join, view), gaps in (
+            zip(self._joins(window), window.gaps, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
+        ):
+            if gaps:
+                left, right = np.isin(gaps.left, list(awaited)), np.isin(gaps.right, list(awaited))
+                for station in (
+                    set(np.union1d(gaps.left[right], gaps.right[left]).tolist()) - window.needs.keys()
+                ):
+                    if span := view.span_to_ask_for(station):
+                        needs.append((station, Need(*span, frozenset([join]))))
+        return gathered(needs)
 
     def _has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
         return stations is None or bool((self.dossier.changed_at[stations] > window.judged_at).any())
@@ -340,13 +362,13 @@ class Windows:
 
 def _lacking(waiting: list[tuple[int, Needs, list[bool]]]) -> Lacking:
     """From each window's deadline, its needs, and which of those its report may name."""
-    urgent, excused, by_deadline = [], [], defaultdict[int, set[int]](set)
+    urgent, excused, by_deadline = [], [], defaultdict[int, list[tuple[int, Need]]](list)
     for deadline_ms, needs, may_name in waiting:
         for (station, need), is_excused in zip(needs.items(), may_name, strict=True):
             if is_excused:
                 excused.append((station, need))
             else:
                 urgent.append((station, need))
-                by_deadline[deadline_ms].add(station)
+                by_deadline[deadline_ms].append((station, need))
     first_ms = min(by_deadline, default=NOTHING_LACKING.deadline_ms)
-    return Lacking(gathered(urgent), frozenset(by_deadline[first_ms]), first_ms, gathered(excused))
+    return Lacking(gathered(urgent), gathered(by_deadline[first_ms]), first_ms, gathered(excused))
