@@ -1,6 +1,6 @@
 from random import Random
 
-from meshjoin.lab.aim import Moment, Target, handovers, watch, with_aimed_faults, with_fault_at
+from meshjoin.lab.aim import Moment, Target, fault_at, handovers, watch, with_aimed_faults
 from meshjoin.scenario.model import FAULT_KINDS
 from meshjoin.verify.record import read_frames
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of
@@ -15,7 +15,7 @@ def test_a_handover_lies_between_a_relays_acknowledgement_and_its_forwarding(tmp
 
 
 def test_a_fault_at_a_handover_strikes_that_relay_at_that_moment():
-    (fault,) = with_fault_at(scenario_asking(EVERY_PAIR), Moment(155_033, GAUGE), Random(1)).faults
+    fault = fault_at(scenario_asking(EVERY_PAIR), Moment(155_033, GAUGE), Random(1))
     assert (fault.start_ms, GAUGE in fault.nodes) == (155_033, True)
 
 
@@ -34,4 +34,5 @@ def test_a_rehearsal_sees_relays_that_hold_waves_and_nodes_that_are_ordered_or_f
     struck = {target: {moment.node for moment in moments} for target, moments in seen.items()}
     assert struck[Target.HOLDING] == {1, 2}
     assert struck[Target.NEW_PARENT] == struck[Target.DOWNLOAD] == {0, 1, 2, 3}
-    assert all(moment.at_ms % 60_000 < 5_000 for moment in seen[Target.HOLDING])
+    round_ms = mesh.base.controller.edition.plan.round_ms
+    assert all(moment.at_ms % round_ms < 5_000 for moment in seen[Target.HOLDING])

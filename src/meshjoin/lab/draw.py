@@ -30,11 +30,15 @@ SMALL_RAM_QUERIES = 5  # at most, so that admission has no cause to refuse one
 
 @dataclass(frozen=True)
 class Trial:
-    """`aimed_faults` come on top of the recipe's random ones."""
+    """`aimed_faults` come on top of the recipe's random ones.
+
+    With `has_tally`, a sum of the rain joins its queries, and relays are stalled as they carry it.
+    """
 
     recipe: Recipe
     strategy: str
     aimed_faults: int
+    has_tally: bool = False
 
 
 def draw_trial(seed: int, full_size: bool = False) -> Trial:
@@ -48,7 +52,8 @@ def draw_trial(seed: int, full_size: bool = False) -> Trial:
         return Trial(recipe, "auto", aimed_faults=dice.randint(4, 12))
     strategy = "auto" if dice.random() < AUTO_SHARE else dice.choice(FIXED_STRATEGIES)
     recipe = _with_surprises(_with_shaped_queries(_small(recipe, dice)), surprises, worst_loss=0.3)
-    return Trial(recipe, strategy, aimed_faults=dice.choice((0, 2, 3, 5, 8)))
+    aimed_faults = dice.choice((0, 2, 3, 5, 8))
+    return Trial(recipe, strategy, aimed_faults, has_tally=bool(recipe.faults or aimed_faults))
 
 
 def _sometimes(dice: Random, share: float, *values: float) -> float:

@@ -14,19 +14,19 @@ from pathlib import Path
 from random import Random
 
 from meshjoin.deployment import Hardware
-from meshjoin.emulator.virtual import Simulation, simulate
-from meshjoin.lab.aim import ROUND_MS, TARGETS, Target, handovers, watch, with_aimed_faults, with_fault_at
+from meshjoin.emulator.virtual import simulate
+from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_trial
+from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.model import Scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
-from meshjoin.verify.record import read_frames
 from meshjoin.verify.verdict import verify
 
-REHEARSED_SHARE = 0.8  # of trials with aimed faults; a rehearsal makes a trial about half as long again
+REHEARSED_SHARE = 0.8  # of trials with aimed faults, in which a rehearsal aims one more
 
 
 @dataclass(frozen=True)
@@ -103,9 +103,8 @@ def run_saved(replay: Replay, keep: Path | None = None) -> Outcome:
         if notes.rehearsal_draws is not None:
             dice = _aiming_dice(scenario.seed)
             dice.getrandbits(32 * notes.rehearsal_draws)
-        prepare = partial(
-            _write_rehearsed, scenario, notes.strategy, air_seed, Path(scratch, "rehearsal"), dice
-        )
+        rehearsal = Rehearsal(Path(scratch, "rehearsal"), notes.strategy, air_seed, dice, is_saved=True)
+        prepare = partial(_write_rehearsed, scenario, rehearsal)
         return replace(_judge(air_seed, notes, prepare, folder / "run"), seed=scenario.seed, replay=replay)
 
 
@@ -129,50 +128,24 @@ def _aiming_dice(seed: int) -> Random:
     return Random(f"aim {seed}")
 
 
-def _write_trial(trial: Trial, folder: Path, rehearsal: Path) -> Path:
-    dice = _aiming_dice(trial.recipe.seed)
+def _write_trial(trial: Trial, folder: Path, scratch: Path) -> Path:
+    seed, dice = trial.recipe.seed, _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
-    is_rehearsed = trial.aimed_faults and dice.random() < REHEARSED_SHARE
-    target = Random(f"target {trial.recipe.seed}").choice(TARGETS)
-    return _write_rehearsed(
-        scenario, trial.strategy, scenario.seed, rehearsal, dice if is_rehearsed else None, target
-    )
+    if trial.has_tally:
+        scenario = replace(scenario, queries=(*scenario.queries, TALLY))
+    is_aimed = trial.aimed_faults and dice.random() < REHEARSED_SHARE
+    target = Random(f"target {seed}").choice(TARGETS)
+    rehearsal = Rehearsal(scratch, trial.strategy, seed, dice if is_aimed else None, target, trial.has_tally)
+    return _write_rehearsed(scenario, rehearsal)
 
 
-def _write_rehearsed(
-    scenario: Scenario,
-    strategy: str,
-    seed: int,
-    rehearsal: Path,
-    dice: Random | None,
-    target: Target = Target.HANDOVER,
-) -> Path:
-    """With no `dice` there is no rehearsal. If the rehearsal dies, the scenario that killed it is written."""
+def _write_rehearsed(scenario: Scenario, rehearsal: Rehearsal) -> Path:
+    """If the rehearsal dies, the scenario that killed it is written."""
     try:
-        if dice:
-            scenario = _with_rehearsed_fault(scenario, strategy, seed, rehearsal, dice, target)
+        rehearsal.run(scenario)
     finally:
-        write_scenario(scenario)
+        write_scenario(with_faults(scenario, *rehearsal.faults))
     return scenario.folder
-
-
-def _with_rehearsed_fault(
-    scenario: Scenario, strategy: str, seed: int, folder: Path, dice: Random, target: Target
-) -> Scenario:
-    """Runs the scenario part of the way, and adds a fault at one of the last such moments that were seen.
-
-    The rehearsal has all the other faults. Simulation is deterministic, so the real run is the same up
-    to the new fault, which therefore finds the node just as it was.
-    """
-    settings = scenario.deployment.settings
-    until_ms = dice.randint(settings.warmup_ms + ROUND_MS, settings.duration_ms)
-    simulation = Simulation(scenario, folder, strategy, seed)
-    watched = watch(simulation, settings)
-    simulation.run_until(until_ms)
-    simulation.finish()
-    seen = watched[target] or handovers(scenario, read_frames(folder, scenario.deployment))
-    recent = [moment for moment in seen if moment.at_ms >= until_ms - ROUND_MS] or seen
-    return with_fault_at(scenario, dice.choice(recent), dice) if recent else scenario
 
 
 def _summary(trial: Trial) -> str:
@@ -185,6 +158,7 @@ def _summary(trial: Trial) -> str:
         "a mast": recipe.mast,
         f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
         f"{recipe.queries} {recipe.workload} queries": True,
+        "a tally": trial.has_tally,
         f"{recipe.faults} random and {trial.aimed_faults} aimed faults": True,
         f"{recipe.mass_failures} mass failures": recipe.mass_failures,
         f"{recipe.late_share:.0%} late joiners": recipe.late_share,
