@@ -17,7 +17,7 @@ from meshjoin.node.log import Log, Stretch
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.facts import size_bytes
-from meshjoin.wire.messages import Bounded, Confirm, Fact, Hole, Logged, Request, Status, Wake
+from meshjoin.wire.messages import Bounded, Confirm, Fact, FloodedRequest, Hole, Logged, Request, Status, Wake
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
@@ -27,8 +27,9 @@ WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
 
 
 class Source:
-    def __init__(self, log: Log, transport: Transport, period_ms: int) -> None:
-        self.log = log
+    def __init__(self, log: Log, transport: Transport, period_ms: int, table: int = 0) -> None:
+        """`table` is the place of its own in the settings."""
+        self.log, self._table, self._volunteered_ms = log, table, 0
         self._transport, self._node, self._period_ms = transport, transport.node, period_ms
         queue_bytes = transport.memory.queue.capacity_bytes
         self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
@@ -45,7 +46,6 @@ class Source:
     def follow(self, plan: Fragments | None) -> None:
         self._plan = plan if plan and self._node in plan.number_of else None
         self._number = plan.number_of.get(self._node, 0) if plan else 0
-        self._woken = self._needed = 0
 
     def next_end_ms(self, after_ms: int) -> int:
         """Of the next round in which it speaks."""
@@ -59,10 +59,13 @@ class Source:
         self._awake_until_ms, self._woken_ms = NEVER, now_ms
 
     def sleep(self, now_ms: int) -> None:
-        """After the round that it has promised, unless a lead has woken it since the base decided."""
+        """After the round that it has promised, unless a lead has woken it since the base decided.
+
+        The base has seen a round in which no lead needed it. A join of earlier readings may yet be due."""
         round_ms = self._plan.round_ms if self._plan else 0
+        due_ms = self._plan.last_due_ms(self._number, now_ms - round_ms) if self._plan else 0
         if now_ms - self._woken_ms > round_ms:
-            self._awake_until_ms = min(self._awake_until_ms, now_ms + round_ms)
+            self._awake_until_ms = min(self._awake_until_ms, max(now_ms + round_ms, due_ms))
 
     def take_band(self, issued_ms: int, new: band.Band) -> None:
         self._band, self._unconfirmed_ms = new, issued_ms // 1000 * 1000
@@ -77,14 +80,10 @@ class Source:
                     self._transport.deliver(now_ms, node, Wake())
 
     def end_round(self, now_ms: int, end_ms: int) -> tuple[Batch | None, list[Fact]]:
-        """No batch if the log has a hole in the round, or too many readings: then they go as they are."""
+        """No batch if the log has a hole in what is due, or too many readings: then they go as they are."""
         plan, number = self._plan, self._number
         assert plan
-        start_ms = end_ms - plan.round_ms
-        ending = (
-            role.fragment.window_ms for role in plan.roles(number) if role.fragment.window_ms > plan.round_ms
-        )
-        from_ms = max(0, min([start_ms, *(end_ms - size_ms for size_ms in ending if end_ms % size_ms == 0)]))
+        start_ms, from_ms = end_ms - plan.round_ms, max(0, plan.log_start_ms(number, end_ms))
         stretches = self.log.read(from_ms, end_ms, now_ms)
         readings = tuple(reading for stretch in stretches for reading in stretch.readings)
         latest = [values for ts, values in readings if ts >= start_ms]
@@ -102,7 +101,8 @@ class Source:
                 for kept in batch.tuples.values()
             ):
                 return batch, notes
-        return None, notes + self.answer(now_ms, Request(start_ms, end_ms, band.NOTHING))
+        request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
+        return None, notes + self.answer(now_ms, request)
 
     def status(self, now_ms: int) -> Status | None:
         """If there is more to say than that it is alive: it needs followers, or has read nothing lately."""
@@ -134,6 +134,14 @@ class Source:
         if request.start_ms < until_ms:
             facts.append(Hole(self._node, *self.log.hole_at(request.start_ms, now_ms)))
         return facts
+
+    def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
+        """A source with no plan cannot tell whether it is meant, so it answers once for each span."""
+        is_meant = page.sources >> self._number & 1 if self._plan else page.end_ms > self._volunteered_ms
+        if not is_meant or self._table >= len(page.bands):
+            return []
+        self._volunteered_ms = page.end_ms
+        return self.answer(now_ms, Request(page.start_ms, page.end_ms, page.bands[self._table]))
 
     def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:
         """When the followers that it needs have changed: a reading from which the base can work them out."""
