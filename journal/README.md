@@ -41,7 +41,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |
-| [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
+| [verifier.md](verifier.md), [swarm.md](swarm.md), [double-counts.md](double-counts.md), [one-judge.md](one-judge.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
 | [import.md](import.md) | field data that does not fit a node |
 | [verifying-any-query.md](verifying-any-query.md) | the truth of summaries, and of queries that change while they run |

@@ -1,9 +1,12 @@
 from random import Random
 
-from meshjoin.lab.aim import Moment, Target, fault_at, handovers, watch, with_aimed_faults
+import pytest
+
+from meshjoin.lab.aim import TALLY, Moment, Staller, Target, fault_at, handovers, watch, with_aimed_faults
 from meshjoin.scenario.model import FAULT_KINDS
 from meshjoin.verify.record import read_frames
-from tests.stories.mesh import FLASH_FLOOD, STORM, line_of
+from meshjoin.verify.violation import Promise
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, line_of
 from tests.verify.handmade import EVERY_PAIR, GAUGE, WINDOW_MS, WINDOWS, Handmade, scenario_asking
 
 
@@ -36,3 +39,15 @@ def test_a_rehearsal_sees_relays_that_hold_waves_and_nodes_that_are_ordered_or_f
     assert struck[Target.NEW_PARENT] == struck[Target.DOWNLOAD] == {0, 1, 2, 3}
     round_ms = mesh.base.controller.edition.plan.round_ms
     assert all(moment.at_ms % round_ms < 5_000 for moment in seen[Target.HOLDING])
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_stalled_relays_bring_a_planted_double_count_to_light(is_planted, monkeypatch):
+    def every_batch(rounds, key):
+        return [batch for round_ in rounds for batch in round_.batches]
+
+    if is_planted:
+        monkeypatch.setattr("meshjoin.base.evidence.dossier.counted", every_batch)
+    mesh = columns_of("base", "relay relay relay", "rain rain rain", "rain rain rain").running(TALLY)
+    mesh.listen(Staller(mesh.simulation, 720_000, Random(1)).on_message)
+    assert list(mesh.verdict().broken()) == [Promise.EXACT] * is_planted
