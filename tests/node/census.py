@@ -19,7 +19,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.facts import write_facts
-from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Hello
 from meshjoin.wire.series import Series, Shape
 
@@ -38,6 +38,7 @@ CHARGED_TO = {
     "Collection._sent": "queue",
     "Detours._evidence": "queue",
     "Detours._news": "queue",
+    "Flooding._pages": "queue",
     "Replies._echoes": "queue",
 }
 SAME_BYTES = {"_Packet.about", "_Flow.unacknowledged"}
@@ -74,7 +75,7 @@ def weigh(node) -> Counter[str]:
             for name, part in _parts(thing):
                 if name == "_Flow.with_radio":
                     unqueued = (frame for frame in part if not frame.wants_ack)
-                    with_radio += [(f, "registers" if f.dst == BROADCAST else "neighbours") for f in unqueued]
+                    with_radio += [(frame, "queue") for frame in unqueued]
                 elif name not in SAME_BYTES:
                     is_vacant = part is None or (name == "Collection._batch" and not part.covered)
                     waiting.append((part, account if is_vacant else CHARGED_TO.get(name, account)))

@@ -33,8 +33,11 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
 
     def take_stock():
         nonlocal most
-        if next(events) % WEIGH_EVERY == 0:
-            for program in (program for node, program in mesh.simulation.nodes.items() if node):
+        is_due = next(events) % WEIGH_EVERY == 0
+        for program in (program for node, program in mesh.simulation.nodes.items() if node):
+            # Tuples are held for a moment only, so each new height of that pool is weighed too.
+            if is_due or program.memory.tuples.used_bytes > most["tuples charged"]:
+                most |= {"tuples charged": program.memory.tuples.used_bytes}
                 most |= weigh(program)
                 found.update(overdrafts(program))
                 assert program.peak_ram_bytes <= ram_bytes
@@ -48,23 +51,24 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
 
 
 @pytest.mark.parametrize(
-    "strategy, ram_bytes",
+    "strategy, ram_bytes, tuple_bytes",
     [
-        ("auto", 4_096),
-        ("region", 4_096),
-        ("path", 4_096),
-        ("at-base", SMALLEST_RAM_BYTES),
-        ("region", 32_768),
-        ("path", 32_768),
+        ("auto", 4_096, 250),
+        ("region", 4_096, 250),  # its pool has room for one gauge's burst, and not for two
+        ("region", 5_120, 300),
+        ("path", 4_096, 300),
+        ("at-base", SMALLEST_RAM_BYTES, 0),
+        ("region", 32_768, 300),
+        ("path", 32_768, 300),
     ],
 )
-def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, ram_bytes):
+def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, ram_bytes, tuple_bytes):
     most, found = weighed_under_load(
         strategy, (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,), ram_bytes
     )
     assert found == {}
     assert most["queue"] > 300 and most["reassembly"] > 100
-    assert ram_bytes < 32_768 or min(most["tuples"], most["contexts"]) > 300
+    assert strategy == "at-base" or (most["tuples"] > tuple_bytes and most["contexts"] > 300)
 
 
 def test_full_tables_of_neighbours_and_children_fit_their_share():
