@@ -2,29 +2,42 @@
 
 from dataclasses import replace
 from decimal import Decimal
-from itertools import pairwise
+from itertools import pairwise, permutations
 
 import pytest
 
 from meshjoin.deployment import Hardware, Radio
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import series
-from meshjoin.wire.batch import read_batch
+from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.messages import Detour, Packed, Upward, Wave
 from meshjoin.wire.sets import members
-from tests.stories.mesh import FLAGS, STORM, TOTAL, WETTER, Mesh, columns_of, complete, deployment_of, query
+from tests.stories.mesh import (
+    FLAGS,
+    PERIOD_MS,
+    STORM,
+    TOTAL,
+    WETTER,
+    Mesh,
+    columns_of,
+    complete,
+    deployment_of,
+    query,
+)
 
 GAUGES, WET_PROBE, DRY_PROBE = range(5, 9), 9, 10
 BURST_S = 300, 420
 STRATEGIES = ["path", "region", "centroid"]
 
 
-def cluster(strategy, sql=WETTER, ram_bytes=32_768, declared_burst=20):
+def cluster(strategy, sql=WETTER, ram_bytes=32_768, declared_burst=20, links=None):
     """Four gauges that burst to twenty times their rate, a probe that matches them, and one that does not."""
     columns = "base", "relay relay", "relay relay", "rain " * len(GAUGES) + "soil soil"
     deployment = deployment_of(*columns, burst=20, hardware=Hardware(ram_bytes=ram_bytes))
     mesh = Mesh(deployment).bursting(*BURST_S)
+    if links:
+        mesh.with_links(links)
     tables = deployment.settings.tables
     tables["rain"] = replace(tables["rain"], burst=declared_burst)
     mesh.running(sql, strategy=strategy).measure(rain=9.0)
@@ -88,24 +101,56 @@ def way_up(mesh, node):
     return [node, *way_up(mesh, mesh.parent_of(node))] if node else []
 
 
+def round_s(mesh):
+    return mesh.base.controller.edition.plan.round_ms // 1000
+
+
 def crash_as_it_holds(mesh, victim, waves):
-    """Once so many children have given it their tuples of the round from 480 to 540 s."""
+    """Once so many children have given it their tuples of the round that ends at 540 s."""
     said = mesh.transcript()
     mesh.run_until(lambda: sum(isinstance(m, Wave) and f.dst == victim for f, m in said) >= waves)
     mesh.fault("crash", victim, for_s=5)
-    assert not any(
-        mesh.has_reached_base(gauge, 480, 540) for gauge in GAUGES if victim in way_up(mesh, gauge)
-    )
+    behind = [gauge for gauge in GAUGES if victim in way_up(mesh, gauge)]
+    assert behind and not any(mesh.has_reached_base(gauge, 540 - round_s(mesh), 540) for gauge in behind)
 
 
+def star(strategy, hops_from_base, ram_bytes):
+    """The sensors of `cluster`, but they do not hear each other. So they meet at the relay that they hear
+    best, and have a poor way round it."""
+    relay, spare, sensors = 3, 4, (*GAUGES, WET_PROBE, DRY_PROBE)
+    links = dict.fromkeys([*permutations(sensors, 2), (relay, spare), (spare, relay)], 0.0)
+    for sensor in sensors:
+        links |= {(sensor, relay): 1, (relay, sensor): 1, (sensor, spare): 0.25, (spare, sensor): 0.25}
+    if hops_from_base == 1:
+        links |= {(relay, 0): 1, (0, relay): 1}
+    return cluster(strategy, ram_bytes=ram_bytes, links=links), relay
+
+
+def bytes_of_tuples(mesh, count):
+    """The least that so many gauges' readings of one round take in a node's memory."""
+    readings = ((0, (0,)),) * (1000 * round_s(mesh) // PERIOD_MS)
+    return Batch(0, covered=(1 << count) - 1, tuples=dict.fromkeys(range(count), readings)).size_bytes
+
+
+@pytest.mark.parametrize("gauges_held", [1, len(GAUGES)])
 @pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 @pytest.mark.parametrize("hops_from_base", [1, 2])
 @pytest.mark.parametrize("strategy", STRATEGIES)
-def test_a_match_survives_the_crash_of_the_relay_that_holds_its_tuple(strategy, hops_from_base, ram_bytes):
-    mesh = cluster(strategy, ram_bytes=ram_bytes).run_to(539)
-    victim = way_up(mesh, WET_PROBE)[-hops_from_base]
-    assert victim in mesh.nodes_of("relay")
-    crash_as_it_holds(mesh, victim, waves=1)
+def test_a_match_survives_the_crash_of_the_relay_that_holds_its_tuple(
+    strategy, hops_from_base, ram_bytes, gauges_held
+):
+    """The probes' frames are lost until the crash, so that the gauges' tuples have to wait for them."""
+    mesh, relay = star(strategy, hops_from_base, ram_bytes)
+    mesh.run_to(539)
+    assert len(way_up(mesh, relay)) == hops_from_base
+    for probe in (WET_PROBE, DRY_PROBE):
+        mesh.set_link(probe, relay, delivers=0)
+    tuples, held_bytes = mesh.node(relay).memory.tuples, bytes_of_tuples(mesh, gauges_held)
+    mesh.run_until(lambda: tuples.used_bytes >= held_bytes, within_s=5)
+    mesh.fault("crash", relay, for_s=5)
+    assert not any(mesh.has_reached_base(gauge, 540 - round_s(mesh), 540) for gauge in GAUGES)
+    for probe in (WET_PROBE, DRY_PROBE):
+        mesh.set_link(probe, relay, delivers=1)
     mesh.keeps_every_promise()
     assert mesh.story_of(480) == mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
 
