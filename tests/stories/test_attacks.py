@@ -5,6 +5,8 @@ from random import Random
 
 import pytest
 
+from meshjoin.deployment import Radio
+from meshjoin.net.link import part_of
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import usual_shape
@@ -16,16 +18,17 @@ from meshjoin.wire import plan as wire
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
+from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, Seal
 from tests.node.census import overdrafts
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, query
+from tests.stories.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
 
+COUNTS = 1 << COUNT_BITS
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
 
 
-def stormy_mesh(strategy="auto", seed=1, queries=(FLASH_FLOOD,)):
-    mesh = columns_of("base", "relay relay", "rain rain soil").noisy(20)
-    mesh.running(*queries, strategy=strategy, seed=seed).measure(**STORM)
+def stormy_mesh(strategy="auto", seed=1, queries=(FLASH_FLOOD,), radio=RADIO, until_s=WARMUP_S):
+    mesh = columns_of("base", "relay relay", "rain rain soil", radio=radio).noisy(20)
+    mesh.running(*queries, strategy=strategy, seed=seed, until_s=until_s).measure(**STORM)
     return mesh
 
 
@@ -53,20 +56,56 @@ ATTACKS = {
 }
 
 
+def recording(mesh):
+    recorded = []
+    mesh.simulation.eavesdrop(lambda frame: recorded.append((mesh.simulation.now_ms, frame)))
+    return recorded
+
+
+def is_fresh(mesh, sent_ms):
+    return sent_ms >= (mesh.simulation.now_ms - FRESH_MS) // EPOCH_MS * EPOCH_MS
+
+
+def could_be_a_retry(mesh, recorded, sent_ms, frame):
+    """A lost acknowledgement or a needless NACK causes a fresh copy of the sender's latest packet."""
+    if not is_fresh(mesh, sent_ms):
+        return False
+    audible = (
+        each for each in recorded if each[1].src == frame.src and each[1].dst in (frame.dst, BROADCAST)
+    )
+    latest_ms, latest = max(audible, key=lambda each: each[1].counter % COUNTS)
+    part = part_of(Seal(frame.dst, mesh.simulation.key, 0, senders=1).open(latest_ms, latest))
+    return (latest.counter - frame.counter) % COUNTS <= (part[0] if part else 0)
+
+
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_frames_from_an_outsider_are_dropped_and_counted_and_change_nothing(attack):
-    mesh, untouched, random, recorded = stormy_mesh(), stormy_mesh(), Random(1), []
-    mesh.simulation.eavesdrop(lambda frame: recorded.append((mesh.simulation.now_ms, frame)))
-    injected = retries = 0
+    mesh, untouched, random = stormy_mesh(), stormy_mesh(), Random(1)
+    recorded, injected, retries = recording(mesh), 0, 0
     for quiet_s in range(325, 720, 60):
         mesh.run_to(quiet_s)
-        fresh_from_ms = (1000 * quiet_s - FRESH_MS) // EPOCH_MS * EPOCH_MS
         for sent_ms, frame in [each for each in recorded if each[1].dst != BROADCAST]:
             mesh.simulation.inject_frame(frame.dst, ATTACKS[attack](frame, random))
             injected += 1
-            # A fresh copy is what a lost acknowledgement or a needless NACK causes: dropped uncounted.
-            retries += attack == "replayed" and fresh_from_ms <= sent_ms
+            retries += attack == "replayed" and could_be_a_retry(mesh, recorded, sent_ms, frame)
     assert rejected(mesh) - rejected(untouched.run_to(quiet_s)) == injected - retries > 100
+    assert outcome(mesh) == outcome(untouched)
+
+
+def test_a_fresh_copy_is_counted_too_unless_it_could_be_a_retry():
+    """While the mesh forms, its links carry packet after packet. In clear air, all have been heard."""
+    mesh, untouched = (stormy_mesh(radio=Radio(loss=0), until_s=0) for _ in range(2))
+    recorded, injected, retries = recording(mesh), 0, 0
+    for at_s in range(10, 300, 15):
+        mesh.run_to(at_s)
+        for sent_ms, frame in recorded:
+            # A frame is sealed a little before it is sent, so the oldest may have gone stale.
+            if frame.dst != BROADCAST and is_fresh(mesh, sent_ms - 5_000):
+                mesh.simulation.inject_frame(frame.dst, frame)
+                injected += 1
+                retries += could_be_a_retry(mesh, recorded, sent_ms, frame)
+    assert min(retries, injected - retries) > 10
+    assert rejected(mesh) - rejected(untouched.run_to(at_s)) == injected - retries
     assert outcome(mesh) == outcome(untouched)
 
 
