@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from meshjoin.base.results import windows
+from meshjoin.deployment import Hardware
 from meshjoin.scenario.model import ScheduledQuery
 from tests.stories.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query
 
@@ -66,7 +67,8 @@ def test_nor_by_a_kill_right_after_any_kind_of_write(write):
 
 def test_a_window_that_passes_its_horizon_while_the_base_is_down_still_gets_its_last_word(monkeypatch):
     monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
-    mesh = columns_of("base", "relay", "rain soil", seconds=1_800).running(FLASH_FLOOD)
+    hardware = Hardware(flash_bytes=1_200)  # its log holds twelve minutes
+    mesh = columns_of("base", "relay", "rain soil", seconds=1_800, hardware=hardware).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(310).fault("sleep", 3)
     assert [report.final for report in mesh.run_to(400).reports(300)] == [False]

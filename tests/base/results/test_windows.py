@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from meshjoin.base.results.windows import HORIZON_MS
+from meshjoin.node.log import horizon_ms
 from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
@@ -57,11 +58,36 @@ def test_at_its_deadline_it_names_the_source_that_is_late_and_is_then_revised(tm
     ]
 
 
+def log_ms(base):
+    settings = base.deployment.settings
+    return horizon_ms(settings.tables["soil"], settings.hardware.flash_bytes)
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_source_that_is_away_for_days_is_joined_while_its_log_can_hold_the_window(tmp_path, has_restarted):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    base.step(cut_off=[OTHER])
+    assert log_ms(base) > 4 * HORIZON_MS
+    for node in base.sources:  # so that the base has published something lately
+        base.take_log(node, END_MS, END_MS + 30_000)
+    base.step(cut_off=[OTHER], after_ms=log_ms(base) - 60_000, end_ms=END_MS + 30_000)
+    if has_restarted:
+        base.restart()
+    assert base.step()[OTHER][:2] == (START_MS, END_MS)
+    base.take_log(OTHER)
+    base.step()
+    last = {report.window_start: report for report in base.reports()}
+    assert [(r.status, base.rows(r)) for r in last.values()] == [
+        ("complete", base.truth(r)) for r in last.values()
+    ]
+
+
 def test_past_the_horizon_it_gets_its_last_word_and_is_let_go(tmp_path):
     base = Offline(tmp_path, PAIR, FLASH_FLOOD)
     base.take_batch([GAUGE, PROBE])
     base.step(cut_off=[OTHER])
-    assert base.step(cut_off=[OTHER], after_ms=HORIZON_MS) == {}
+    assert base.step(cut_off=[OTHER], after_ms=log_ms(base)) == {}
     assert [r.final for r in base.reports()] == [False, False, True, True]
     assert base.windows.incomplete_windows == 0
 
@@ -78,16 +104,18 @@ def test_with_a_full_disk_nothing_is_published_and_nothing_is_lost(tmp_path, dis
 
 
 @pytest.mark.parametrize(
-    ("hole_ms", "excluded"), [(40_000, ()), (640_000, (OTHER,))], ids=["crash", "rollback"]
+    ("hole_ms", "rebooted", "excluded"),
+    [(40_000, False, ()), (640_000, False, ()), (40_000, True, (OTHER,)), (640_000, True, (OTHER,))],
+    ids=["pause", "long pause", "crash or short rollback", "long crash or rollback"],
 )
 def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_readings(
-    tmp_path, hole_ms, excluded
+    tmp_path, hole_ms, rebooted, excluded
 ):
     base = Offline(tmp_path, PAIR, TOTAL)
     base.logs[OTHER] = [reading for reading in base.logs[OTHER] if reading[0] < 260_000]
     base.take_batch([GAUGE, PROBE])
     base.take_log(OTHER, START_MS, 260_000)
-    base.intake.take_fact(OTHER, Hole(OTHER, 260_000, 260_000 + hole_ms, True))
+    base.intake.take_fact(OTHER, Hole(OTHER, 260_000, 260_000 + hole_ms, rebooted))
     base.step()
     first = base.reports()[0]
     assert (first.missing, first.causes, first.excluded, first.final) == ([OTHER], ["hole"], excluded, True)

@@ -6,6 +6,7 @@ sources come back. While its answer is being worked out it is left alone: what i
 the next revision.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
@@ -21,12 +22,14 @@ from meshjoin.base.evidence.views import View
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
+from meshjoin.node.log import horizon_ms
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Totals
 
 HORIZON_MS = 24 * 3_600_000
-"""How long an incomplete window is kept open for its sources to return."""
+"""An incomplete window is kept open for as long as its sources' logs can hold it, and for at least this long:
+the log of a source that is down does not wrap."""
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 150_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
@@ -64,7 +67,8 @@ class Windows:
         self._deployment: Deployment = workload.deployment
         self._workload, self._catalog, self._publisher = workload, catalog, publisher
         self._live: dict[Entry, list[Window]] = {}
-        reports = store.open_reports(min(now_ms, store.last_reported_ms()) - HORIZON_MS - KEPT_MS)
+        longest_ms = self._horizon_ms(self._deployment.settings.tables)
+        reports = store.open_reports(min(now_ms, store.last_reported_ms()) - longest_ms - KEPT_MS)
         self._open = {
             Window(catalog.entry(r.query_id), r.window_start, r.window_end, r, revised_ms=now_ms): None
             for r in reports
@@ -101,7 +105,11 @@ class Windows:
             while start_ms + size_ms <= end_ms and self._catalog.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + size_ms))
                 start_ms += advance_ms
-        expired = [w for w in self._open if w.end_ms <= now_ms - HORIZON_MS or w.entry.record.suspended]
+        oldest_ms = {
+            entry: now_ms - self._horizon_ms(name for block in entry.query.blocks for name in block.tables)
+            for entry in {window.entry for window in self._open}
+        }
+        expired = [w for w in self._open if w.end_ms <= oldest_ms[w.entry] or w.entry.record.suspended]
         for window in expired:
             self._judge(window, standing)
         self._publish(now_ms, expired, standing, is_last_word=True)
@@ -291,6 +299,11 @@ class Windows:
             lead_ms = allowed_ms
         margin_ms = DEADLINE_MARGIN_MS + min(lead_ms, allowed_ms // 6)
         return max(window.end_ms, self.back_ms) + allowed_ms - margin_ms
+
+    def _horizon_ms(self, tables: Iterable[str]) -> int:
+        settings = self._deployment.settings
+        logs_ms = (horizon_ms(settings.tables[name], settings.hardware.flash_bytes) for name in tables)
+        return max([HORIZON_MS, *logs_ms])
 
     def _floor_ms(self, now_ms: int) -> int:
         owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
