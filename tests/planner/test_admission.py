@@ -44,20 +44,20 @@ CROWD = "rain " * 10 + "soil " * 10
 
 
 def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on():
-    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=10_000)).running(FLASH_FLOOD)
+    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000)).running(FLASH_FLOOD)
     refusal = submit(mesh, EVERYTHING)
     node, needed, days, available, fitting_days = numbers(
         "energy: node # would need # J to last # days, and has # J. A season of # days would fit",
         refusal.reason,
     )
-    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 10_000 and days == 180
+    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 12_000 and days == 180
     assert [
         str(violation) for violation in mesh.verdict().violations if "everything" not in str(violation)
     ] == []
     assert {report.query for report in mesh.reports()} == {"flash_flood"}
     assert all(not report.missing for report in mesh.reports())
 
-    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=10_000))
+    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000))
     settings = replace(shorter.deployment.settings, season_days=fitting_days - 5)
     shorter.deployment = replace(shorter.deployment, settings=settings)
     assert submit(shorter.running(FLASH_FLOOD), EVERYTHING).admitted
@@ -115,6 +115,15 @@ def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_by
             decision.reason,
         )
         assert node == 1 and needed > available and fitting < crowd == 10
+
+
+def test_a_burst_is_priced_for_the_whole_window_that_a_tuple_holds():
+    def needed_bytes(size_s):
+        mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=90, hardware=Hardware(ram_bytes=1_280))
+        return numbers("would need # bytes", submit(mesh.running(until_s=1), query(size_s=size_s)).reason)[0]
+
+    assert needed_bytes(60) == pytest.approx(2 * needed_bytes(30), abs=1)
+    assert needed_bytes(300) == needed_bytes(30)  # it is joined at the base, round by round
 
 
 def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_time():
@@ -190,7 +199,7 @@ def test_a_query_whose_plan_would_not_fit_the_flash_is_refused_and_a_drop_makes_
 
 def test_flags_need_less_energy_than_the_listing_of_the_same_matches():
     def needed_j(select):
-        mesh = mesh_with([(9, 97)], CROWD, period_ms=2_000, hardware=Hardware(battery_j=5_500))
+        mesh = mesh_with([(9, 97)], CROWD, period_ms=1_000, hardware=Hardware(battery_j=5_500))
         return numbers("would need # J", submit(mesh.running(until_s=1), query(select=select)).reason)[0]
 
     assert needed_j("DISTINCT s.node") < needed_j(None) / 2

@@ -22,7 +22,7 @@ from meshjoin.planner.compiler import plan_bytes
 from meshjoin.planner.forecast import Traffic, mixtures, season_days, traffic_of
 from meshjoin.planner.load import VALUE_BITS
 from meshjoin.planner.mesh import Mesh, depths, positions, route
-from meshjoin.planner.placement import BlockKey, Placement, place
+from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -44,6 +44,7 @@ class _Cluster(NamedTuple):
     table: Table
     route: list[int]  # from its centre to the last node before the base
     members: np.ndarray
+    burst_bits: float  # of one of them, in the round in which its tuple is longest
 
 
 def objections(
@@ -54,11 +55,12 @@ def objections(
     round_ms = rounds.round_ms(settings, queries)
     placed = place(workload, numbered, strategy, round_ms)
     season = traffic_of(workload, numbered, placed, round_ms)
-    clusters, left_ms = list(_worst_clusters(mesh, season)), rounds.time_left_ms(settings, queries, round_ms)
+    clusters = list(_worst_clusters(mesh, season, placed))
+    left_ms = rounds.time_left_ms(settings, queries, round_ms)
     found = (
         _log(workload, queries[-1]),
         _query_plan(workload, placed, round_ms),
-        _ram(mesh, queries[-1], clusters, round_ms),
+        _ram(mesh, queries[-1], clusters),
         _energy(mesh, season.usual()),
         _air(mesh, season.worst(), clusters, min(round_ms, left_ms)),
     )
@@ -99,7 +101,7 @@ def _query_plan(workload: Workload, placed: Mapping[BlockKey, Placement], round_
     )
 
 
-def _worst_clusters(mesh: Mesh, season: Traffic) -> Iterator[_Cluster]:
+def _worst_clusters(mesh: Mesh, season: Traffic, placed: Mapping[BlockKey, Placement]) -> Iterator[_Cluster]:
     """For each table that can burst: the sources in range of one of them that have most to carry home."""
     deployment, settings = mesh.deployment, mesh.deployment.settings
     for table in (table for table in settings.tables.values() if table.burst > 1):
@@ -110,20 +112,17 @@ def _worst_clusters(mesh: Mesh, season: Traffic) -> Iterator[_Cluster]:
             places = positions(deployment)[members]
             near = np.hypot(*(places[:, None] - places).T) <= settings.radio.range_m
             worst = int((near.sum(axis=1) * hops[members]).argmax())
-            yield _Cluster(table, route(mesh.shortest, int(members[worst]))[:-1], members[near[worst]])
+            readings = table.burst * longest_tuple_ms(placed, table.name, season.round_ms) / table.period_ms
+            way = route(mesh.shortest, int(members[worst]))[:-1]
+            yield _Cluster(table, way, members[near[worst]], VALUE_BITS * len(table.columns) * readings)
 
 
-def _burst_bits(table: Table, span_ms: int) -> float:
-    """Of one source."""
-    return VALUE_BITS * len(table.columns) * table.burst * span_ms / table.period_ms
-
-
-def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster], round_ms: int) -> Objection | None:
+def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster]) -> Objection | None:
     """Tuples that do not fit a node go on unjoined, so what must fit is one cluster's burst in the queues."""
     stations, ram_bytes = mesh.deployment.stations, mesh.deployment.settings.hardware.ram_bytes
     available_bytes = Budget.of(ram_bytes).queue_bytes
-    for table, hops, members in clusters:
-        needed_bytes = math.ceil(len(members) * _burst_bits(table, round_ms) / 8 * len(hops) / QUEUE_REFILLS)
+    for table, hops, members, bits in clusters:
+        needed_bytes = math.ceil(len(members) * bits / 8 * len(hops) / QUEUE_REFILLS)
         if needed_bytes > available_bytes and any(table.name in block.tables for block in query.blocks):
             return Objection(
                 "memory",
@@ -167,8 +166,7 @@ def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[_Cluster], available_ms:
     """A round of the worst weather, with a cluster of each table in a burst, must be home before the next
     one ends and before its first deadline."""
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()
-    for table, _, members in clusters:
-        bits = _burst_bits(table, worst.round_ms)
+    for _, _, members, bits in clusters:
         is_asked_for = bits > PIECE_VALUES * VALUE_BITS  # no batch holds so many of one source's readings
         shipped_bits[members], speaks[members] = (BURST_CROSSINGS + is_asked_for) * bits, True
     worst = replace(worst, shipped_bits=shipped_bits, speaks=speaks)

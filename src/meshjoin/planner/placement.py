@@ -111,6 +111,17 @@ def peaks(
     )
 
 
+def longest_tuple_ms(placed: Mapping[BlockKey, Placement], table: str, round_ms: int) -> int:
+    """The longest span of a source's readings that one batch may carry: from the start of a window that is
+    joined in the mesh to the end of the round in which that is due."""
+    sizes_ms = {
+        each.window_ms
+        for each in placed.values()
+        if each.window_ms and len(each.block.tables) == 2 and table in each.block.tables
+    }
+    return max([round_ms, *(ms + round_ms - math.gcd(ms, round_ms) for ms in sizes_ms)])
+
+
 def _is_short(query: Query, round_ms: int) -> bool:
     longest_ms = max(LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS * round_ms)
     return query.size_ms == query.advance_ms <= longest_ms
