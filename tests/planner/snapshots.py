@@ -35,7 +35,6 @@ def snapshot_of(*statements, strategy="auto", effort=Effort.SKETCH, **changes) -
         now_ms=301_000,
         strategy=Strategy(strategy),
         queries=queries_of(*statements),
-        is_hurried=False,
         effort=effort,
         quality=MESH.quality,
         shunned=frozenset(),

@@ -11,11 +11,11 @@ from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of, que
 
 
 def placed(sql, strategy=Strategy.AUTO):
-    return place(WORKLOAD, queries_of(sql), strategy, 60_000)
+    return place(WORKLOAD, queries_of(sql), strategy, 30_000)
 
 
 def load(sql, observed=None, strategy=Strategy.AUTO):
-    return load_of(WORKLOAD, placed(sql, strategy), 60_000, observed or storm())
+    return load_of(WORKLOAD, placed(sql, strategy), 30_000, observed or storm())
 
 
 def test_a_dormant_follower_counts_for_a_little_so_that_the_tree_is_ready_for_a_storm():

@@ -7,7 +7,7 @@ from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Hole, Logged
 from meshjoin.wire.series import Shape
-from tests.base.offline import END_MS, KEY, MIDDLE_MS, START_MS, Offline
+from tests.base.offline import END_MS, KEY, MIDDLE_MS, START_MS, WET, Offline
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL
 
 PAIR = ("rain soil soil",)
@@ -35,6 +35,28 @@ def test_readings_that_continue_others_are_read_only_if_the_base_has_those(tmp_p
     unread = sorted(taken.coverage.unread)
     assert (taken.readings, unread) == ((logged, []) if has_round_before else ({}, base.sources))
     assert bool(base.dossier.view(KEY, END_MS, END_MS + 30_000).lacking(GAUGE)) != has_round_before
+
+
+@pytest.mark.parametrize("has_crossed", [False, True])
+@pytest.mark.parametrize("sql", [FLASH_FLOOD, FLAGS, TOTAL])
+def test_a_join_over_two_rounds_is_proved_by_the_second_alone(tmp_path, sql, has_crossed):
+    """The other probe's batch comes apart, so the base has to join its tuple with the gauge's."""
+    base = Offline(tmp_path, PAIR, sql.replace("30 SECONDS", "60 SECONDS"), *[sql_30(sql)] * has_crossed)
+    base.measure(lambda kind, node, ts: WET[kind] * (kind == "soil" or ts < MIDDLE_MS))
+    edition = base.edition(round_ms=30_000)
+    for nodes in ([GAUGE, PROBE], [OTHER]):
+        base.take_batch(nodes, edition, MIDDLE_MS)
+    assert base.dossier.view(KEY, START_MS, END_MS).lacking(PROBE)
+    for nodes in ([GAUGE, PROBE], [OTHER]):
+        base.take_batch(nodes, edition, END_MS, before=base.joined(nodes, edition, MIDDLE_MS))
+    assert base.step() == {}
+    [report] = (report for report in base.reports() if report.query_id == KEY[0])
+    assert report.status == "complete" and base.rows(report) == base.truth(report) != []
+
+
+def sql_30(sql):
+    """The same query under another name, which is due in every round."""
+    return sql.replace("CREATE QUERY ", "CREATE QUERY short_")
 
 
 def test_a_peak_never_enters_the_ledger_where_another_query_would_take_it_for_a_reading(tmp_path):
@@ -72,20 +94,20 @@ def test_after_a_restart_silence_behind_a_band_says_nothing(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("start_ms", "end_ms", "rebooted", "was_away", "has_lost_readings"),
+    ("start_ms", "end_ms", "rebooted", "has_lost_readings"),
     [
-        (200_000, 799_000, True, False, False),  # too short for a flash to have been put back
-        (200_000, 801_000, True, False, True),
-        (200_000, 801_000, True, True, False),  # it was seen to be away throughout
-        (200_000, 2_000_000, False, False, False),  # it was only frozen
-        (0, 290_000, True, False, True),  # nothing is left of its past
+        (200_000, 290_000, True, True),  # however short it is, a flash may have been put back
+        (200_000, 799_000, True, True),
+        (200_000, 801_000, True, True),
+        (200_000, 2_000_000, False, False),  # it was only frozen
+        (0, 290_000, True, True),  # nothing is left of its past
     ],
 )
 def test_a_hole_hides_readings_only_if_flash_may_have_been_lost(
-    tmp_path, start_ms, end_ms, rebooted, was_away, has_lost_readings
+    tmp_path, start_ms, end_ms, rebooted, has_lost_readings
 ):
     base = Offline(tmp_path, PAIR, TOTAL)
-    base.was_away, ledger = was_away, base.dossier.ledger
+    ledger = base.dossier.ledger
     base.intake.take_fact(GAUGE, Hole(GAUGE, start_ms, end_ms, rebooted))
     assert [span.lost for span in ledger.unseen(GAUGE, START_MS, MIDDLE_MS)] == [True] * has_lost_readings
     assert ledger.was_down(GAUGE, START_MS, MIDDLE_MS) != has_lost_readings

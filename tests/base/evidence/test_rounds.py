@@ -31,6 +31,12 @@ def test_a_long_pane_is_vouched_for_only_by_the_round_in_which_it_ends():
     assert [each.span_of(KEY) for each in rounds.vouching(KEY, 0, 1_200_000)] == [(0, 600_000)]
 
 
+def test_a_window_that_ends_in_mid_round_is_vouched_for_whole_and_the_next_not_at_all():
+    rounds = rounds_of(*(batch(1, end_s=end_s, size_s=45) for end_s in (60, 120, 180)))
+    spans = [each.span_of(KEY) for each in rounds.vouching(KEY, 0, 180_000)]
+    assert spans == [(0, 45_000), (45_000, 90_000), (90_000, 180_000)]
+
+
 def test_no_source_is_counted_in_two_sums_but_flags_may_be_repeated():
     def chosen(mode):
         rounds = rounds_of(*(batch(*covered, mode=mode) for covered in [(1,), (1, 2, 3), (3, 4), (5,), (5,)]))
