@@ -80,6 +80,15 @@ def test_a_tuple_over_two_rounds_leaves_out_the_readings_that_crossed_the_link_i
     assert second_round_bits(30, 60) == second_round_bits(30)
 
 
+def test_a_relay_that_passed_the_first_round_on_unread_still_leaves_it_out_of_the_second():
+    plan = compiled("listing", sizes_s=(60,), round_ms=30_000).plan
+    log = tuple((ts, (90 + ts // 10_000,)) for ts in range(1, 60_000, PERIOD_MS))
+    before = Batch(30_000, covered=1, wanted=1)
+    out = written(Batch(60_000, covered=1, wanted=1, tuples={0: log}), plan, before)
+    coded = read_batch(BitReader(out.bits, out.length), 60_000, plan, None).tuples[0]
+    assert coded.anchored and decode_tuple(coded, plan, 0, 60_000, log[:3]) == log
+
+
 @pytest.mark.parametrize("reading", [(ROUND_MS, (1,)), (5, (40_000,)), (5, (1, 2))])
 def test_a_held_tuple_that_no_source_could_have_measured_is_malformed(reading):
     plan = compiled("totals").plan

@@ -112,10 +112,11 @@ def write_batch(
     for source in sorted(batch.tuples):
         kept = batch.tuples[source]
         if not isinstance(kept, Series):
-            can_anchor = (context.held if batch.held >> source & 1 else follows.wanted) >> source & 1
-            anchor = follows.tuples.get(source, ()) if can_anchor else ()
-            anchor = () if isinstance(anchor, Series) else anchor
-            kept = _encode_tuple(kept, layout, source, batch.end_ms, anchor)
+            crossed = context.held & follows.held if batch.held >> source & 1 else follows.wanted
+            if crossed >> source & 1:
+                kept = _continued(kept, layout, source, batch.end_ms, follows)
+            else:
+                kept = _whole(kept, layout, source, batch.end_ms)
         out.put(*kept)
     if (outputs := layout.outputs(batch.end_ms)) and out.flag(batch.flags or batch.totals):
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
@@ -181,13 +182,20 @@ def since(readings: Readings, start_ms: int) -> Readings:
     return readings[bisect_left(readings, (start_ms,)) :]
 
 
-def _encode_tuple(kept: Readings, layout: Layout, source: int, end_ms: int, before: Readings) -> Series:
-    """Only this round's readings, if the tuple of the round before has the others. Otherwise all of them."""
-    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), end_ms - layout.round_ms
-    anchor, fresh = since(before, start_ms - layout.round_ms), since(kept, start_ms)
+def _whole(kept: Readings, layout: Layout, source: int, end_ms: int) -> Series:
+    return _encode(kept, layout.tuple_start_ms(source, end_ms), end_ms, layout.shape_of(source), ())
+
+
+def _continued(kept: Readings, layout: Layout, source: int, end_ms: int, before: Batch) -> Series:
+    """Only this round's readings, if the tuple that crossed in the round before had the others."""
+    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), before.end_ms
+    fresh, anchor_ms = since(kept, start_ms), start_ms - layout.round_ms
+    # The tuple before may have passed through without being decoded, but a long one has its own anchor.
+    earlier = kept[: len(kept) - len(fresh)] if from_ms <= anchor_ms else before.tuples.get(source, ())
+    anchor = () if isinstance(earlier, Series) else since(earlier, anchor_ms)
     if anchor and fresh and layout.tuple_start_ms(source, start_ms) <= from_ms:
         return _encode(fresh, start_ms, end_ms, layout.shape_of(source), anchor)
-    return _encode(kept, from_ms, end_ms, layout.shape_of(source), ())
+    return _whole(kept, layout, source, end_ms)
 
 
 def _air_bits(kept: Readings | Series) -> int:
