@@ -20,8 +20,15 @@ def load(sql, observed=None, strategy=Strategy.AUTO):
 
 def test_a_dormant_follower_counts_for_a_little_so_that_the_tree_is_ready_for_a_storm():
     assert leads_of(WORKLOAD, placed(FLAGS)).nonzero()[0].tolist() == [*GAUGES]
-    dry = load(FLAGS, Observed.nothing(WORKLOAD))
+    dry = load(FLASH_FLOOD, Observed.nothing(WORKLOAD))
     assert dry.speaks[RELAYS[0]] == 0 < dry.speaks[PROBES[0]] < dry.speaks[GAUGES[0]] == 1
+    assert dry.holding == 0 and any(dry.partners)
+
+
+@pytest.mark.parametrize("sql", [FLAGS, TOTAL])
+def test_a_dormant_follower_of_flags_or_totals_counts_as_a_speaker_whose_tuple_is_not_held(sql):
+    dry = load(sql, Observed.nothing(WORKLOAD))
+    assert dry.speaks.nonzero()[0].tolist() == [*SOURCES] and (dry.speaks[SOURCES] == 1).all()
     assert dry.holding == 0 and any(dry.partners)
 
 

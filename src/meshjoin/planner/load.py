@@ -2,6 +2,9 @@
 
 It is the weather of the moment, with some weight on that which may come: a source that is dormant or calm now
 counts for a fraction of what it would send. So the tree is ready for a storm that it has not seen.
+
+Flags and totals are so small that a storm costs frames, not bits. Their followers count as speaking even
+while they sleep, or a relay would be given more children than it can afford to hear.
 """
 
 from collections.abc import Mapping
@@ -79,6 +82,7 @@ def load_of(
         series_bits = np.where(is_seen, observed.series_bits, series_bits)
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
+    speaking = is_active.copy()
     for block, mode, _, window_ms, by_source, _ in placements:
         join, profile = workload.join(block), workload.profile(block)
         sources |= join.sources
@@ -87,6 +91,7 @@ def load_of(
                 expected, profile.passing_share if mode == Mode.FILTER else profile.sending_share
             )
             continue
+        speaking |= join.sources
         side = block.result.side  # type: ignore[union-attr]
         members, windows = np.unique((join.left, join.right)[side]), round_ms / window_ms
         row_bits = windows * (
@@ -105,7 +110,7 @@ def load_of(
     partners, holding = _partners(workload, placements, observed, is_active)
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
     tuple_bits = float(series_bits[holding if holding.any() else sources].mean()) if sources.any() else 0.0
-    speaks = np.where(is_active, 1, IDLE_WEIGHT) * sources
+    speaks = np.where(speaking, 1, IDLE_WEIGHT) * sources
     return Load(
         speaks, base_bits, partners, _set_of(np.flatnonzero(holding)), tuple_bits, tuple(groups.items())
     )
