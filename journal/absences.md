@@ -1,5 +1,7 @@
 # A long crash, or lost flash?
 
+> Replaced: a rollback may be of any length, so no gap that ends in a reboot is guessed at, and the base keeps no record of absences.
+
 **Problem.** A summary must count a node that was only down, and must exclude one that may have lost readings. Both boot with
 a hole in the log. Under 600 s it cannot be a rollback. For a longer one the base goes by having seen the node fall silent
 when the hole began. It kept that only in memory, so after a restart a node that was switched on late stayed excluded for good.
