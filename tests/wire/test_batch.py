@@ -89,6 +89,12 @@ def test_a_relay_that_passed_the_first_round_on_unread_still_leaves_it_out_of_th
     assert coded.anchored and decode_tuple(coded, plan, 0, 60_000, log[:3]) == log
 
 
+def test_peaks_that_continue_nothing_spend_no_bits_on_their_times():
+    plan = compiled("flags", sizes_s=(60,), round_ms=30_000).plan
+    peaks, empty = ((0, (90,)), (30_000, (90,))), written(Batch(60_000, covered=1, held=1), plan)
+    assert written(Batch(60_000, covered=1, held=1, tuples={0: peaks}), plan).length - empty.length <= 21
+
+
 @pytest.mark.parametrize("reading", [(ROUND_MS, (1,)), (5, (40_000,)), (5, (1, 2))])
 def test_a_held_tuple_that_no_source_could_have_measured_is_malformed(reading):
     plan = compiled("totals").plan

@@ -118,7 +118,7 @@ class Fragments:
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self._shapes = [
-            Shape(self.peaks[t].pane_ms, 1) if t in self.peaks else s for t, s in enumerate(shapes)
+            Shape(self.peaks[t].pane_ms, 1, True) if t in self.peaks else s for t, s in enumerate(shapes)
         ]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]

@@ -32,6 +32,11 @@ class Shape(NamedTuple):
 
     period_ms: int
     columns: int
+    is_aligned: bool = False  # each stands at the start of its period, as peaks do
+
+    @property
+    def offset_bits(self) -> int:
+        return 0 if self.is_aligned else self.period_ms.bit_length()
 
 
 class Series(NamedTuple):
@@ -63,9 +68,10 @@ def encode(
     columns = len(readings[0][1]) if readings else 0
     usual_gaps, usual_columns = _usual(end_ms - start_ms, shape)
     is_usual = columns == usual_columns and gaps == usual_gaps[not anchored :] and bool(gaps)
-    if is_usual and not anchored and readings[0][0] - start_ms < shape.period_ms:
+    latest_first_ms = start_ms if shape.is_aligned else start_ms + shape.period_ms - 1
+    if is_usual and not anchored and readings[0][0] <= latest_first_ms:
         out.put(_FRESH, 4)
-        out.put(readings[0][0] - start_ms, shape.period_ms.bit_length())
+        out.put(readings[0][0] - start_ms, shape.offset_bits)
     elif not (is_usual and anchored):
         out.put(_GENERAL, 4)
         out.flag(anchored)
@@ -123,7 +129,7 @@ def _read_parts(source: BitReader, span_ms: int, shape: Shape) -> _Parts:
     heading = source.bits << 4 >> source.left
     if heading == _FRESH:
         source.take(4)
-        first_offset_ms, gaps = source.take(shape.period_ms.bit_length()), gaps[1:]
+        first_offset_ms, gaps = source.take(shape.offset_bits), gaps[1:]
     elif heading != _GENERAL and not gaps:
         raise Malformed("a series of the usual shape in a span that is too short")
     elif heading == _GENERAL:
