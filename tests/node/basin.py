@@ -10,7 +10,7 @@ from meshjoin.planner.compiler import compile_plan
 from meshjoin.planner.placement import peaks, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import plan_query
+from meshjoin.query.pushdown.driver import plan_query
 
 ROUND_MS, PERIOD_MS, SOURCES = 60_000, 10_000, 14
 TABLES = {

@@ -10,7 +10,7 @@ from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.plan import Effort, Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import plan_query
+from meshjoin.query.pushdown.driver import plan_query
 from tests.stories.mesh import deployment_of
 
 COLUMNS = "base", "relay " * 4, *["rain soil " * 3] * 4

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from meshjoin.planner.rounds import round_ms as longest_round_ms
 from meshjoin.planner.rounds import time_left_ms
-from meshjoin.query.logical import plan_query
+from meshjoin.query.pushdown.driver import plan_query
 from tests.stories.mesh import deployment_of, query
 
 DEPLOYMENT = deployment_of("base", "rain soil")

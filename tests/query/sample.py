@@ -10,7 +10,8 @@ import pyarrow as pa
 from meshjoin.deployment import Column, Deployment, Settings, Station, Table
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Block, Query, plan_query
+from meshjoin.query.logical import Block, Query
+from meshjoin.query.pushdown.driver import plan_query
 
 TABLES = {
     "rain": Table("rain", 10_000, 1, (Column("mm", 5, 1),)),

@@ -12,7 +12,7 @@ from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, S
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.listener import listen
 from meshjoin.query.join import Join
-from meshjoin.query.logical import plan_query
+from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.statements import statement_name
 from meshjoin.scenario.model import Air, Fault, Scenario, ScheduledQuery, Trace
 from meshjoin.verify.verdict import Verdict, verify

@@ -172,8 +172,8 @@ def _overload(scenario: Scenario) -> str | None:
     from meshjoin.planner.mesh import Mesh
     from meshjoin.planner.strategy import Strategy
     from meshjoin.planner.workload import Workload
-    from meshjoin.query.logical import plan_query
     from meshjoin.query.model import QueryError
+    from meshjoin.query.pushdown.driver import plan_query
     from meshjoin.scenario.topology import delivery_ratios
 
     deployment, ratios, queries = scenario.deployment, delivery_ratios(scenario).toarray(), []

@@ -16,7 +16,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum
 
-from meshjoin.deployment import Deployment
 from meshjoin.query.model import Derived, Expr
 
 PARTIALS_TABLE = "partials"
@@ -108,10 +107,3 @@ def partials_columns(result: Flags | Totals) -> tuple[str, ...]:
     """The columns of `partials`: a station's node id, then its tuple. All are BIGINT or wider integers."""
     terms = result.terms if isinstance(result, Totals) else ()
     return ("node", "matches", *(f"term_{position}" for position in range(len(terms))))
-
-
-def plan_query(sql: str, deployment: Deployment) -> Query:
-    """Plans one CREATE QUERY statement. Raises QueryError, and nothing else, whatever the text."""
-    from meshjoin.query.pushdown.driver import plan  # the rules import this module's types
-
-    return plan(sql, deployment)

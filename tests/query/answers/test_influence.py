@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.logical import plan_query
 from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.process import QueryFailed
 from tests.query.pushdown import basin as awkward
 from tests.query.pushdown.random_sql import RandomSql

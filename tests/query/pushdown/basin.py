@@ -18,7 +18,8 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.code import Predicate, Program
 from meshjoin.query.compile import compile_predicate, compile_program, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Flags, Fold, Partials, Query, Totals, partials_columns, plan_query
+from meshjoin.query.logical import Flags, Fold, Partials, Query, Totals, partials_columns
+from meshjoin.query.pushdown.driver import plan_query
 
 TABLES = {
     "rain": Table("rain", 10_000, 1, (Column("mm", 5, 1),)),

@@ -9,8 +9,9 @@ import pytest
 from meshjoin.deployment import Lookup, Station
 from meshjoin.query.code import Op
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Totals, plan_query
+from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Measured, Operation
+from meshjoin.query.pushdown.driver import plan_query
 from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, plan
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"

@@ -10,8 +10,8 @@ from meshjoin.query.algebra import conjunction
 from meshjoin.query.code import Predicate
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import plan_query
 from meshjoin.query.model import TRUE, QueryError
+from meshjoin.query.pushdown.driver import plan_query
 from tests.query.pushdown.basin import DEPLOYMENT, check_promise, plan
 
 HEAD = "CREATE QUERY q AS SELECT node FROM rain"

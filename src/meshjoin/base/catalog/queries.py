@@ -15,7 +15,8 @@ from meshjoin.deployment import Deployment, Lookup
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Query, plan_query
+from meshjoin.query.logical import Query
+from meshjoin.query.pushdown.driver import plan_query
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""

@@ -37,7 +37,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
-from meshjoin.query.logical import plan_query
+from meshjoin.query.pushdown.driver import plan_query
 
 PAGE_REPORTS = 1_000
 GROUP_ROWS = 250_000

@@ -36,7 +36,8 @@ from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import Statement, printed, read_statement
 
 
-def plan(sql: str, deployment: Deployment) -> Query:
+def plan_query(sql: str, deployment: Deployment) -> Query:
+    """Plans one CREATE QUERY statement. Raises QueryError, and nothing else, whatever the text."""
     try:
         return _plan(sql, deployment)
     except NotANumber as word:
