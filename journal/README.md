@@ -34,6 +34,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | around it | |
 |---|---|
 | [strict-sql.md](strict-sql.md), [query-evaluation.md](query-evaluation.md) | the SQL front end, and its three evaluators |
+| [fidelity.md](fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown.md](pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox.md](sandbox.md), [answers.md](answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
 | [beside-the-loop.md](beside-the-loop.md) | a slow query must stop neither the radio nor another query |

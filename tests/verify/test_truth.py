@@ -70,3 +70,9 @@ def test_units_may_be_singular_or_plural(span, size_ms):
     sql = f"CREATE QUERY q AS SELECT mm FROM rain WINDOW HOPPING (SIZE {span}, ADVANCE BY 1 MINUTE)"
     question = understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings)
     assert (question.size_ms, question.advance_ms) == (size_ms, 60_000)
+
+
+def test_a_call_in_a_listing_keeps_its_arguments():
+    call = "jaro_winkler_similarity(r.kind, 'RAIN', 0.9)"
+    sql = f"CREATE QUERY q AS SELECT {call} FROM rain r JOIN soil s ON s.node = 30 {HALF_MINUTES}"
+    assert answer(sql, [(GAUGE, 203_000), (PROBE, 206_000)])[1] == [(180_000, 0)]

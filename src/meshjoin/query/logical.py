@@ -32,6 +32,14 @@ class Fold(IntEnum):
     MAX = 2
 
 
+class Fidelity(IntEnum):
+    """How much of a SELECT sqlglot, whose tree the rules read, is known to have read as DuckDB does."""
+
+    NONE = 0
+    CONDITIONS = 1  # every FROM and WHERE
+    WHOLE = 2
+
+
 @dataclass(frozen=True)
 class Term:
     """An integer expression over both sides, and how its values over many matches become one."""
@@ -101,6 +109,7 @@ class Query:
     blocks: tuple[Block, ...]
     over_partials: str | None
     notes: tuple[str, ...]
+    fidelity: Fidelity
 
 
 def partials_columns(result: Flags | Totals) -> tuple[str, ...]:

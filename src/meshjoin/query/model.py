@@ -6,11 +6,13 @@ means the same on a node, in numpy and in SQL. Side 0 is the FROM table and side
 
 from dataclasses import dataclass, field
 from difflib import get_close_matches
+from string import ascii_lowercase, ascii_uppercase
 from typing import Self
 
 from meshjoin.query.code import Op
 
 TS_LIMIT_MS = 2**40  # 34 years: all times are taken to lie below this
+_ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
 
 
 @dataclass(frozen=True)
@@ -81,6 +83,11 @@ class QueryError(Exception):
     def at(cls, sql: str, offset: int, problem: str) -> Self:
         printable = "".join(c if c.isprintable() else ascii(c)[1:-1] for c in problem)
         return cls(printable, sql.count("\n", 0, offset) + 1, offset - sql.rfind("\n", 0, offset))
+
+
+def fold_case(name: str) -> str:
+    """As DuckDB compares names: only A to Z have a lower case. To Python, the Kelvin sign is a capital k."""
+    return name.translate(_ASCII_LOWER)
 
 
 def suggestion(wrong: str, choices: list[str]) -> str:

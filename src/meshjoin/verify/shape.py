@@ -6,9 +6,12 @@ well, and each row can say which readings it came from. Nothing here rewrites a 
 """
 
 from collections.abc import Collection, Iterator
+from typing import ClassVar
 
 import sqlglot
 from sqlglot import exp
+from sqlglot.dialects.duckdb import DuckDB
+from sqlglot.parsers.duckdb import DuckDBParser
 
 from meshjoin.verify.question import NotAQuestion
 
@@ -18,6 +21,13 @@ _SUMMARISING = (
     exp.Group, exp.Having, exp.Window, exp.Qualify, exp.Limit, exp.Offset, exp.Fetch, exp.Pivot,
     exp.Subquery, exp.With, exp.SetOperation,
 )  # fmt: skip
+
+
+class _CallsAsWritten(DuckDB):
+    """sqlglot translates the calls that it knows, and may change their meaning. So it is to know none."""
+
+    class Parser(DuckDBParser):
+        FUNCTIONS: ClassVar[dict] = {}
 
 
 def quoted(name: str) -> str:
@@ -30,7 +40,7 @@ def hidden(name: str) -> str:
 
 def parse(sql: str) -> exp.Query:
     try:
-        tree = sqlglot.parse_one(sql, dialect="duckdb")
+        tree = sqlglot.parse_one(sql, dialect=_CallsAsWritten)
     except sqlglot.errors.SqlglotError as error:
         raise NotAQuestion(str(error).splitlines()[0]) from None
     if not isinstance(tree, exp.Query):

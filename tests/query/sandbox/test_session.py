@@ -151,3 +151,10 @@ def test_a_place_counts_from_the_start_of_the_statement():
     select = "SELECT mm\n  FROM snow"
     with pytest.raises(QueryError, match="line 3, column 8: there is no table snow"):
         SANDBOX.prepare(select, f"CREATE QUERY q AS\n{select} WINDOW TUMBLING (SIZE 1 HOUR)")
+
+
+def test_a_with_name_hides_only_what_duckdb_takes_it_to_hide():
+    """Python's lower case of the Kelvin sign is k, but DuckDB's is not."""
+    select = 'WITH "duc\u212adb_tables" AS (SELECT 1) SELECT * FROM duckdb_tables'
+    assert "there is no table duckdb_tables" in refusal(select).problem
+    assert answer('WITH "Rain" AS (SELECT 1) SELECT * FROM rAIN') == [(1,)]

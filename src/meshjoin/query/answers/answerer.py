@@ -16,8 +16,8 @@ from meshjoin.query.answers.influence import Influence
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.query.logical import PARTIALS_TABLE, Matches, Partials, Query
-from meshjoin.query.model import QueryError
+from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
@@ -59,7 +59,9 @@ class Answerer:
 
     def provisional(self, answer: pa.Table, excluded: Collection[int]) -> list[bool]:
         """For each row, whether the readings of the nodes that were left out could change or remove it."""
-        return self._influence.could_change(answer, excluded) if excluded else [False] * len(answer)
+        if excluded and self.query.fidelity == Fidelity.WHOLE:
+            return self._influence.could_change(answer, excluded)
+        return [bool(excluded)] * len(answer)
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or its `ts`."""
@@ -67,7 +69,7 @@ class Answerer:
         if any(item.is_star for item in items) or len(items) != len(self.schema):
             shown = [bool(re.fullmatch(rf"{name}(_\d+)?", column)) for column in self.schema.names]
         else:
-            shown = [isinstance(item, exp.Column) and item.name.lower() == name for item in items]
+            shown = [isinstance(item, exp.Column) and fold_case(item.name) == name for item in items]
         return [f.name for f, shows in zip(self.schema, shown, strict=True) if shows and f.type == pa.int64()]
 
     @cached_property
@@ -87,7 +89,7 @@ class Answerer:
 
     def _as_pair_listing(self) -> PairListing | None:
         query = self.query
-        if query.is_summary or query.over_partials or len(self.joins) != 1:
+        if query.is_summary or query.over_partials or len(self.joins) != 1 or query.fidelity < Fidelity.WHOLE:
             return None
         scope = next((scope for scope in self.scopes if scope.select is self._tree), None)
         constants = Constants(self._deployment, self.sandbox)

@@ -26,7 +26,7 @@ from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
-from meshjoin.query.sql.statement import printed
+from meshjoin.query.sql.dialect import DIALECT, call_name, printed
 
 # Measured on one core: see journal/answers.md.
 KERNEL_PAIRS_PER_S = 30_000_000
@@ -37,7 +37,10 @@ VALUE_BYTES = 16
 SANDBOX_COPIES = 4  # of an answer: DuckDB's, Arrow's, and one at each end of the pipe
 
 # These hold a value for each combination, where a sum or a count holds one for each group.
-_HOLISTIC = (exp.Median, exp.PercentileCont, exp.PercentileDisc, exp.Quantile, exp.ArrayAgg, exp.GroupConcat)
+_HOLISTIC = {
+    *("median", "percentile_cont", "percentile_disc", "quantile", "quantile_cont", "quantile_disc"),
+    *("list", "array_agg", "string_agg", "group_concat", "listagg"),
+}
 
 _snapshots_by_deployment: dict[int, list[Boxes]] = {}
 
@@ -65,7 +68,8 @@ def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
     reading_bytes = answerer.sandbox.nodes.nbytes / len(deployment.stations) + VALUE_BYTES * (
         1 + deployment.width
     )
-    held_bytes = kept * VALUE_BYTES if any(s.select.find(*_HOLISTIC) for s in answerer.scopes) else 0.0
+    calls = {call_name(node) for scope in answerer.scopes for node in scope.select.walk()}
+    held_bytes = kept * VALUE_BYTES if calls & _HOLISTIC else 0.0
     return Cost(tried, time_s, SANDBOX_COPIES * answer_bytes + held_bytes + readings * reading_bytes)
 
 
@@ -91,11 +95,11 @@ def _count(answerer: Answerer, select: str) -> float:
 
 def _with_one_strip(select: str) -> Iterator[str]:
     """For each distance that it requires, the SELECT with only the part that DuckDB can join on."""
-    tree = parse_one(select, "duckdb")
+    tree = parse_one(select, DIALECT)
     for call in list(tree.find_all(exp.Anonymous)):
-        if call.name.lower() == "st_dwithin" and len(call.expressions) == 3:
+        if call_name(call) == "st_dwithin" and len(call.expressions) == 3:
             a, b, metres = (f"({printed(argument)})" for argument in call.expressions)
-            strip = parse_one(f"({b}.x BETWEEN {a}.x - {metres} AND {a}.x + {metres})", "duckdb")
+            strip = parse_one(f"({b}.x BETWEEN {a}.x - {metres} AND {a}.x + {metres})", DIALECT)
             call.replace(strip)
             yield printed(tree)
             strip.replace(call)

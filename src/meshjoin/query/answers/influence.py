@@ -17,12 +17,12 @@ import pyarrow as pa
 from sqlglot import exp
 
 from meshjoin.query.answers.station_joins import StationJoin, Use, is_static, qualified
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.scope import Scope, Scopes, has_only
-from meshjoin.query.sql.statement import printed
 
 # Each of these lets a row appear, vanish or change because of rows with other keys.
 _MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets, exp.Collate)
@@ -52,11 +52,11 @@ class Influence:
             traced.add(id(use.source.node))
             for node, key in zip(met[0].to_pylist(), _keys_of(met, range(1, met.num_columns)), strict=True):
                 self._reach[node].add(key)
-        seen = {table.name.lower() for _, table in scopes.uses()}
-        untraced = {table.name.lower() for node, table in scopes.uses() if id(node) not in traced}
+        seen = {fold_case(table.name) for _, table in scopes.uses()}
+        untraced = {fold_case(table.name) for node, table in scopes.uses() if id(node) not in traced}
         untraced |= prepared.tables - seen  # DuckDB's own parser has the last word on which are read
         stations = zip(sandbox.nodes["node"].to_pylist(), sandbox.nodes["kind"].to_pylist(), strict=True)
-        self._everywhere = {node for node, kind in stations if kind.lower() in untraced}
+        self._everywhere = {node for node, kind in stations if fold_case(kind) in untraced}
 
     def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
         """For each row of an answer that leaves these nodes out."""
@@ -75,7 +75,7 @@ def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[Use]]:
         return list(_passed_on(scope, keys)), uses
     join = StationJoin(scope, scopes)
     keys = [
-        _Key(position, item.alias_or_name.lower(), qualified(each))
+        _Key(position, fold_case(item.alias_or_name), qualified(each))
         for position, item in _separating_items(scope)
         for each in conjuncts_in(scope, [item.unalias()])
         if each.references() and is_static(each, join.firm)
@@ -92,7 +92,7 @@ def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
         return
     partitions = [node.args.get("partition_by") or [] for node in own if isinstance(node, exp.Window)]
     if (distinct := select.args.get("distinct")) and (on := distinct.args.get("on")):
-        partitions.append([key for key in on.expressions if key.name.lower() not in scope.aliases])
+        partitions.append([key for key in on.expressions if fold_case(key.name) not in scope.aliases])
     for position, item in enumerate(select.expressions):
         if item.is_star or item.find(exp.Columns, exp.Explode, exp.Unnest):
             return  # it may stand for several columns, so later positions are not known
@@ -107,9 +107,9 @@ def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:
     by_name = {key.name: key for key in inner if key.name}
     for position, item in _separating_items(scope):
         column = item.unalias()
-        is_own = isinstance(column, exp.Column) and column.table.lower() in ("", scope.sources[0].alias)
-        if is_own and (key := by_name.get(column.name.lower())):
-            yield replace(key, position=position, name=item.alias_or_name.lower())
+        is_own = isinstance(column, exp.Column) and fold_case(column.table) in ("", scope.sources[0].alias)
+        if is_own and (key := by_name.get(fold_case(column.name))):
+            yield replace(key, position=position, name=fold_case(item.alias_or_name))
 
 
 def _is_only_star(scope: Scope) -> bool:
@@ -120,15 +120,15 @@ def _inner_select(table: exp.Expr) -> exp.Expr | None:
     """What a subquery in FROM stands for, or a name that WITH defines and nothing else mentions."""
     holder: exp.Expr | None = table if isinstance(table, exp.Subquery) else None
     if isinstance(table, exp.Table) and (select := table.parent_select):
-        name = table.name.lower()
-        if sum(other.name.lower() == name for other in table.root().find_all(exp.Table)) == 1:
-            holder = next((common for common in select.ctes if common.alias.lower() == name), None)
+        name = fold_case(table.name)
+        if sum(fold_case(other.name) == name for other in table.root().find_all(exp.Table)) == 1:
+            holder = next((common for common in select.ctes if fold_case(common.alias) == name), None)
     if not holder or not all(
         has_only(n, "this", "alias") and not n.alias_column_names for n in (table, holder)
     ):
         return None
     names = (
-        [name.lower() for name in holder.this.named_selects] if isinstance(holder.this, exp.Select) else []
+        [fold_case(name) for name in holder.this.named_selects] if isinstance(holder.this, exp.Select) else []
     )
     return holder.this if names and len(set(names)) == len(names) else None
 

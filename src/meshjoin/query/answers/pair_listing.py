@@ -16,6 +16,7 @@ from sqlglot import exp
 
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
+from meshjoin.query.model import fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.pushdown.inner_joins import inner_joins
 from meshjoin.query.rows import unique_rows
@@ -35,11 +36,11 @@ class _Item:
     def __init__(self, side: int, reference: Reference, nodes: pa.Table) -> None:
         assert reference.source.sensor
         self.side = side
-        measured = [column.name.lower() for column in reference.source.sensor.columns]
+        measured = [fold_case(column.name) for column in reference.source.sensor.columns]
         self._position = measured.index(reference.name) if reference.name in measured else None
         self._static: pa.Array | None = None
         if reference.is_static:
-            name = next(name for name in nodes.column_names if name.lower() == reference.name)
+            name = next(name for name in nodes.column_names if fold_case(name) == reference.name)
             self._static, first = nodes[name].combine_chunks(), dict[str, int]()
             values = enumerate(nodes[name].to_pylist())
             self._first_alike = np.array([first.setdefault(repr(value), index) for index, value in values])

@@ -11,9 +11,9 @@ from dataclasses import dataclass
 from sqlglot import exp
 
 from meshjoin.query.pushdown.filters import Conjunct, conjuncts_in, required_of
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, Scopes, Source, has_only
-from meshjoin.query.sql.statement import printed
 
 
 @dataclass(frozen=True)

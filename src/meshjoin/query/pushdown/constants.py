@@ -20,13 +20,13 @@ from meshjoin.query import fixed
 from meshjoin.query.algebra import comparison
 from meshjoin.query.code import Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.model import TRUE, Constant, Derived, Expr, QueryError, Static
+from meshjoin.query.model import TRUE, Constant, Derived, Expr, QueryError, Static, fold_case
 from meshjoin.query.pushdown.lookups import Lookups, attach_lookups, qualified
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Sandbox
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import CannotLower, Value
 from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
-from meshjoin.query.sql.statement import printed
 from meshjoin.query.statics import statics_of
 
 
@@ -105,7 +105,7 @@ class TableConstants:
 
     def column(self, side: int, name: str) -> Value:
         columns = self._constants.statics.columns
-        if not (spelling := next((each for each in columns if each.lower() == name), None)):
+        if not (spelling := next((each for each in columns if fold_case(each) == name), None)):
             raise CannotLower
         column = columns[spelling]
         present = [value for index in self._members if (value := column.values[index]) is not None]

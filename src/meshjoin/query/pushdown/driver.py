@@ -4,6 +4,7 @@ Each SELECT is taken by itself. Its rule proves that the rows which reach its se
 without the readings that stay at home, provided that the same is true of the SELECTs within it. So it
 is true of the whole statement. A use of a sensor table that no rule covers needs all its readings.
 
+    fidelity                                how far the tree that the rules read can be trusted
     subqueries, outer_joins, inner_joins    which conditions a reading must meet to be needed
     filters, constants, lookups             where each of those conditions is tested
     flags, totals                           with one block, whether a summary can replace its readings
@@ -16,9 +17,10 @@ from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.algebra import fields
-from meshjoin.query.logical import PARTIALS_TABLE, Block, Matches, Query, Totals
-from meshjoin.query.model import TRUE, QueryError, Static
+from meshjoin.query.logical import PARTIALS_TABLE, Block, Fidelity, Matches, Query, Totals
+from meshjoin.query.model import TRUE, QueryError, Static, fold_case
 from meshjoin.query.pushdown.constants import Constants
+from meshjoin.query.pushdown.fidelity import fidelity_of
 from meshjoin.query.pushdown.filters import Cover
 from meshjoin.query.pushdown.flags import flags
 from meshjoin.query.pushdown.grouping import NotApplicable, Summary, read_grouping
@@ -29,11 +31,11 @@ from meshjoin.query.pushdown.subqueries import subqueries
 from meshjoin.query.pushdown.totals import totals
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.kinds import is_summary
 from meshjoin.query.sql.lower import NotANumber
-from meshjoin.query.sql.scalars import prints_faithfully
 from meshjoin.query.sql.scope import Scopes
-from meshjoin.query.sql.statement import Statement, printed, read_statement
+from meshjoin.query.sql.statement import Statement, read_statement
 
 
 def plan_query(sql: str, deployment: Deployment) -> Query:
@@ -51,7 +53,8 @@ def _plan(sql: str, deployment: Deployment) -> Query:
     statement, sandbox = read_statement(sql), Sandbox(deployment)
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     scopes, constants = Scopes(statement.tree, deployment), Constants(deployment, sandbox)
-    covers = list(_covers(scopes, constants))
+    fidelity = fidelity_of(statement)
+    covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []
     unruled = _unruled_tables(scopes, covers, prepared, deployment)
     blocks = [cover.block for cover in covers]
     blocks += [Block((table,), TRUE, (TRUE, TRUE), TRUE, Matches()) for table in unruled]
@@ -61,6 +64,8 @@ def _plan(sql: str, deployment: Deployment) -> Query:
     reasons += left_to_the_base(covers)
     over_partials = None
     try:
+        if fidelity < Fidelity.WHOLE:
+            raise NotApplicable("the query cannot be rewritten with certainty: it has some unusual syntax")
         if unruled or len(covers) != 1:
             raise NotApplicable("the query does not come down to one table or one pair of tables")
         summary = _summary(covers[0], constants)
@@ -79,6 +84,7 @@ def _plan(sql: str, deployment: Deployment) -> Query:
         blocks=tuple(blocks),
         over_partials=over_partials,
         notes=tuple(dict.fromkeys([*(note for block in blocks for note in describe(block)), *reasons])),
+        fidelity=fidelity,
     )
 
 
@@ -97,7 +103,7 @@ def _unruled_tables(
     covered = {id(source.node) for cover in covers for source in cover.covers}
     seen = {table.name for _, table in scopes.uses()}
     uncovered = {table.name for node, table in scopes.uses() if id(node) not in covered}
-    read = (name for name in deployment.settings.tables if name.lower() in prepared.tables)
+    read = (name for name in deployment.settings.tables if fold_case(name) in prepared.tables)
     return [name for name in read if name in uncovered or name not in seen]
 
 
@@ -114,8 +120,8 @@ def _rewritten(
 ) -> str:
     """The whole SELECT over the partials, once DuckDB has agreed that it has the same columns."""
     tree, original = statement.tree, cover.scope.select
-    names = {node.name.lower() for node in tree.find_all(exp.Table, exp.TableAlias)}
-    if PARTIALS_TABLE in names or not prints_faithfully(tree):
+    names = {fold_case(node.name) for node in tree.find_all(exp.Table, exp.TableAlias)}
+    if PARTIALS_TABLE in names:
         raise NotApplicable("the query cannot be rewritten with certainty")
     try:
         columns = (prepared if original is tree else sandbox.prepare(printed(original))).schema.names

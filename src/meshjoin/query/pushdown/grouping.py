@@ -16,13 +16,13 @@ from sqlglot import exp
 
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.logical import PARTIALS_TABLE, Flags, Totals, partials_columns
-from meshjoin.query.model import Time
+from meshjoin.query.model import Time, fold_case
 from meshjoin.query.pushdown.constants import TableConstants
 from meshjoin.query.pushdown.filters import Cover
 from meshjoin.query.pushdown.lookups import Lookups
+from meshjoin.query.sql.dialect import DIALECT, printed
 from meshjoin.query.sql.scalars import columns_of, is_scalar, is_scalar_step
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, has_only
-from meshjoin.query.sql.statement import DIALECT, printed
 
 _AGGREGATES = (exp.Count, exp.Sum, exp.Avg, exp.Min, exp.Max)
 _AROUND_ROWS = (
@@ -147,7 +147,7 @@ def over_partials(
         if id(node) in replacements:
             twin.replace(exp.maybe_parse(replacements[id(node)], dialect=DIALECT))
         elif isinstance(node, exp.Column) and node.parent_select is scope.select:
-            may_be_output = node.name.lower() in scope.aliases or _sorts_by_output(node, scope)
+            may_be_output = fold_case(node.name) in scope.aliases or _sorts_by_output(node, scope)
             if not may_be_output and (reference := scope.resolve(node)):  # USING is gone, so say which table
                 twin.set("table", exp.to_identifier(reference.source.alias, quoted=True))
     folded = "".join(f', p.{name} AS "partial {name}"' for name in partials_columns(result)[1:])
@@ -195,7 +195,7 @@ def _meaning(column: exp.Column, scope: Scope, is_grouped: bool) -> Reference | 
     reference = scope.resolve(column)
     if _sorts_by_output(column, scope):
         return None
-    if not column.table and column.name.lower() in scope.aliases:
+    if not column.table and fold_case(column.name) in scope.aliases:
         clause = column.find_ancestor(exp.Having, exp.Order, exp.Qualify)
         if not scope.candidates(column) or (is_grouped and clause and reference and not reference.is_static):
             return None
@@ -207,5 +207,5 @@ def _meaning(column: exp.Column, scope: Scope, is_grouped: bool) -> Reference | 
 def _sorts_by_output(column: exp.Column, scope: Scope) -> bool:
     order = scope.select.args.get("order")
     items = (item for item in scope.select.expressions if isinstance(item, exp.Alias | exp.Column))
-    is_output = not column.table and any(item.alias_or_name.lower() == column.name.lower() for item in items)
+    is_output = not column.table and fold_case(column.name) in (fold_case(i.alias_or_name) for i in items)
     return is_output and bool(order and any(key.this.unnest() is column for key in order.expressions))

@@ -13,9 +13,9 @@ from dataclasses import dataclass, field
 
 from sqlglot import exp
 
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Role, Scope, Source
-from meshjoin.query.sql.statement import printed
 
 
 @dataclass

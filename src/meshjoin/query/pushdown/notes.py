@@ -7,7 +7,7 @@ from sqlglot import exp
 from meshjoin.query.logical import Block, Flags, Fold, Totals
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.filters import Conjunct, Cover
-from meshjoin.query.sql.statement import printed
+from meshjoin.query.sql.dialect import printed
 
 _LONGEST_QUOTE = 80
 _FOLD_NAMES = {Fold.SUM: "a sum", Fold.MIN: "a minimum", Fold.MAX: "a maximum"}

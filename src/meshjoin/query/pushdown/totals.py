@@ -29,9 +29,9 @@ from meshjoin.query.pushdown.grouping import (
     partial_column,
 )
 from meshjoin.query.pushdown.lookups import qualified
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import CannotLower, Lowering, Value
 from meshjoin.query.sql.scope import Reference
-from meshjoin.query.sql.statement import printed
 
 _FOLDS: dict[type, Fold] = {exp.Sum: Fold.SUM, exp.Avg: Fold.SUM, exp.Min: Fold.MIN, exp.Max: Fold.MAX}
 

@@ -9,6 +9,7 @@ broken the same way each time, since the sandbox sorts its tables and uses one t
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
+from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
 
 _ORDERED_AGGREGATES = {
@@ -54,7 +55,7 @@ class _Block:
             self._groups = [output for output in self._outputs if not _has_aggregate(output)]
         self._is_grouped = bool(self._groups) or any(map(_has_aggregate, self._outputs))
         tables = [node for node in _own_parts(query) if node.get("type") == "BASE_TABLE"]
-        self._reads_sensors = any(node["table_name"].lower() in columns.sensor_tables for node in tables)
+        self._reads_sensors = any(fold_case(node["table_name"]) in columns.sensor_tables for node in tables)
 
     def check_modifiers(self) -> None:
         modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
@@ -142,7 +143,7 @@ def _keys(orders: list[Node]) -> list[Node]:
 
 
 def _alias(output: Node) -> str:
-    return str(output.get("alias", "")).lower()
+    return fold_case(output.get("alias", ""))
 
 
 def _has_aggregate(node: Node) -> bool:
@@ -154,6 +155,6 @@ def _shape(value: object) -> object:
     """Equal for expressions that differ only in case, place and alias."""
     if isinstance(value, dict):
         if value.get("class") == "COLUMN_REF":
-            return [name.lower() for name in value["column_names"]]
+            return [fold_case(name) for name in value["column_names"]]
         return {key: _shape(part) for key, part in value.items() if key not in _COSMETIC}
     return [_shape(part) for part in value] if isinstance(value, list) else value

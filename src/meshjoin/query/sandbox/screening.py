@@ -8,7 +8,7 @@ statement and of table are allowed by name, so one that a later DuckDB adds is r
 import re
 from collections.abc import Collection
 
-from meshjoin.query.model import suggestion
+from meshjoin.query.model import fold_case, suggestion
 from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name
 
 _QUERIES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
@@ -44,16 +44,16 @@ def screen(query: Node, tables: Collection[str], columns: Collection[str]) -> se
             raise Refusal(node, "a query may not change a table")
         for common in node.get("cte_map", {}).get("map", []):
             visit(common["value"], defined)
-            defined |= {common["key"].lower()}
+            defined |= {fold_case(common["key"])}
         for table in _table_references(node):
             _check_table(table)
-        if kind == "BASE_TABLE" and (name := node.get("table_name", "").lower()) not in defined:
+        if kind == "BASE_TABLE" and (name := fold_case(node.get("table_name", ""))) not in defined:
             if name not in tables:
                 raise Refusal(node, _no_such_table(node.get("table_name", ""), [*tables, *sorted(defined)]))
             read.add(name)
         for child in children(node):
             if kind == "RECURSIVE_CTE_NODE" and child is node["right"]:
-                visit(child, defined | {node["cte_name"].lower()})
+                visit(child, defined | {fold_case(node["cte_name"])})
             elif child is not node.get("cte_map"):
                 visit(child, defined)
 

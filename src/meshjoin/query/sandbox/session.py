@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
-from meshjoin.query.model import QueryError, suggestion
+from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
@@ -37,15 +37,15 @@ class Prepared:
 class Sandbox:
     def __init__(self, deployment: Deployment) -> None:
         self.nodes = nodes = nodes_table(deployment)
-        self._sensors = {name.lower(): table for name, table in deployment.settings.tables.items()}
-        self._static = {name.lower(): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
+        self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
+        self._static = {fold_case(name): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
         self._static[NODES_TABLE] = nodes
         nothing = np.empty(0, np.int64)
         self.no_readings = Readings(nothing, nothing, np.empty((0, deployment.width), np.int64))
-        static = {name.lower() for table in self._static.values() for name in table.column_names}
-        identifying = {"node"} | {name.lower() for name in nodes.column_names if _identifies(nodes[name])}
+        static = {fold_case(name) for table in self._static.values() for name in table.column_names}
+        identifying = {"node"} | {fold_case(name) for name in nodes.column_names if _identifies(nodes[name])}
         self._columns = Columns(self._sensors.keys(), static, identifying)
-        measured = {column.name.lower() for table in self._sensors.values() for column in table.columns}
+        measured = {fold_case(column.name) for table in self._sensors.values() for column in table.columns}
         self._column_names = static | measured | {"ts"}
 
     def prepare(
@@ -54,7 +54,7 @@ class Sandbox:
         """Raises QueryError, whatever is wrong with the text. Its place is within `statement`, of which
         the SELECT is a part. The query may also read tables like those in `more`."""
         try:
-            query = _parse(select)
+            query = parse(select)
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
             check_ordering(query, self._columns)
             empty = ask("run", select, self._tables(tables, self.no_readings, more))
@@ -91,7 +91,8 @@ class Sandbox:
         }
 
 
-def _parse(select: str) -> Node:
+def parse(select: str) -> Node:
+    """DuckDB's own tree. Raises Refusal or QueryFailed."""
     if odd := re.search("[\0\ud800-\udfff]", select):
         raise Refusal({"query_location": len(select[: odd.start()].encode())}, "this character is not text")
     tree = json.loads(ask("parse", select))
@@ -110,10 +111,10 @@ def _mistake(failure: QueryFailed, columns: list[str]) -> str:
     details = failure.details
     if lacking := re.match(r'Table "(.*)" does not have a column named "(.*)"', failure.reason):
         table, name = lacking.groups()
-        others = [column for column in columns if column != name.lower()]
+        others = [column for column in columns if column != fold_case(name)]
         return f"there is no column {name} in {table}{suggestion(name, others)}"
     if (name := details.get("name")) and details.get("error_subtype") == "COLUMN_NOT_FOUND":
-        return f"there is no column {name}{suggestion(name, [c for c in columns if c != name.lower()])}"
+        return f"there is no column {name}{suggestion(name, [c for c in columns if c != fold_case(name)])}"
     if name and details.get("error_subtype") == "MISSING_ENTRY":
         hint = suggestion(name, details["candidates"].split(",")) if details.get("candidates") else ""
         return f"there is no {details.get('type', 'name').split()[-1].lower()} {name}{hint}"
@@ -141,6 +142,6 @@ def _distinct_names(names: list[str]) -> Iterator[str]:
     for position, wanted in enumerate(names, start=1):
         wanted = wanted if wanted.isprintable() else f"column_{position}"
         tries = (f"{wanted}_{n}" if n else wanted for n in count())
-        name = next(name for name in tries if name.lower() not in taken)
-        taken.add(name.lower())
+        name = next(name for name in tries if fold_case(name) not in taken)
+        taken.add(fold_case(name))
         yield name

@@ -7,6 +7,8 @@ to the engine. Keys whose values are null or empty are absent.
 from collections.abc import Iterator
 from typing import Any
 
+from meshjoin.query.model import fold_case
+
 Node = dict[str, Any]
 
 _NOWHERE = 2**64 - 1
@@ -40,9 +42,9 @@ def walk(node: Node) -> Iterator[Node]:
 
 def function_name(node: Node) -> str:
     """Empty for anything but a call."""
-    return str(node.get("function_name", "")).lower()
+    return fold_case(node.get("function_name", ""))
 
 
 def column_name(node: Node) -> str:
     """Without its table. Empty for anything but a column."""
-    return str(node["column_names"][-1]).lower() if node.get("class") == "COLUMN_REF" else ""
+    return fold_case(node["column_names"][-1]) if node.get("class") == "COLUMN_REF" else ""

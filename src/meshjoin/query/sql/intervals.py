@@ -12,6 +12,9 @@ from decimal import Decimal
 from sqlglot import exp
 from sqlglot.tokens import Token, TokenType
 
+from meshjoin.query.model import fold_case
+from meshjoin.query.sql.dialect import call_name
+
 UNITS_MS = {"MILLISECOND": 1, "SECOND": 1000, "MINUTE": 60_000, "HOUR": 3_600_000, "DAY": 86_400_000}
 
 _LITERAL = re.compile(
@@ -21,7 +24,7 @@ _LITERAL = re.compile(
 )
 # Through these, a number of milliseconds stays one, or is compared with one.
 _TRANSPARENT = (
-    *(exp.Paren, exp.Add, exp.Sub, exp.Neg, exp.Abs, exp.Min, exp.Max, exp.Lag, exp.Lead, exp.Window),
+    *(exp.Paren, exp.Add, exp.Sub, exp.Neg, exp.Abs, exp.Min, exp.Max, exp.Window),
     *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.Between, exp.WindowSpec, exp.Order, exp.Ordered),
 )
 
@@ -52,7 +55,11 @@ def _replaced(sql: str, literals: list[re.Match[str]]) -> str:
 
 
 def _is_beside_ts(top: exp.Expr) -> bool:
-    while isinstance(top.parent, _TRANSPARENT):
+    while top.parent and _is_transparent(top.parent):
         top = top.parent
-    reached = top.walk(prune=lambda node: not isinstance(node, _TRANSPARENT))
-    return any(isinstance(node, exp.Column) and node.name.lower() == "ts" for node in reached)
+    reached = top.walk(prune=lambda node: not _is_transparent(node))
+    return any(isinstance(node, exp.Column) and fold_case(node.name) == "ts" for node in reached)
+
+
+def _is_transparent(node: exp.Expr) -> bool:
+    return isinstance(node, _TRANSPARENT) or call_name(node) in ("lag", "lead")

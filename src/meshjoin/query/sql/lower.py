@@ -20,7 +20,8 @@ from meshjoin.query import fixed
 from meshjoin.query.algebra import conjunction, depth, disjunction, negation
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Expr, Measured, Time
+from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Expr, Measured, Time, fold_case
+from meshjoin.query.sql.dialect import call_name
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Reference, Source, has_only
 
@@ -130,7 +131,7 @@ class Lowering:
             case exp.Is() if isinstance(node.expression, exp.Null) and has_only(node, "this", "expression"):
                 known = self._value(node.this).known
                 return negation(known) if wanted else known
-            case exp.Anonymous() if node.name.lower() == "st_dwithin" and len(node.expressions) == 3:
+            case exp.Anonymous() if call_name(node) == "st_dwithin" and len(node.expressions) == 3:
                 return self._within(node.expressions, wanted)
             case exp.Binary() if type(node) in _COMPARISONS:
                 return self._compare(_COMPARISONS[type(node)], node.this, node.expression, wanted)
@@ -207,7 +208,7 @@ class Lowering:
         for side, stations in enumerate(self._sides):
             if reference and reference.source is stations.source and reference.source.sensor:
                 for index, column in enumerate(reference.source.sensor.columns):
-                    if column.name.lower() == reference.name:
+                    if fold_case(column.name) == reference.name:
                         return Value(Number(Measured(side, index), VALUE_MIN, VALUE_MAX, column.scale))
                 if reference.name == "ts":
                     return Value(Number(Time(side), 0, TS_LIMIT_MS - 1))

@@ -1,7 +1,7 @@
 """Which expressions are known to depend on nothing but their own row.
 
 Only these are worked out ahead of time for each station, or kept around an aggregate that is pushed
-down. They are allowed by name, because sqlglot takes some of DuckDB's aggregates for plain functions.
+down. They are allowed by name, because a call that is not known may be an aggregate.
 A subquery that reads only lookup tables, and nothing of the query around it, counts as a constant.
 """
 
@@ -9,18 +9,24 @@ from collections.abc import Iterator
 
 from sqlglot import exp
 
+from meshjoin.query.sql.dialect import call_name
+
 _SCALARS = {
     *(exp.Column, exp.Identifier, exp.Literal, exp.Boolean, exp.Null, exp.Paren),
     *(exp.Add, exp.Sub, exp.Mul, exp.Div, exp.IntDiv, exp.Mod, exp.Neg, exp.Pow),
     *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.NullSafeEQ, exp.NullSafeNEQ),
     *(exp.And, exp.Or, exp.Not, exp.Between, exp.In, exp.Is),
     *(exp.Like, exp.ILike, exp.Escape, exp.SimilarTo, exp.Glob),
-    *(exp.Case, exp.If, exp.Coalesce, exp.Nullif, exp.Cast, exp.TryCast, exp.DataType, exp.DataTypeParam),
-    *(exp.Abs, exp.Round, exp.Floor, exp.Ceil, exp.Sqrt, exp.Ln, exp.Exp, exp.Sign, exp.Greatest, exp.Least),
-    *(exp.Lower, exp.Upper, exp.Length, exp.Trim, exp.Substring, exp.Left, exp.Right, exp.DPipe, exp.Concat),
-    *(exp.StartsWith, exp.EndsWith, exp.Contains),
+    *(exp.Case, exp.If, exp.Cast, exp.TryCast, exp.DataType, exp.DataTypeParam),
+    *(exp.Abs, exp.Trim, exp.Substring, exp.DPipe, exp.StartsWith),
 }
-_SPATIAL = {"st_dwithin", "st_within"}
+_SCALAR_CALLS = {
+    *("coalesce", "ifnull", "nullif", "if", "greatest", "least"),
+    *("round", "floor", "ceil", "ceiling", "sqrt", "ln", "exp", "sign", "pow", "power", "mod"),
+    *("lower", "lcase", "upper", "ucase", "length", "len", "ltrim", "rtrim", "substr", "left", "right"),
+    *("concat", "starts_with", "ends_with", "contains"),
+    *("st_dwithin", "st_distance", "st_within", "st_contains"),
+}
 
 
 def mark_constant(subquery: exp.Subquery) -> None:
@@ -38,20 +44,9 @@ def columns_of(node: exp.Expr) -> Iterator[exp.Column]:
 
 def is_scalar_step(node: exp.Expr) -> bool:
     """Says nothing of the node's operands."""
-    return type(node) in _SCALARS or (isinstance(node, exp.Anonymous) and node.name.lower() in _SPATIAL)
+    return type(node) in _SCALARS or call_name(node) in _SCALAR_CALLS
 
 
 def is_scalar(node: exp.Expr) -> bool:
     parts = node.walk(prune=is_constant)
-    return all(is_scalar_step(part) or is_constant(part) for part in parts) and prints_faithfully(node)
-
-
-def prints_faithfully(node: exp.Expr) -> bool:
-    """A test that is the bare operand of another may not: `a NOT IN b < c` prints as `NOT a IN b < c`."""
-    tests = (exp.Binary, exp.Between, exp.In)
-    return not any(
-        isinstance(part, exp.Not) or (isinstance(part, exp.Predicate) and isinstance(part, tests))
-        for parent in node.find_all(*tests)
-        if not isinstance(parent, exp.Connector | exp.Escape)
-        for part in parent.iter_expressions()
-    )
+    return all(is_scalar_step(part) or is_constant(part) for part in parts)

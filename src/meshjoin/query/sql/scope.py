@@ -12,6 +12,7 @@ from enum import Enum, auto
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment, Table
+from meshjoin.query.model import fold_case
 from meshjoin.query.sql.scalars import mark_constant
 from meshjoin.query.statics import statics_of
 
@@ -58,25 +59,25 @@ class Reference:
     @property
     def is_static(self) -> bool:
         sensor = self.source.sensor
-        return not sensor or self.name not in ("ts", *(column.name.lower() for column in sensor.columns))
+        return not sensor or self.name not in ("ts", *(fold_case(column.name) for column in sensor.columns))
 
 
 class Scopes:
     """The scope of each SELECT in a statement."""
 
     def __init__(self, tree: exp.Expr, deployment: Deployment) -> None:
-        self._sensors = {name.lower(): table for name, table in deployment.settings.tables.items()}
+        self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
         static = [*statics_of(deployment).columns, "pos"]
         columns = {name: list(lookup.columns) for name, lookup in deployment.lookups.items()} | {
             NODES: static
         }
         for name, table in self._sensors.items():
             columns[name] = [*static, "ts", *(column.name for column in table.columns)]
-        redefined = {common.alias.lower() for common in tree.find_all(exp.CTE)}
+        redefined = {fold_case(common.alias) for common in tree.find_all(exp.CTE)}
         known = {
-            table.lower(): frozenset(map(str.lower, names))
+            fold_case(table): frozenset(map(fold_case, names))
             for table, names in columns.items()
-            if redefined.isdisjoint({table.lower(), NODES})
+            if redefined.isdisjoint({fold_case(table), NODES})
         }
         self._tree = tree
         self._scopes = {
@@ -90,7 +91,7 @@ class Scopes:
 
     def uses(self) -> list[tuple[exp.Table, Table]]:
         """Every place that may read a sensor table, whether or not a scope understands it."""
-        named = ((node, node.name.lower()) for node in self._tree.find_all(exp.Table))
+        named = ((node, fold_case(node.name)) for node in self._tree.find_all(exp.Table))
         return [(node, self._sensors[name]) for node, name in named if name in self._sensors]
 
     def outer(self, scope: "Scope") -> "Scope | None":
@@ -117,7 +118,7 @@ class Scope:
         self, select: exp.Select, known: Mapping[str, frozenset[str]], sensors: Mapping[str, Table]
     ) -> None:
         self.select = select
-        self.aliases = {item.alias.lower() for item in select.expressions if isinstance(item, exp.Alias)}
+        self.aliases = {fold_case(item.alias) for item in select.expressions if isinstance(item, exp.Alias)}
         self._joins: list[exp.Join] = select.args.get("joins") or []
         first = select.args.get("from_")
         self.sources = [_source(item.this, known, sensors) for item in [*filter(None, [first]), *self._joins]]
@@ -136,7 +137,7 @@ class Scope:
 
     def candidates(self, column: exp.Column) -> list[Source]:
         """The tables of this SELECT that are known to have such a column."""
-        name, alias = column.name.lower(), column.table.lower()
+        name, alias = fold_case(column.name), fold_case(column.table)
         join = column.find_ancestor(exp.Join)
         visible = next((i + 2 for i, each in enumerate(self._joins) if each is join), len(self.sources))
         return [
@@ -150,8 +151,8 @@ class Scope:
         if not has_only(column, "this", "table") or not isinstance(column.this, exp.Identifier):
             return None
         if found := self.candidates(column):
-            return Reference(found[0], column.name.lower()) if len(found) == 1 else None
-        head = (column.table or column.name).lower()  # the first name may also be a struct, such as pos
+            return Reference(found[0], fold_case(column.name)) if len(found) == 1 else None
+        head = fold_case(column.table or column.name)  # the first name may also be a struct, such as pos
         may_be_here = (s.columns is None or head == s.alias or head in s.columns for s in self.sources)
         return outer.resolve(column) if outer and head not in self.aliases and not any(may_be_here) else None
 
@@ -161,7 +162,7 @@ class Scope:
         if not has_only(join, "this", "on", "using", "kind", "side"):
             return False
         conditions = conjuncts_of(join.args["on"]) if join.args.get("on") else []
-        for name in (identifier.name.lower() for identifier in join.args.get("using") or []):
+        for name in (fold_case(identifier.name) for identifier in join.args.get("using") or []):
             earlier = self.sources[: position + 1]
             holders = [
                 s for s in earlier if s.columns is None or (name in s.columns and name not in s.merged)
@@ -201,8 +202,8 @@ def has_only(node: exp.Expr, *arguments: str) -> bool:
 
 
 def _source(node: exp.Expr, known: Mapping[str, frozenset[str]], sensors: Mapping[str, Table]) -> Source:
-    alias, name = node.args.get("alias"), node.name.lower()
+    alias, name = node.args.get("alias"), fold_case(node.name)
     is_plain = isinstance(node, exp.Table) and isinstance(node.this, exp.Identifier) and name in known
     if is_plain and has_only(node, "this", "alias") and not (alias and alias.columns):
-        return Source(node, node.alias_or_name.lower(), known[name], name, sensors.get(name))
-    return Source(node, node.alias_or_name.lower())
+        return Source(node, fold_case(node.alias_or_name), known[name], name, sensors.get(name))
+    return Source(node, fold_case(node.alias_or_name))

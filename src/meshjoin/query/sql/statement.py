@@ -2,21 +2,21 @@
 
 The header and the window are not standard SQL, so they are read here, token by token. The SELECT
 between them is DuckDB's, and reaches DuckDB as it was written, but for `intervals`. sqlglot's tree of
-it serves only to find what can be pushed down.
+it serves only to find what can be pushed down, as far as `pushdown.fidelity` trusts it.
 """
 
 import re
 from dataclasses import dataclass
 
-from sqlglot import Dialect, exp
+from sqlglot import exp
 from sqlglot.errors import ParseError, SqlglotError, TokenError
 from sqlglot.tokens import Token, TokenType
 
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import QueryError, fold_case
+from meshjoin.query.sql.dialect import DIALECT
 from meshjoin.query.sql.intervals import UNITS_MS, in_milliseconds
 from meshjoin.query.statements import NAME
 
-DIALECT = Dialect.get_or_raise("duckdb")
 MAX_WINDOW_MS = UNITS_MS["DAY"]  # the horizon of a node's log
 
 # Both are far beyond any query that a radio could carry, and keep the parser's time and stack small.
@@ -57,12 +57,8 @@ def read_statement(sql: str) -> Statement:
     text = in_milliseconds(sql, tokens, parse_again)
     tree = tree if text == sql else parse_again(text)
     openings = (i for i, token in enumerate(tokens) if i and token.token_type == TokenType.L_PAREN)
-    calls = frozenset(tokens[i - 1].text.lower() for i in openings)
+    calls = frozenset(fold_case(tokens[i - 1].text) for i in openings)
     return Statement(name, text, text[start:end], tree, size_ms, advance_ms, calls)
-
-
-def printed(node: exp.Expr) -> str:
-    return node.sql(DIALECT, comments=False)
 
 
 def _tokenize(sql: str) -> list[Token]:
