@@ -32,6 +32,7 @@ def test_two_readings_join_in_every_hopping_window_that_holds_both():
     [
         ("ST_DWithin(r.pos, s.pos, 200)", [PROBE]),
         ("ST_DWithin(r.pos, s.pos, 199.99)", []),
+        ("ST_Distance(r.pos, s.pos) <= 200", [PROBE]),
         ("NOT ST_DWithin(s.pos, r.pos, 399)", [FAR_PROBE]),
         ("(r.mm > 99 AND (s.x > 500))", [FAR_PROBE]),
         ("r.mm > 99 OR s.x > 500", [PROBE, FAR_PROBE]),

@@ -45,7 +45,9 @@ _WRITTEN_AS_TEXT = {
 _SPATIAL = """
     CREATE MACRO st_dwithin(a, b, m) AS
         m >= 0 AND (a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y) <= m::DOUBLE * m::DOUBLE;
-    CREATE MACRO st_within(a, geometry) AS lies_within(a.x, a.y, geometry)"""
+    CREATE MACRO st_distance(a, b) AS sqrt((a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y));
+    CREATE MACRO st_within(a, geometry) AS lies_within(a.x, a.y, geometry);
+    CREATE MACRO st_contains(geometry, a) AS lies_within(a.x, a.y, geometry)"""
 
 
 @dataclass(frozen=True, eq=False)

@@ -61,6 +61,7 @@ _FOLDS = {Fold.SUM: sum, Fold.MIN: min, Fold.MAX: max}
 _DB = duckdb.connect(config={"threads": 1})
 _DB.execute("""
     CREATE MACRO ST_DWithin(a, b, d) AS d >= 0 AND (a.x-b.x)**2 + (a.y-b.y)**2 <= d * d;
+    CREATE MACRO ST_Distance(a, b) AS sqrt((a.x-b.x)**2 + (a.y-b.y)**2);
     CREATE TABLE places (node BIGINT, kind TEXT, x BIGINT, y BIGINT, zone BIGINT, name TEXT, bank DEC(18, 3));
     CREATE TABLE limits (zone BIGINT, district TEXT, warn DECIMAL(18, 3));
     CREATE TABLE crews (zone BIGINT, crew TEXT, size BIGINT);

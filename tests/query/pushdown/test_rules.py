@@ -248,3 +248,18 @@ def test_what_could_overflow_on_a_node_is_left_to_the_base():
         f"CREATE QUERY q AS SELECT 1 {PAIRS} WHERE mm > r.zone AND temp > s.zone WINDOW TUMBLING (SIZE 1 DAY)"
     )
     assert [sketch(block) for block in plan_query(sql, deployment).blocks] == ["rain-soil*"]
+
+
+@pytest.mark.parametrize(
+    "test", ["{} <= 5", "{} < 5", "5.0 >= ({})", "NOT {} > 4.999", "{} BETWEEN 2 AND 5", "{} = 5", "{} > 9.1"]
+)
+def test_a_comparison_with_a_distance_chooses_the_pairs_exactly(test):
+    on = test.format("ST_Distance(r.pos, s.pos)")
+    (block,) = checked(f"SELECT count(*), sum(mm) FROM rain r JOIN soil s ON {on}").blocks
+    assert block.static != TRUE and isinstance(block.result, Totals)
+
+
+@pytest.mark.parametrize("metres", ["-5", "s.bank", "5.00000000000000001"])
+def test_a_distance_is_not_squared_where_that_could_change_the_comparison(metres):
+    query = checked(f"SELECT count(*) FROM rain r JOIN soil s ON ST_Distance(r.pos, s.pos) < {metres}")
+    assert query.blocks[0].static == TRUE

@@ -158,3 +158,34 @@ def test_a_with_name_hides_only_what_duckdb_takes_it_to_hide():
     select = 'WITH "duc\u212adb_tables" AS (SELECT 1) SELECT * FROM duckdb_tables'
     assert "there is no table duckdb_tables" in refusal(select).problem
     assert answer('WITH "Rain" AS (SELECT 1) SELECT * FROM rAIN') == [(1,)]
+
+
+def test_contains_is_within_the_other_way_round():
+    select = "SELECT DISTINCT node, district FROM rain LEFT JOIN districts ON ST_Contains(geometry, pos)"
+    assert sorted(answer(select)) == [(1, "West"), (3, "East"), (5, None)]
+
+
+@pytest.mark.parametrize(
+    ("select", "advice"),
+    [
+        ("SELECT ^time_bucket(INTERVAL 1 MINUTE, ts), avg(mm) FROM rain GROUP BY 1", "ts // 60000 * 60000"),
+        ("SELECT ^time_bucket('1 minute', ts) FROM rain", "WINDOW TUMBLING (SIZE 1 MINUTE)"),
+        ("SELECT ^date_trunc('minute', ts) FROM rain", "WINDOW TUMBLING (SIZE 1 MINUTE)"),
+        ("SELECT ^window_start, avg(mm) FROM rain GROUP BY window_start", "leave window_start out"),
+        ("SELECT ^r.window_end FROM rain r", "leave window_end out"),
+        ("SELECT ^window_start() FROM rain", "each report says its window_start"),
+        ("SELECT ^ST_Buffer(pos, 5) FROM rain", "ST_DWithin(a.pos, b.pos, metres)"),
+        ("SELECT ^ST_Distance(pos) FROM rain", "ST_Distance(a.pos, b.pos)"),
+        ("SELECT ^ST_Distance(x, y) FROM rain", "ST_Distance(a.pos, b.pos)"),
+        ("SELECT ^ST_Contains(pos, geometry) FROM rain, districts", "ST_Contains(t.geometry, a.pos)"),
+    ],
+)
+def test_a_habit_from_another_engine_is_answered_with_what_to_write(select, advice):
+    error = refusal(select.replace("^", ""))
+    assert advice in error.problem and error.column == select.index("^") + 1
+
+
+def test_no_advice_is_given_where_the_mistake_is_another():
+    select = "SELECT time_bucket(INTERVAL 1 MINUTE, epoch_ms(ts)) AS window_start, {} FROM river"
+    assert answer(select.format("node")) == [("1970-01-01 00:00:00", 6)]
+    assert "did you mean node?" in refusal(select.format("nod")).problem

@@ -5,7 +5,8 @@ row are the stations that can, times the readings of each. Of those, the base pa
 pass their own table's filters. With no history, all are taken to.
 
 DuckDB's time goes on the combinations that it tries, not those that it keeps. For a distance it tries all
-that are near enough from west to east, which on a large map is fifteen times as many.
+that are near enough from west to east, which on a large map is fifteen times as many. For a comparison
+with ST_Distance it tries them all.
 
 It is an estimate: it knows nothing of bursts, or of joins between subqueries. The limits that hold
 regardless are the sandbox's, `Join`'s and `pair_listing`'s.
@@ -103,6 +104,10 @@ def _with_one_strip(select: str) -> Iterator[str]:
             call.replace(strip)
             yield printed(tree)
             strip.replace(call)
+        elif call_name(call) == "st_distance" and (test := call.find_ancestor(exp.Predicate)):
+            test.replace(always := exp.true())
+            yield printed(tree)
+            always.replace(test)
 
 
 def _peak_share(join: Join, deployment: Deployment) -> float:

@@ -1,4 +1,4 @@
-"""ST_Within, for the worker: whether a position lies inside a polygon of a lookup table.
+"""ST_Within and ST_Contains, for the worker: whether a position lies inside a polygon of a lookup table.
 
 A polygon's text can be long, and DuckDB would copy it for every reading. So the SQL function passes only
 its digest, and the polygons are parsed beforehand. A position on the boundary is not within.
@@ -15,9 +15,10 @@ from duckdb.func import PythonUDFType
 
 from meshjoin.deployment import GEOMETRY_COLUMN
 
-MACRO = """
+MACROS = """
 CREATE MACRO ST_Within(place, shape) AS
-    in_polygon(place.x::DOUBLE, place.y::DOUBLE, CASE WHEN shape IS NOT NULL THEN hash(shape::VARCHAR) END)
+    in_polygon(place.x::DOUBLE, place.y::DOUBLE, CASE WHEN shape IS NOT NULL THEN hash(shape::VARCHAR) END);
+CREATE MACRO ST_Contains(shape, place) AS ST_Within(place, shape)
 """
 
 
@@ -28,7 +29,7 @@ class Polygons:
         db.create_function(
             "in_polygon", self._contain, ["double", "double", "ubigint"], "boolean", type=PythonUDFType.ARROW
         )
-        db.execute(MACRO)
+        db.execute(MACROS)
 
     def offer(self, tables: Iterable[pa.Table]) -> None:
         """Makes these tables' polygons the ones that the next query can use."""

@@ -15,6 +15,7 @@ import pyarrow as pa
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, fold_case, suggestion
+from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
@@ -53,6 +54,7 @@ class Sandbox:
     ) -> Prepared:
         """Raises QueryError, whatever is wrong with the text. Its place is within `statement`, of which
         the SELECT is a part. The query may also read tables like those in `more`."""
+        query: Node = {}
         try:
             query = parse(select)
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
@@ -61,6 +63,8 @@ class Sandbox:
         except Refusal as refusal:
             raise _placed(select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
+            if advice := advise(query, failure.reason):
+                raise _placed(select, statement, advice.offset_bytes, advice.problem) from None
             offset_bytes = int(failure.details.get("position", 0))
             raise _placed(
                 select, statement, offset_bytes, _mistake(failure, sorted(self._column_names))

@@ -29,6 +29,7 @@ SETUP = """
 CREATE MACRO ST_DWithin(a, b, metres) AS
     b.x >= a.x - metres::DOUBLE AND b.x <= a.x + metres::DOUBLE
     AND (a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y) <= metres::DOUBLE * metres::DOUBLE;
+CREATE MACRO ST_Distance(a, b) AS sqrt((a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y));
 SET TimeZone = 'UTC';
 SET errors_as_json = true;
 SET python_enable_replacements = false;

@@ -1,7 +1,7 @@
 """Lowers SQL expressions to the integer expressions that a node can run.
 
-BETWEEN, IN, NOT, >, >= and ST_DWithin all become the few operators of `query.code`. A distance is
-compared squared, so no root is taken and the boundary is exact.
+BETWEEN, IN, NOT, >, >=, ST_DWithin and ST_Distance all become the few operators of `query.code`. A distance
+is compared squared, so no root is taken and the boundary is exact.
 
 SQL has three truth values, and a node has two. So what is lowered is "this is true", or under a NOT
 "this is false", and a comparison is neither unless its operands are known not to be NULL. The result
@@ -27,6 +27,8 @@ from meshjoin.query.sql.scope import Reference, Source, has_only
 
 _MAX_DEPTH = MAX_DEPTH - 8  # leaves room to merge the predicates of many queries into one program
 _MAX_DIGITS = 38  # DuckDB reads a longer literal as a floating-point number
+# In units of its last digit. Up to this, a number compares with a rounded root as with the exact one.
+_MAX_BESIDE_A_ROOT = 2**24
 
 _ARITHMETIC = {exp.Add: fixed.add, exp.Sub: fixed.subtract, exp.Mul: fixed.multiply}
 _COMPARISONS = {exp.LT: Op.LT, exp.LTE: Op.LE, exp.EQ: Op.EQ, exp.NEQ: Op.NE}
@@ -140,6 +142,8 @@ class Lowering:
         raise CannotLower
 
     def _compare(self, op: Op, left: exp.Expr, right: exp.Expr, wanted: bool) -> Expr:
+        if "st_distance" in (call_name(left.unnest()), call_name(right.unnest())):
+            return self._compare_distance(op, left.unnest(), right.unnest(), wanted)
         a, b = self._value(left), self._value(right)
         for text, other in ((left.unnest(), b), (right.unnest(), a)):
             if text.is_string and not other.is_text and not re.search(r"(?i)\d|inf|nan", text.name):
@@ -149,14 +153,24 @@ class Lowering:
         holds = fixed.compare(op, a.number, b.number)
         return conjunction(a.known, b.known, holds if wanted else negation(holds))
 
+    def _compare_distance(self, op: Op, left: exp.Expr, right: exp.Expr, wanted: bool) -> Expr:
+        def squared(node: exp.Expr) -> Number:
+            if call_name(node) == "st_distance" and len(node.expressions) == 2:
+                return self._squared_distance(*node.expressions)
+            metres = self._number(node)
+            if metres.known != TRUE or metres.number.lo < 0 or metres.number.hi > _MAX_BESIDE_A_ROOT:
+                raise CannotLower
+            return fixed.multiply(metres.number, metres.number)
+
+        holds = fixed.compare(op, squared(left), squared(right))
+        return holds if wanted else negation(holds)
+
+    def _squared_distance(self, one: exp.Expr, other: exp.Expr) -> Number:
+        dx, dy = map(fixed.subtract, self._position(one), self._position(other))
+        return fixed.add(fixed.multiply(dx, dx), fixed.multiply(dy, dy))
+
     def _within(self, arguments: list[exp.Expr], wanted: bool) -> Expr:
-        a, b, distance = (
-            self._position(arguments[0]),
-            self._position(arguments[1]),
-            self._number(arguments[2]),
-        )
-        dx, dy = fixed.subtract(a[0], b[0]), fixed.subtract(a[1], b[1])
-        squared = fixed.add(fixed.multiply(dx, dx), fixed.multiply(dy, dy))
+        squared, distance = self._squared_distance(*arguments[:2]), self._number(arguments[2])
         near = fixed.compare(Op.LE, squared, fixed.multiply(distance.number, distance.number))
         holds = conjunction(fixed.compare(Op.LE, fixed.constant(0), distance.number), near)
         return conjunction(distance.known, holds if wanted else negation(holds))
