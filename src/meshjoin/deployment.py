@@ -14,6 +14,7 @@ from typing import Any
 BASE = 0
 MAX_NODE_ID = 65_534
 VALUE_MIN, VALUE_MAX = -32_768, 32_767
+NULL_VALUE = VALUE_MIN  # only in a nullable column. To a node, it is a number like any other
 
 STATIC_PRECISION, STATIC_SCALE = 18, 3  # a decimal in nodes.csv or a lookup table is a DECIMAL(18,3)
 GEOMETRY_COLUMN = "geometry"
@@ -28,6 +29,7 @@ class Column:
     name: str
     precision: int
     scale: int
+    nullable: bool = False
 
 
 @dataclass(frozen=True)

@@ -1,14 +1,17 @@
 from datetime import UTC, datetime
 from decimal import Decimal
 
+import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.emulator.virtual import simulate
 from meshjoin.scenario.importer.build import import_scenario
 from meshjoin.scenario.importer.sources import Gaps, Sources
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.topology import survey
 from meshjoin.scenario.write import write_scenario
+from meshjoin.verify.verdict import verify
 
 # At 60 degrees north, 0.002 degrees is 222 m northward and 111 m eastward.
 STATIONS = """station,kind,latitude,longitude,altitude
@@ -192,11 +195,9 @@ def test_nothing_is_rounded_or_dropped_unasked(tmp_path, stations, rain, expecte
 def test_a_flagged_gap_keeps_the_other_values_of_its_line(tmp_path):
     rain = at_the_mill("mm,hpa", "0.2,990", "0.4,", "0.6,-9999", "0.8,jammed")
     scenario, remarks = imported(tmp_path, TWO_GAUGES, rain, gaps=Gaps.FLAG)
-    assert measured(scenario) == {
-        "mm": ["0.2", "0.4", "0.6", "0.8"],
-        "hpa": ["990", "0", "0", "0"],
-        "hpa_known": ["1", "0", "0", "0"],
-    }
+    stored = pq.read_table(scenario.folder / "readings/rain.parquet").to_pydict()
+    assert (list(map(str, stored["mm"])), stored["hpa"]) == (["0.2", "0.4", "0.6", "0.8"], [990, *[None] * 3])
+    assert [c.nullable for c in scenario.deployment.settings.tables["rain"].columns] == [False, True]
     assert remarks.unused == [f"{tmp_path}/rain.csv:5: hpa must be a number, not 'jammed'"]
 
 
@@ -210,3 +211,33 @@ def test_kinds_that_share_a_file_each_get_their_own_columns(tmp_path):
     )
     assert remarks.unused == []
     assert scenario.deployment.settings.must_last_season
+
+
+GAPPY = {
+    "mean": ("SELECT avg(hpa), count(hpa), count(*), min(hpa) FROM rain", [(995, 4, 6, 990)]),
+    "folded": ("SELECT avg(hpa), count(*) FROM rain WHERE hpa IS NOT NULL", [(995, 4)]),
+    "low": ("SELECT DISTINCT node FROM rain WHERE hpa < 995", [(1,)]),
+    "not_high": ("SELECT count(*) FROM rain WHERE NOT hpa > 995", [(2,)]),
+    "gaps": ("SELECT node, mm, hpa FROM rain WHERE hpa IS NULL ORDER BY 1", [(1, 2, None), (2, 2, None)]),
+    "pairs": (
+        "SELECT DISTINCT a.hpa, b.hpa FROM rain a JOIN rain b ON a.node < b.node WHERE a.mm = 2 AND b.mm = 3",
+        [(None, 1000)],
+    ),
+}
+
+
+def test_a_flagged_gap_is_null_to_every_query(tmp_path):
+    lines = [
+        f"{station},2026-03-01T14:05:{10 * n:02}Z,{n + 1},{'' if n == 1 else hpa}"
+        for station, hpa in (("Mill", 990), ("Ridge", 1000))
+        for n in range(3)
+    ]
+    queries, window = tmp_path / "queries.sql", "WINDOW TUMBLING (SIZE 30 SECONDS)"
+    queries.write_text("".join(f"CREATE QUERY {name} AS {sql} {window};" for name, (sql, _) in GAPPY.items()))
+    rain = "\n".join(["station,time,mm,hpa", *lines])
+    scenario, _ = imported(tmp_path, TWO_GAUGES, rain, gaps=Gaps.FLAG, queries=queries, range_m=250)
+    simulate(scenario, run := tmp_path / "run")
+    assert verify(scenario, run).ok
+    for name, (_, expected) in GAPPY.items():
+        rows = [tuple(row.values()) for row in pq.read_table(run / f"rows/{name}.parquet").to_pylist()]
+        assert [row[1 : 1 + len(expected[0])] for row in rows if row[0] == rows[0][0]] == expected, name

@@ -69,6 +69,7 @@ class _Table(_Section):
     period_s: float = Field(ge=0.001)
     burst: Count = 1
     columns: dict[str, str] = Field(min_length=1)
+    nullable: list[str] = []
 
 
 class _Origin(_Section):
@@ -186,7 +187,9 @@ def _table(name: str, table: _Table) -> Table:
         precision, scale = (int(match[1]), int(match[2] or 0)) if match else (0, 0)
         if not max(scale, 1) <= precision <= _MAX_PRECISION:
             raise _BadKey(keys, f"the type must look like DECIMAL(5,1), not {declared!r}")
-        columns.append(Column(column, precision, scale))
+        columns.append(Column(column, precision, scale, column in table.nullable))
+    if unknown := set(table.nullable) - table.columns.keys():
+        raise _BadKey(["tables", name, "nullable"], f"the table has no column {min(unknown)}")
     return Table(name, round(table.period_s * 1000), table.burst, tuple(columns))
 
 
@@ -231,10 +234,12 @@ def manifest_text(scenario: Scenario) -> str:
             burst_until_s=None if air.burst_until_ms is None else air.burst_until_ms / 1000,
         ).model_dump(exclude_defaults=True)
     for table in settings.tables.values():
+        nullable = [column.name for column in table.columns if column.nullable]
         sections[f"tables.{table.name}"] = {
             "period_s": table.period_ms / 1000,
             "burst": table.burst,
             "columns": {c.name: f"DECIMAL({c.precision},{c.scale})" for c in table.columns},
+            **({"nullable": nullable} if nullable else {}),
         }
     if origin := scenario.origin:
         sections["origin"] = asdict(origin) | {"start": origin.start.isoformat()}

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Column, Table
+from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN, Column, Table
 from meshjoin.scenario.model import ScenarioError, Trace
 
 _WIDEST = 38  # digits in a 128-bit decimal
@@ -37,7 +37,7 @@ class Measurements:
 def value_range(column: Column) -> tuple[int, int]:
     """The scaled values that fit both the column's digits and a node's 16 bits."""
     most = 10**column.precision - 1
-    return max(VALUE_MIN, -most), min(VALUE_MAX, most)
+    return max(NULL_VALUE + 1 if column.nullable else VALUE_MIN, -most), min(VALUE_MAX, most)
 
 
 def read_measurements(path: Path, table: Table, sensors: Collection[int], earliest_ms: float) -> Measurements:
@@ -56,27 +56,31 @@ def read_measurements(path: Path, table: Table, sensors: Collection[int], earlie
     _refuse(path, repeated, "the node already has a reading at this ts")
     values = np.empty((len(node), len(table.columns)), dtype=np.int16)
     for index, column in enumerate(table.columns):
-        scaled, (least, most) = _integers(path, stored, column.name, column.scale), value_range(column)
+        scaled = _integers(path, stored, column.name, column.scale, column.nullable)
+        least, most = value_range(column)
         span = f"{least / 10**column.scale:g} and {most / 10**column.scale:g}"
         _refuse(path, (scaled < least) | (scaled > most), f"{column.name} must be between {span}")
-        values[:, index] = scaled
+        values[:, index] = np.where(stored[column.name].is_null().to_numpy(), NULL_VALUE, scaled)
     return Measurements(node, ts, values)
 
 
-def _integers(path: Path, stored: pa.Table, name: str, scale: int) -> NDArray[np.int64]:
+def _integers(
+    path: Path, stored: pa.Table, name: str, scale: int, nullable: bool = False
+) -> NDArray[np.int64]:
     if name not in stored.column_names:
         raise ScenarioError.at(path, None, f"has no column {name}")
     column = stored[name]
     if not len(column):
         return np.zeros(0, dtype=np.int64)
-    _refuse(path, column.is_null().to_numpy(), f"{name} is empty")
+    is_null = column.is_null().to_numpy()
+    _refuse(path, is_null & (not nullable), f"{name} is empty")
     try:
         decimals = column.cast(pa.decimal128(_WIDEST, scale)).combine_chunks()
     except pa.ArrowException:
         raise ScenarioError.at(path, None, f"{name} must hold numbers with {scale} decimal places") from None
     low, high = np.frombuffer(decimals.buffers()[1], dtype=np.int64, count=2 * len(column)).reshape(-1, 2).T
-    _refuse(path, high != low >> 63, f"{name} is too large")
-    return low.copy()
+    _refuse(path, (high != low >> 63) & ~is_null, f"{name} is too large")
+    return np.where(is_null, 0, low)
 
 
 def _refuse(path: Path, bad: NDArray[np.bool_], problem: str) -> None:
@@ -90,7 +94,8 @@ def as_arrow(table: Table, rows: Measurements) -> pa.Table:
         low = rows.values[:, index].astype(np.int64)
         words = pa.py_buffer(np.column_stack([low, low >> 63]).tobytes())
         kind = pa.decimal128(column.precision, column.scale)
-        columns[column.name] = pa.Array.from_buffers(kind, len(low), [None, words])
+        known = pa.array(low != NULL_VALUE).buffers()[1] if column.nullable else None
+        columns[column.name] = pa.Array.from_buffers(kind, len(low), [known, words])
     return pa.table(columns)
 
 

@@ -21,6 +21,7 @@ _SUMMARISING = (
     exp.Group, exp.Having, exp.Window, exp.Qualify, exp.Limit, exp.Offset, exp.Fetch, exp.Pivot,
     exp.Subquery, exp.With, exp.SetOperation,
 )  # fmt: skip
+_WITH_KEYWORDS = ("CAST", "TRY_CAST", "EXTRACT", "OVERLAY", "POSITION", "SUBSTRING", "TRIM")
 
 
 class _CallsAsWritten(DuckDB):
@@ -28,6 +29,7 @@ class _CallsAsWritten(DuckDB):
 
     class Parser(DuckDBParser):
         FUNCTIONS: ClassVar[dict] = {}
+        FUNCTION_PARSERS: ClassVar = {name: DuckDBParser.FUNCTION_PARSERS[name] for name in _WITH_KEYWORDS}
 
 
 def quoted(name: str) -> str:

@@ -38,6 +38,7 @@ class _Item:
         self.side = side
         measured = [fold_case(column.name) for column in reference.source.sensor.columns]
         self._position = measured.index(reference.name) if reference.name in measured else None
+        self._columns = reference.source.sensor.columns
         self._static: pa.Array | None = None
         if reference.is_static:
             name = next(name for name in nodes.column_names if fold_case(name) == reference.name)
@@ -53,8 +54,9 @@ class _Item:
     def column(self, integers: np.ndarray, kind: pa.DataType) -> pa.Array:
         if self._static is not None:
             return self._static.take(integers).cast(kind)
-        is_time = self._position is None
-        return pa.array(integers, kind) if is_time else decimal_column(integers, kind.precision, kind.scale)
+        if self._position is None:
+            return pa.array(integers, kind)
+        return decimal_column(integers, self._columns[self._position])
 
 
 class PairListing:

@@ -11,7 +11,16 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 
-from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, Lookup, StaticValue, Table
+from meshjoin.deployment import (
+    NULL_VALUE,
+    STATIC_PRECISION,
+    STATIC_SCALE,
+    Column,
+    Deployment,
+    Lookup,
+    StaticValue,
+    Table,
+)
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Flags, Partials, Totals, partials_columns
 
@@ -39,7 +48,7 @@ def sensor_table(table: Table, nodes: pa.Table, readings: Readings) -> pa.Table:
     rows = rows[np.lexsort((readings.ts[rows], readings.station[rows]))]
     static = nodes.take(readings.station[rows])
     own = {
-        column.name: decimal_column(readings.values[rows, position], column.precision, column.scale)
+        column.name: decimal_column(readings.values[rows, position], column)
         for position, column in enumerate(table.columns)
     }
     columns = {"node": static["node"], "ts": pa.array(readings.ts[rows], pa.int64()), **own}
@@ -57,11 +66,13 @@ def partials_table(result: Flags | Totals, nodes: pa.Table, partials: Partials) 
     return pa.table(columns)
 
 
-def decimal_column(scaled: np.ndarray, precision: int, scale: int) -> pa.Array:
+def decimal_column(scaled: np.ndarray, column: Column) -> pa.Array:
     """From integers in units of the last decimal place."""
     scaled = scaled.astype(np.int64, copy=False)
     words = np.column_stack((scaled, scaled >> 63))  # little-endian 128-bit two's complement
-    return pa.Array.from_buffers(pa.decimal128(precision, scale), len(scaled), [None, pa.py_buffer(words)])
+    known = pa.array(scaled != NULL_VALUE).buffers()[1] if column.nullable else None
+    kind = pa.decimal128(column.precision, column.scale)
+    return pa.Array.from_buffers(kind, len(scaled), [known, pa.py_buffer(words)])
 
 
 def _static_column(cells: Sequence[StaticValue]) -> pa.Array:

@@ -15,12 +15,12 @@ from typing import Protocol
 
 from sqlglot import exp
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN
+from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN
 from meshjoin.query import fixed
-from meshjoin.query.algebra import conjunction, depth, disjunction, negation
+from meshjoin.query.algebra import comparison, conjunction, depth, disjunction, negation
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Expr, Measured, Time, fold_case
+from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Constant, Expr, Measured, Time, fold_case
 from meshjoin.query.sql.dialect import call_name
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Reference, Source, has_only
@@ -223,7 +223,9 @@ class Lowering:
             if reference and reference.source is stations.source and reference.source.sensor:
                 for index, column in enumerate(reference.source.sensor.columns):
                     if fold_case(column.name) == reference.name:
-                        return Value(Number(Measured(side, index), VALUE_MIN, VALUE_MAX, column.scale))
+                        field = Measured(side, index)
+                        known = comparison(Op.LT, Constant(NULL_VALUE), field) if column.nullable else TRUE
+                        return Value(Number(field, VALUE_MIN, VALUE_MAX, column.scale), known)
                 if reference.name == "ts":
                     return Value(Number(Time(side), 0, TS_LIMIT_MS - 1))
                 return stations.column(side, reference.name)

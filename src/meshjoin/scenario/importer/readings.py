@@ -1,7 +1,7 @@
 """From a CSV file of readings to a table and its sensors' traces, with every value exact.
 
-A node keeps a value in 16 bits, and has no NULL. Where the data does not fit that, the import stops
-and names the options, because each of them either loses something or changes what a query means.
+A node keeps a value in 16 bits. Where the data does not fit that, or has gaps, the import stops and names
+the options, because each of them either loses something or changes what a query costs.
 """
 
 from collections import Counter
@@ -12,7 +12,7 @@ from decimal import ROUND_HALF_UP, Decimal
 
 import numpy as np
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Column, Table
+from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN, Column, Table
 from meshjoin.scenario.importer.sources import Gaps, Remarks, Sources, number_in, read_field_rows
 from meshjoin.scenario.manifest import NAME, RESERVED_COLUMNS, RESERVED_KINDS
 from meshjoin.scenario.model import Origin, ScenarioError, Trace
@@ -33,7 +33,7 @@ class Reading:
 
 @dataclass(frozen=True)
 class Readings:
-    """One table's usable readings. Each has a value for every column."""
+    """One table's usable readings. Only a nullable column has gaps."""
 
     table: str
     columns: tuple[Column, ...]
@@ -54,7 +54,7 @@ def usable_readings(table: str, kinds: Mapping[str, str], sources: Sources, rema
     ]
     if reserved := [name for name in names if name.lower() in RESERVED_COLUMNS]:
         raise ScenarioError.at(path, 1, f"{reserved[0]!r} cannot be the name of a measured column")
-    readings, names = _without_gaps(readings, names, sources, remarks)
+    readings = _with_gaps_settled(readings, names, sources, remarks)
     if not readings:
         example = "".join(f" ({problem})" for problem in remarks.unused[already_unused:][:1])
         raise ScenarioError.at(path, None, f"has no usable reading{example}")
@@ -103,44 +103,34 @@ def _time(row: Row) -> datetime:
     return time.replace(microsecond=time.microsecond // 1000 * 1000, tzinfo=time.tzinfo or UTC)
 
 
-def _without_gaps(
+def _with_gaps_settled(
     readings: list[Reading], names: list[str], sources: Sources, remarks: Remarks
-) -> tuple[list[Reading], list[str]]:
+) -> list[Reading]:
     partial = [reading for reading in readings if len(reading.values) < len(names)]
-    if not partial:
-        return readings, names
-    first = partial[0]
+    if not partial or sources.gaps == Gaps.FLAG:
+        return readings
     if sources.gaps is None:
-        name = next(name for name in names if name not in first.values)
-        raise first.row.error(
-            f"there is no {name}, and a reading cannot hold NULL ({len(partial)} lines have such gaps). "
-            f"--gaps flag keeps their other values, and adds {name}_known; --gaps drop leaves them out"
+        name = next(name for name in names if name not in partial[0].values)
+        raise partial[0].row.error(
+            f"there is no {name} ({len(partial)} lines have such gaps). "
+            "--gaps flag keeps their other values, with NULL in each gap; --gaps drop leaves them out"
         )
-    if sources.gaps == Gaps.DROP:
-        remarks.unused += [str(reading.row.error("some of its values are missing")) for reading in partial]
-        return [reading for reading in readings if len(reading.values) == len(names)], names
-    flags = {name: f"{name}_known" for name in names if any(name not in each.values for each in partial)}
-    for name, flag in flags.items():
-        if flag.lower() in map(str.lower, names):
-            raise ScenarioError.at(
-                first.row.path, 1, f"the gaps in {name} cannot be flagged: {flag} is taken"
-            )
-        for reading in readings:
-            reading.values[flag] = Decimal(name in reading.values)
-            reading.values.setdefault(name, Decimal(0))
-        remarks.changes.append(f"{first.row.path}: {name} is 0 in its gaps, so queries on it need {flag} = 1")
-    return readings, [*names, *flags.values()]
+    remarks.unused += [str(reading.row.error("some of its values are missing")) for reading in partial]
+    return [reading for reading in readings if len(reading.values) == len(names)]
 
 
 def _column(name: str, readings: Sequence[Reading], sources: Sources, remarks: Remarks) -> Column:
     """As many decimal places as the data has. Fewer only if the user has allowed it."""
+    gaps = sum(name not in reading.values for reading in readings)
+    readings = [reading for reading in readings if name in reading.values]
+    least = NULL_VALUE + 1 if gaps else VALUE_MIN
     places = max(map(_places, {reading.values[name] for reading in readings}))
     ends = [pick(readings, key=lambda reading: reading.values[name]) for pick in (min, max)]
     row = max(ends, key=lambda reading: abs(reading.values[name])).row
     scales = [
         scale
         for scale in range(min(places, MOST_PLACES) + 1)
-        if all(VALUE_MIN <= _scaled(end.values[name], scale) <= VALUE_MAX for end in ends)
+        if all(least <= _scaled(end.values[name], scale) <= VALUE_MAX for end in ends)
     ]
     if not scales or (scales[-1] < places and name not in sources.may_round):
         problem = (
@@ -152,15 +142,17 @@ def _column(name: str, readings: Sequence[Reading], sources: Sources, remarks: R
         )
     if (scale := scales[-1]) < places:
         remarks.changes.append(f"{row.path}: {name} is rounded to {scale} decimal places, to fit 16 bits")
-    return Column(name, max(len(str(VALUE_MAX)), scale), scale)
+    if gaps:
+        remarks.changes.append(f"{row.path}: {name} is NULL in its gaps ({gaps} readings)")
+    return Column(name, max(len(str(VALUE_MAX)), scale), scale, nullable=gaps > 0)
 
 
 def _places(value: Decimal) -> int:
     return len(f"{value:f}".partition(".")[2].rstrip("0"))
 
 
-def _scaled(value: Decimal, scale: int) -> int:
-    return int(value.scaleb(scale).to_integral_value(ROUND_HALF_UP))
+def _scaled(value: Decimal | None, scale: int) -> int:
+    return NULL_VALUE if value is None else int(value.scaleb(scale).to_integral_value(ROUND_HALF_UP))
 
 
 def as_traces(measured: Readings, nodes: Mapping[str, int], origin: Origin) -> dict[int, Trace]:
@@ -171,7 +163,7 @@ def as_traces(measured: Readings, nodes: Mapping[str, int], origin: Origin) -> d
     traces = {}
     for node, readings in by_node.items():
         ts = np.array([origin.ts_ms_of(reading.time) for reading in readings], dtype=np.int64)
-        values = [[_scaled(each.values[c.name], c.scale) for c in measured.columns] for each in readings]
+        values = [[_scaled(each.values.get(c.name), c.scale) for c in measured.columns] for each in readings]
         traces[node] = Trace(ts, np.array(values, dtype=np.int16).reshape(len(ts), len(measured.columns)))
     return traces
 

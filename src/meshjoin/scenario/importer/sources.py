@@ -29,9 +29,9 @@ _NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,3})?")
 
 
 class Gaps(StrEnum):
-    """What to do with a reading that has some of its values, but not all. A reading cannot hold NULL."""
+    """What to do with a reading that has some of its values, but not all."""
 
-    FLAG = "flag"  # keep it, with 0 in the gap and in a further column, <name>_known
+    FLAG = "flag"  # keep it, with NULL in the gap
     DROP = "drop"  # leave the whole reading out
 
 
