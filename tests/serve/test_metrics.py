@@ -1,5 +1,6 @@
 from prometheus_client.parser import text_string_to_metric_families
 
+from meshjoin.serve import backend
 from tests.serve.meshes import eventually
 
 
@@ -30,3 +31,14 @@ def test_a_lost_gauge_can_be_alerted_on(flooded, client):
     flooded.advance(200)
     eventually(lambda: scrape(flooded)["nodes", "unreachable"] >= 1)
     assert scrape(flooded)["window_missing_nodes", "flood"] >= 1
+
+
+def test_a_scrape_shows_every_report_that_was_published_before_it(flooded, client, monkeypatch):
+    """However seldom the service looks at the store, and however long it keeps its answers."""
+    flooded.stop_service()
+    monkeypatch.setattr(backend, "STATUS_KEPT_S", 3_600)
+    monkeypatch.setattr(backend, "FOLLOW_EVERY_S", 3_600)
+    flooded.start_service()
+    before_s = scrape(flooded)["window_end_seconds", "flood"]
+    flooded.advance(120)
+    assert scrape(flooded)["window_end_seconds", "flood"] == before_s + 120

@@ -31,6 +31,7 @@ class Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         yield from self._of_mesh()
+        self._backend.tally.catch_up()  # so that no window is older than what was just said of the mesh
         yield from self._of_results()
         free_bytes = shutil.disk_usage(self._backend.host.store_path).free
         yield _gauge("store_bytes", "The base's store, which only grows.", self._backend.archive.size_bytes())
@@ -67,7 +68,8 @@ class Metrics(Collector):
 
     def _of_results(self) -> Iterator[Metric]:
         tally, queries = self._backend.tally, self._backend.queries()
-        newest = {query.name: query.latest for query in queries if query.state == "running" and query.latest}
+        running = (query.name for query in queries if query.state == "running")
+        newest = {name: report for name in running if (report := tally.newest(name))}
         states = Counter(query.state for query in queries)
         yield _family(GaugeMetricFamily, "queries", "Queries.", ["state"], states)
         labels = ["query", "status", "revision"]
@@ -89,7 +91,7 @@ class Metrics(Collector):
             (
                 "window_end_seconds",
                 "When the newest window ended.",
-                lambda report: report.window_end_ms / 1000,
+                lambda report: report.window_end / 1000,
             ),
         ):
             figures = {query: figure(report) for query, report in newest.items()}
