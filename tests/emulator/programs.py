@@ -203,7 +203,7 @@ class Archive:
     def table_versions(self):
         return []
 
-    def joined_in_mesh(self, saved):
+    def joined_in_mesh(self, saved, found):
         return None
 
     def export(self, run_folder):

@@ -112,7 +112,9 @@ class Inbox:
         modes = {key: mode for key, (mode, _) in coverage.blocks.items()}
         joined = tuple(key for key, mode in modes.items() if mode >= Mode.MATCHES)
         if joined and len(coverage.covered) > 1:
-            self.joined.append(JoinedBatch(coverage.start_ms, coverage.end_ms, joined, coverage.covered))
+            self.joined.append(
+                JoinedBatch.of(coverage.start_ms, edition.plan.checksum, joined, edition.serves)
+            )
         self.controller.statistics.note_batch(taken, is_banded=Mode.BAND in modes.values())
         self.unread |= dict.fromkeys(coverage.unread, Need(coverage.start_ms, coverage.end_ms, frozenset()))
         # Its sources were alive when its round ended, which may be old news.

@@ -74,7 +74,7 @@ class RunDisplay:
             f"the season is {settings.season_days:g}",
         ]
         if summary.joined_in_mesh is not None:
-            lines.insert(2, f"Joins    {summary.joined_in_mesh:.0%} of the matching pairs met in the mesh")
+            lines.insert(2, f"Joins    {summary.joined_in_mesh:.0%} of the matching pairs joined in the mesh")
         if summary.outages:
             lines.append(f"Outages  {summary.outages} that the scenario did not plan: see outages.csv")
         print(*lines, f"The run is in {self._out}", sep="\n")

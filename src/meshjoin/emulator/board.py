@@ -4,7 +4,8 @@ Both drivers run this class, one inside the simulation and one in each node's pr
 nothing beyond the standard library and the node's own code.
 """
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pkgutil import resolve_name
 from random import Random
@@ -13,6 +14,7 @@ from typing import NamedTuple, Protocol
 from meshjoin.deployment import Settings, Station, Values
 from meshjoin.emulator.flash import Chip, PowerCut
 from meshjoin.net.ports import Program
+from meshjoin.node.join import witness
 
 
 class NodeProgram(Program, Protocol):
@@ -105,3 +107,13 @@ class Board:
     def usage(self) -> Usage:
         """Since the last boot."""
         return Usage(self.program.peak_ram_bytes, self.chip.peak_bytes, self.program.rejected_frames)
+
+
+@contextmanager
+def witnessed_by(found: list[tuple[int, ...]]) -> Iterator[None]:
+    """The matches that are found meanwhile are added to the list."""
+    token = witness.set(found.append)
+    try:
+        yield
+    finally:
+        witness.reset(token)

@@ -21,6 +21,7 @@ import pyarrow.parquet as pq
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
+from meshjoin.emulator.found import Found
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace
@@ -140,6 +141,7 @@ class RunFolder:
         self._write_facts({"finished": False})
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
+        self.found = Found(path / "found.bin")
 
     def keep_key(self, key: bytes) -> None:
         """For the run's owner alone. With it, the frame log can be read."""
@@ -161,6 +163,7 @@ class RunFolder:
 
     def spill(self) -> None:
         self.write_ahead()
+        self.found.save()
         for stream in (self.frames, self.saved):
             if len(stream.rows) >= ROW_GROUP_ROWS:
                 stream.flush()
@@ -199,7 +202,7 @@ class RunFolder:
             radio_j=round(sum(account.radio_j for account in accounts), 2),
             days=round(hottest.days, 1),
             hottest_node=hottest.node,
-            joined_in_mesh=archive.joined_in_mesh(self._saved_readings(traces)),
+            joined_in_mesh=archive.joined_in_mesh(self._saved_readings(traces), self.found.read()),
         )
         finished = now_ms >= self._deployment.settings.finish_ms
         self._write_facts({"finished": finished, **facts, **vars(summary)})

@@ -14,7 +14,7 @@ from typing import Any
 
 from meshjoin.deployment import BASE, Values
 from meshjoin.emulator.agenda import Agenda
-from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage
+from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage, witnessed_by
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.mote import Mote, Reading
 from meshjoin.emulator.run_folder import RunFolder, Summary
@@ -95,7 +95,7 @@ class Simulation:
         """Run up to `time_ms`. Stop early, and return True, right after an event makes `or_when` hold."""
         self._collect_from_base()
         step, limit_us = self.world.agenda.step, time_ms * 1000
-        with _rare_collections():
+        with _rare_collections(), witnessed_by(self.world.folder.found.unsaved):
             while step(limit_us):
                 if or_when and or_when():
                     return True
@@ -215,6 +215,10 @@ class _VirtualBase(_VirtualDevice):
 
     def boot(self, now_ms: int) -> None:
         self._begin_life(self._make(now_ms))
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        with witnessed_by([]):  # the base is no battery node
+            super().call(method, now_ms, *args)
 
     def cut_power(self, while_writing: Reading | None) -> None:
         self._end_life()

@@ -7,6 +7,7 @@ Batches that share a source are never merged, and so nothing can count twice.
 """
 
 from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from operator import add
 from typing import cast
 
@@ -18,6 +19,9 @@ from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
 FOLDS: tuple[Callable[[int, int], int], ...] = (add, min, max)
+
+witness: ContextVar[Callable[[tuple[int, ...]], None]] = ContextVar("witness", default=lambda match: None)
+"""For the emulator's accounts. It is told the plan, fragment, window and two nodes of each match found."""
 
 
 def start_batch(
@@ -131,15 +135,16 @@ def _join_window(
     number, (left, right) = output[0], pair
     fragment, (holds, statics) = plan.running[number], plan.joint[number]
     matches = ((a, b) for a in lefts for b in rights if holds(statics[left] + a, statics[right] + b))
+    if (first := next(matches, None)) is None:
+        return
+    witness.get()((plan.checksum, *output, plan.nodes[left], plan.nodes[right]))
     if fragment.mode != Mode.TOTALS:
-        if next(matches, None) is None:
-            return
         if fragment.mode == Mode.MATCHES:
             batch.wanted |= 1 << left | 1 << right
         else:
             batch.flags[output] = batch.flags.get(output, 0) | 1 << pair[fragment.side]
-    elif found := list(matches):
-        terms = plan.terms[number]
+    else:
+        found, terms = [first, *matches], plan.terms[number]
         row = (
             len(found),
             *(

@@ -46,3 +46,16 @@ def test_a_pair_that_had_to_be_fetched_from_the_logs_does_not_count():
 
 def test_there_is_no_share_of_nothing():
     assert share_after(line_of("base", "rain", "soil").running(FLASH_FLOOD), weather={}) is None
+
+
+def test_a_pair_that_was_skipped_as_both_its_readings_were_wanted_already_does_not_count():
+    """Three of the four pairs are enough to show that all four sources must send their readings."""
+    mesh = columns_of("base", "relay", "rain rain soil soil")
+    assert 0.5 <= in_a_storm_from_the_start(mesh, FLASH_FLOOD) <= 0.75
+    assert in_a_storm_from_the_start(columns_of("base", "relay", "rain rain soil soil"), SUM) == 1
+
+
+def test_a_match_that_was_found_for_one_query_is_not_counted_for_another():
+    other = query("other", where="r.mm > 7 AND s.saturation >= 90")
+    mesh = line_of("base", "relay", "rain", "soil").running(FLASH_FLOOD, other, until_s=1)
+    assert share_after(mesh) == 0.5

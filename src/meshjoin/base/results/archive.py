@@ -8,6 +8,7 @@ revision before. Chunks never change, so neither do the rows.
 import json
 import sqlite3
 import threading
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from pathlib import Path
@@ -20,7 +21,7 @@ import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
-from meshjoin.base.results.batches import JoinedBatch, count_pairs, unpack_batches
+from meshjoin.base.results.batches import count_pairs, unpack_batches
 from meshjoin.base.store import (
     Notice,
     QueryRecord,
@@ -118,34 +119,36 @@ class Archive:
         totals = map(Total._make, self._select("SELECT * FROM totals", []))
         return [total._replace(revised=bool(total.revised)) for total in totals]
 
-    def joined_batches(self, start_ms: int, end_ms: int) -> list[JoinedBatch]:
-        """Those whose rounds hold the whole of this span."""
-        sql = "SELECT data FROM batches WHERE last_ms >= ? AND first_ms <= ?"
-        found = (batch for (data,) in self._select(sql, [end_ms, start_ms]) for batch in unpack_batches(data))
-        return [batch for batch in found if batch.start_ms <= start_ms and end_ms <= batch.end_ms]
-
     def joining_in_mesh(self) -> set[int]:
         """The ids of the queries that the mesh joined in the latest round in which it joined any."""
         newest = self._select("SELECT data FROM batches ORDER BY rowid DESC LIMIT 1", [])
-        return {id_ for (data,) in newest for batch in unpack_batches(data) for id_, _ in batch.blocks}
+        return {id_ for (data,) in newest for batch in unpack_batches(data) for id_, *_ in batch.fragments}
 
-    def joined_in_mesh(self, saved: Readings) -> float | None:
+    def joined_in_mesh(self, saved: Readings, found: np.ndarray) -> float | None:
         """Of the pairs of sources that matched in a window, the share whose match a battery node found.
 
-        It is over all the windows reported, or a fixed random sample of them if there are many."""
+        `found` is the emulator's record of those matches: see `emulator.found`. The share is over all the
+        windows reported, or a fixed random sample of them if there are many."""
+        fragments = defaultdict(set)
+        for (data,) in self._select("SELECT data FROM batches", []):
+            for batch in unpack_batches(data):
+                for query_id, at, number in batch.fragments:
+                    fragments[query_id, at].add(batch.checksum << 16 | number)
+        nodes = np.array([station.node for station in self._deployment.stations])
         sql = "SELECT query_id, window_start, window_end FROM reports WHERE revision = 0 ORDER BY report"
         windows, counts = self._select(sql, []), np.zeros(3, int)
         by_time = np.argsort(saved.ts, kind="stable")
         times_ms = saved.ts[by_time]
         for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
             inside = np.sort(by_time[slice(*times_ms.searchsorted([start_ms, end_ms]))])
-            readings, came = (
-                Readings(*(column[inside] for column in saved)),
-                self.joined_batches(start_ms, end_ms),
-            )
+            readings = Readings(*(column[inside] for column in saved))
+            then = found[found["window_ms"] == start_ms]
+            by_fragment = then["plan"].astype(np.int64) << 16 | then["fragment"]
             for at, join in enumerate(self.answerer(query_id).joins):
                 if len(join.block.tables) == 2:
-                    counts += count_pairs(join, readings, [b for b in came if (query_id, at) in b.blocks])
+                    own = then[np.isin(by_fragment, list(fragments[query_id, at]))]
+                    stations = nodes.searchsorted(own["left"]), nodes.searchsorted(own["right"])
+                    counts += count_pairs(join, readings, stations)
             if counts[2] > SAMPLED_MATCHES:
                 break
         return round(float(counts[1] / counts[0]), 4) if counts[0] else None

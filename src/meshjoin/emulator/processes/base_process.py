@@ -48,7 +48,7 @@ class BaseProcess:
             self._base.close()
         else:
             deliver(self._base, method, now_ms, args)
-        return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), requests)
+        return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], requests)
 
     def _boot(self, now_ms: int) -> None:
         setup, firmware = self._setup, self._setup.firmware

@@ -113,7 +113,8 @@ class RemoteDevice:
         return self.past_lives.followed_by(Usage(*self._since_boot))
 
     def answered(self, event: Event, answer: Answer) -> None:
-        outbox, wake_at_ms, self._since_boot, result = answer
+        outbox, wake_at_ms, self._since_boot, found, result = answer
+        self._context.world.folder.found.unsaved += found
         self._mote.take_effects(event.sent_us, [Frame(*fields) for fields in outbox], wake_at_ms)
         if result and event.method in SAMPLES:
             self._mote.note_saved(event.now_ms)

@@ -17,14 +17,15 @@ from typing import Any
 from meshjoin.emulator.board import Board, Usage
 from meshjoin.emulator.processes.datagrams import DATAGRAM_BYTES, Address, Seal, Streams
 from meshjoin.net.ports import Program
+from meshjoin.node.join import witness
 from meshjoin.wire.frame import Frame
 
 HELLO_EVERY_S = 0.5
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
 
-Answer = tuple[list[tuple[Any, ...]], int, tuple[int, ...], Any]
-"""The outbox, the wake time, the usage since boot, and a result that depends on the event."""
+Answer = tuple[list[tuple[Any, ...]], int, tuple[int, ...], list[tuple[int, ...]], Any]
+"""The outbox, the wake time, the usage since boot, the matches found, and the event's own result."""
 
 
 @dataclass(frozen=True)
@@ -87,15 +88,16 @@ def deliver(program: Program, method: str, now_ms: int, args: tuple[Any, ...]) -
         getattr(program, method)(now_ms, *args)
 
 
-def answer(program: Program, usage: Usage, result: object = None) -> Answer:
+def answer(program: Program, usage: Usage, found: list[tuple[int, ...]], result: object) -> Answer:
     outbox = [(int(f.src), int(f.dst), int(f.counter), f.payload, f.tag, f.wants_ack) for f in program.outbox]
     program.outbox.clear()
-    return outbox, int(program.wake_at_ms), tuple(usage), result
+    return outbox, int(program.wake_at_ms), tuple(usage), found, result
 
 
 def respond_as_node(board: Board, method: str, now_ms: int, *args: Any) -> Answer:
     """The result of a sample is whether it saved a reading."""
-    saved = False
+    saved, found = False, list[tuple[int, ...]]()
+    witness.set(found.append)
     if method == "boot":
         board.boot(now_ms)
     elif method == "sample":
@@ -105,4 +107,4 @@ def respond_as_node(board: Board, method: str, now_ms: int, *args: Any) -> Answe
     else:
         board.chip.now_ms = now_ms
         deliver(board.program, method, now_ms, args)
-    return answer(board.program, board.usage(), saved)
+    return answer(board.program, board.usage(), found, saved)
