@@ -42,7 +42,7 @@ from meshjoin.query.pushdown.driver import plan_query
 
 PAGE_REPORTS = 1_000
 GROUP_ROWS = 250_000
-SAMPLED_WINDOWS, SAMPLED_MATCHES = 400, 20_000_000  # for `joined_in_mesh`: it stops at whichever comes first
+SAMPLED_WINDOWS, SAMPLED_MATCHES = 10_000, 20_000_000  # `joined_in_mesh` stops at whichever comes first
 
 REPORT_COLUMNS = pa.schema(
     [
@@ -129,7 +129,8 @@ class Archive:
 
         `found` is the emulator's record of those matches: see `emulator.found`. The share is over all the
         windows reported, or a fixed random sample of them if there are many."""
-        fragments = defaultdict(set)
+        found = found[found["window_ms"].argsort()]
+        found_ms, fragments = found["window_ms"].copy(), defaultdict(set)
         for (data,) in self._select("SELECT data FROM batches", []):
             for batch in unpack_batches(data):
                 for query_id, at, number in batch.fragments:
@@ -142,7 +143,7 @@ class Archive:
         for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
             inside = np.sort(by_time[slice(*times_ms.searchsorted([start_ms, end_ms]))])
             readings = Readings(*(column[inside] for column in saved))
-            then = found[found["window_ms"] == start_ms]
+            then = found[slice(*found_ms.searchsorted([start_ms, start_ms + 1]))]
             by_fragment = then["plan"].astype(np.int64) << 16 | then["fragment"]
             for at, join in enumerate(self.answerer(query_id).joins):
                 if len(join.block.tables) == 2:
