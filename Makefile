@@ -3,6 +3,8 @@ PYTHON ?= python3
 VENV ?= .venv
 # Times real time, for `make run`: two cores keep up, and there is time to look round the console.
 SPEED ?= 8
+# Forming the mesh takes a quarter of a core-second for each node. With so many, results show within two minutes.
+NODES ?= $(shell cores=$$(nproc) && echo $$((cores < 5 ? 200 * cores : 900)))
 BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
 
@@ -11,8 +13,8 @@ INSTALLED := $(VENV)/.installed
 run: $(INSTALLED)
 	@mkdir -p runs
 	@demo=$$(mktemp -d runs/demo-$$(date +%Y%m%d-%H%M%S)-XXX) && \
-	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo && \
-	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED)
+	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo --nodes $(NODES) && \
+	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED) --keep-serving
 
 test: lint
 	$(BIN)/pytest -n auto --dist worksteal

@@ -44,6 +44,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
+| [first-minutes.md](first-minutes.md) | how soon and how steadily `make run` shows results |
 | [import.md](import.md) | field data that does not fit a node |
 | [verifying-any-query.md](verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |

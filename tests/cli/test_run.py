@@ -5,14 +5,18 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
+from playwright.sync_api import expect
 
 from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.meshes import table
 from tests.emulator.processes.test_driver import pid_of, status_of
+from tests.serve.meshes import LiveMesh
+from tests.serve.test_console import browsing, tile
 
 NODES = 12
 
@@ -88,3 +92,24 @@ def test_a_run_that_is_stopped_or_killed_resumes_and_its_whole_record_verifies(s
     verified = meshjoin("verify", scenario, tmp_path)
     assert verified.returncode == 0, verified.stdout
     assert "has finished" in meshjoin(*arguments, "--resume").stderr
+
+
+def test_the_console_can_be_read_but_not_changed_after_the_run_until_ctrl_c(scenario, tmp_path):
+    command = [sys.executable, "-m", "meshjoin.cli.main", "run", scenario, "--out", tmp_path, "--speed=200"]
+    with subprocess.Popen([*command, "--keep-serving"], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            next(line for line in process.stdout if "The console stays" in line)
+            mesh, base = LiveMesh(tmp_path), pid_of(tmp_path, 0)
+            assert meshjoin("verify", scenario, tmp_path).returncode == 0
+            assert [path.name for path in tmp_path.glob("nodes/*.pid")] == ["0.pid"]
+            assert mesh.http("GET", "/healthz").json()["status"] == "ended"
+            name = mesh.http("GET", "/api/v1/queries").json()[0]["name"]
+            assert mesh.http("DELETE", f"/api/v1/queries/{name}").status_code == 409
+            with browsing(mesh) as page:
+                page.goto(mesh.access.console_url)
+                expect(page.locator("#banner")).to_contain_text("The run has ended")
+                expect(tile(page, "Matches")).to_contain_text("queries")
+        finally:
+            process.send_signal(signal.SIGINT)
+        assert "Ran " not in process.stdout.read()
+    assert process.returncode == 0 and not Path(f"/proc/{base}").exists()

@@ -21,6 +21,7 @@ from meshjoin.serve.broker import Broker
 if TYPE_CHECKING:
     from meshjoin.emulator.processes.driver import LiveRun
     from meshjoin.emulator.processes.host import Machines
+    from meshjoin.emulator.run_folder import Summary
     from meshjoin.scenario.model import Scenario
 
 INTERRUPTED = 130
@@ -96,6 +97,9 @@ def run(
         str | None, Option(help="Serve the console and the API on this IPv4 address.", show_default=LOOPBACK)
     ] = None,
     port: Annotated[int, Option(min=0, max=65_535, help="On this port.", show_default="any free one")] = 0,
+    keep_serving: Annotated[
+        bool, Option("--keep-serving", help="Go on serving the console after the run, until Ctrl-C.")
+    ] = False,
     mqtt: Mqtt = None,
     cluster: Cluster = None,
     medium_port: MediumPort = 0,
@@ -130,10 +134,21 @@ def run(
             print(f"Resuming at {clock(live.world.agenda.now_ms)}. To the mesh, every node has lost power.")
         print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
         print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
-        with _stopped_by_signals(live.stop), RunDisplay(loaded.deployment, out) as display:
-            summary = live.run(display.show_time_and_results)
-    display.show_summary(summary, live.pace.achieved_speed)
-    _own_up(live)
+        display, shown = RunDisplay(loaded.deployment, out), []
+
+        def sum_up(summary: Summary) -> None:
+            shown.append(summary)
+            display.show_summary(summary, live.pace.achieved_speed)
+            _own_up(live)
+
+        def linger(summary: Summary) -> None:
+            sum_up(summary)
+            print(f"The console stays at {access.console_url} until you press Ctrl-C.", flush=True)
+
+        with _stopped_by_signals(live.stop), display:
+            summary = live.run(display.show_time_and_results, linger if keep_serving else None)
+    if not shown:
+        sum_up(summary)
     if summary.ended_ms < loaded.deployment.settings.finish_ms:
         print(f"Carry on with: meshjoin run {scenario} --out {out} --resume")
         raise typer.Exit(INTERRUPTED)

@@ -62,6 +62,7 @@ class RunDisplay:
             self._say(line, style or ("bold" if any(r.rows for r in reports) else "dim"))
 
     def show_summary(self, summary: Summary, speed: float) -> None:
+        self._progress.stop()
         settings = self._settings
         verb = "Ran" if summary.ended_ms >= settings.finish_ms else "Stopped after"
         lines = [

@@ -52,7 +52,7 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
     app.mount("/console", StaticFiles(directory=CONSOLE))
     for kind in (HTTPException, RequestValidationError, NoSuchQuery, StoreError, Exception):
         app.add_exception_handler(kind, _explain_failure)
-    app.add_middleware(Guard, backend.access, audit)
+    app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
 
 
@@ -64,7 +64,7 @@ def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
     )
     async def get_health(response: Response) -> Health:
         health = backend.health()
-        response.status_code = 200 if health.status == "ok" else 503
+        response.status_code = 503 if health.status == "stalled" else 200
         return health
 
     text: dict[int | str, dict[str, Any]] = {200: {"content": {"text/plain": {}}}}

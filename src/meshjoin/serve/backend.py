@@ -80,7 +80,13 @@ class Backend:
             if self.host.now_ms != self._clock[0]:
                 self._clock = self.host.now_ms, time.monotonic()
 
+    def has_ended(self) -> bool:
+        """The run is over and its folder is written, so nothing may change any more."""
+        return self.host.now_ms >= self.host.deployment.settings.finish_ms
+
     def health(self) -> schemas.Health:
+        if self.has_ended():
+            return schemas.Health(status="ended", now_ms=self.host.now_ms)
         now_ms, moved_s = self._clock
         stalled = time.monotonic() - moved_s > STALLED_AFTER_S
         return schemas.Health(status="stalled" if stalled else "ok", now_ms=now_ms)

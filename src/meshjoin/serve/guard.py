@@ -9,6 +9,7 @@ An endpoint may add to the record of its answer, by setting `request.state.audit
 import json
 import secrets
 import time
+from collections.abc import Callable
 from typing import Any
 
 from starlette.concurrency import run_in_threadpool
@@ -35,8 +36,8 @@ def problem(status: int, reason: str, headers: dict[str, str] | None = None) -> 
 
 
 class Guard:
-    def __init__(self, app: ASGIApp, access: Access, audit: Audit) -> None:
-        self._app, self._access, self._audit = app, access, audit
+    def __init__(self, app: ASGIApp, access: Access, audit: Audit, has_ended: Callable[[], bool]) -> None:
+        self._app, self._access, self._audit, self._has_ended = app, access, audit, has_ended
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] != "http":
@@ -58,6 +59,8 @@ class Guard:
         changes = (
             role == Role.OPERATOR and request.method not in READING_METHODS and scope["path"] != PREVIEW_PATH
         )
+        if changes and self._has_ended():
+            return await problem(409, "the run has ended, so nothing can be changed")(scope, receive, send)
         if changes:
             text = (body or b"").decode(errors="replace")
             if not await run_in_threadpool(self._audit.record, "asked", **facts, body=text):

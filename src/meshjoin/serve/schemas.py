@@ -42,7 +42,7 @@ class Problem(BaseModel):
 
 
 class Health(BaseModel):
-    status: Literal["ok", "stalled"]
+    status: Literal["ok", "stalled", "ended"]
     now_ms: int
 
 
@@ -67,6 +67,7 @@ class Deployment(BaseModel):
     start: datetime | None = Field(description="When time 0 was, if the scenario says.")
     warmup_ms: int
     duration_ms: int
+    finish_ms: int = Field(description="When the run ends. From then on, nothing can be changed.")
     deadline_ms: int
     season_days: float
     range_m: float

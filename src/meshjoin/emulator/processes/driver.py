@@ -1,7 +1,7 @@
 """Runs a scenario with one process for each node, paced against the real clock.
 
 The medium is the only keeper of mesh time. It advances at `speed` times real time, but never past
-the switchboard's horizon, and afterwards hurries to catch up. So a machine that is too slow takes
+the switchboard's horizon, and afterwards catches up as `pace` allows. So a machine that is too slow takes
 longer, and says so, but inside the run no event is handled later than that horizon allows.
 """
 
@@ -34,7 +34,7 @@ from meshjoin.emulator.processes.machine import Machine
 from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.pace import Account, Pace
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
-from meshjoin.emulator.processes.remote_base import BaseHost, RemoteBase
+from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, RemoteBase
 from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
@@ -89,7 +89,7 @@ class LiveRun:
         self._hosts: dict[Host, Machine] = {}
         self._devices: dict[int, RemoteDevice] = {}
         self._start_up_s = self._watch_at_s = 0.0
-        self._memory_bytes = 0
+        self._memory_bytes = self._machines = 0
         self._give_up_at_s: float | None = None
 
     @property
@@ -101,23 +101,48 @@ class LiveRun:
         """End the run early and in good order. Safe to call from a signal handler or another thread."""
         self._give_up_at_s = self._give_up_at_s or time.monotonic() + LAST_ANSWERS_S
 
-    def run(self, progress: Callable[[int], None] | None = None) -> Summary:
-        """To the scenario's end. However that goes, no process is left and the folder is written."""
-        began_s = time.monotonic()
+    def run(
+        self, progress: Callable[[int], None] | None = None, linger: Callable[[Summary], None] | None = None
+    ) -> Summary:
+        """To the scenario's end. However that goes, no process is left and the folder is written.
+
+        With `linger`, a run that has reached its end calls that, and keeps its base's service until `stop`.
+        """
+        began_s, lingers = time.monotonic(), False
         base = self._start_hosts()
         try:
-            self._boot(base)
-            self._start_up_s = time.monotonic() - began_s
-            self._keep_pace(progress)
-            if self.world.motes[BASE].running:
-                base.call("close", self.world.agenda.now_ms)
-            self._wait_until(self._all_settled)
+            try:
+                self._boot(base)
+                self._start_up_s = time.monotonic() - began_s
+                self._keep_pace(progress)
+                lingers = bool(linger and self._give_up_at_s is None and self.world.motes[BASE].running)
+                self._settle(base, closing=not lingers)
+            finally:
+                self._weigh()
+                self._shut_down([host for host in self._hosts if not (lingers and BASE in host.nodes)])
+                self._log.write(with_accounts=True)
+                summary = self.world.finish(**self._facts())
+                self._log.close(is_finished=summary.ended_ms >= self.world.settings.finish_ms)
+            if linger and lingers:
+                self.world.folder.write_ahead = lambda: None
+                linger(summary)
+                self._serve_until_stopped(base)
         finally:
-            self._shut_down()
-            self._log.write(with_accounts=True)
-            summary = self.world.finish(**self._facts())
-            self._log.close(is_finished=summary.ended_ms >= self.world.settings.finish_ms)
+            self._shut_down(list(self._hosts))
+            self._switchboard.close()
         return summary
+
+    def _serve_until_stopped(self, base: RemoteBase) -> None:
+        """Mesh time stands still, so the base only answers its service."""
+        while self._give_up_at_s is None and base.come_to_rest():
+            time.sleep(POLL_EVERY_S)
+            base.call("poll", self.world.agenda.now_ms)
+        self._settle(base, closing=True)
+
+    def _settle(self, base: RemoteBase, closing: bool) -> None:
+        if closing and self.world.motes[BASE].running:
+            base.call("close", self.world.agenda.now_ms)
+        self._wait_until(self._all_settled)
 
     def _start_hosts(self) -> RemoteBase:
         options, folder = self._options, self.world.folder
@@ -133,6 +158,7 @@ class LiveRun:
         for host in options.machines.start(share, options.patience_s):
             motes = (self.world.motes[node] for node in host.nodes)
             self._adopt(host, [RemoteDevice(mote, host, self._context, options.patience_s) for mote in motes])
+        self._machines = len(self._hosts)
         return self._add_base(share)
 
     def _add_base(self, share: Share) -> RemoteBase:
@@ -189,7 +215,8 @@ class LiveRun:
 
     def _keep_pace(self, progress: Callable[[int], None] | None) -> None:
         agenda, switchboard = self.world.agenda, self._switchboard
-        self.pace = pace = Pace(self._options.speed, agenda.now_ms)  # anew, so that start-up does not count
+        # Anew, so that start-up does not count.
+        self.pace = pace = Pace(self._options.speed, agenda.now_ms, self.world.settings.warmup_ms)
         finish_us, progress_at_s = self.world.settings.finish_ms * 1000, 0.0
         while agenda.now_us < finish_us and self._give_up_at_s is None:
             due_us = min(finish_us, pace.due_us)
@@ -235,19 +262,22 @@ class LiveRun:
     def _all_settled(self) -> bool:
         return all(device.settled for device in self._devices.values())
 
-    def _shut_down(self) -> None:
+    def _weigh(self) -> None:
         self._memory_bytes += proportional_bytes([os.getpid()])
         for host in self._hosts:
             host.post(Weigh())
-        for device in self._devices.values():
-            device.kill()
-        for host, machine in self._hosts.items():
-            self._heed(machine, host.close())
-        self._switchboard.close()
+
+    def _shut_down(self, hosts: Sequence[Host]) -> None:
+        for node in (node for host in hosts for node in host.nodes):
+            self._devices[node].kill()
+        for host in hosts:
+            self._heed(self._hosts.pop(host), host.close())
+        for host, machine in self._hosts.items():  # one that stays has been weighed too
+            self._heed(machine, host.notices())
 
     def _facts(self) -> dict[str, object]:
         return {
-            "machines": sum(BASE not in host.nodes for host in self._hosts),
+            "machines": self._machines,
             "start_up_s": round(self._start_up_s, 1),
             "memory_mib": self._memory_bytes >> 20,
             "program_failures": self.failures,

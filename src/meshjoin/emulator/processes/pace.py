@@ -11,11 +11,14 @@ Account = Literal["medium", "base", "nodes", "idle"]
 
 STRETCH_MS = 300_000  # long enough to hold several rounds of every query
 KEPT_UP = 0.95  # of the speed that was asked for
+# Once there are results to watch, lost time is made up at only so many times the speed, after a short rush.
+CATCHING_UP, LONGEST_RUSH_S = 1.25, 2
 
 
 class Pace:
-    def __init__(self, speed: float, from_ms: int = 0) -> None:
+    def __init__(self, speed: float, from_ms: int = 0, steady_from_ms: int = 0) -> None:
         self.speed, self._from_ms = speed, from_ms
+        self._steady_from_ms = self._allowed_ms = max(steady_from_ms - from_ms, 0.0)
         self._spent_s: dict[Account, float] = dict.fromkeys(get_args(Account), 0.0)
         self._charged_at_s = time.monotonic()
         self._real_s = self.most_behind_s = 0.0
@@ -25,8 +28,8 @@ class Pace:
 
     @property
     def due_us(self) -> int:
-        """The mesh time that the real clock calls for."""
-        return self._from_ms * 1000 + int(self._real_s * self.speed * 1e6)
+        """The mesh time that the real clock calls for, as far as a steady pace allows."""
+        return self._from_ms * 1000 + int(min(self._real_s * self.speed * 1e6, self._allowed_ms * 1000))
 
     @property
     def achieved_speed(self) -> float:
@@ -47,6 +50,9 @@ class Pace:
         self._spent_s[account] += waited_s
         self._spent_s["medium"] += turn_s - waited_s
         self._real_s, self._now_ms = self._real_s + turn_s, now_ms
+        rush_ms = now_ms + LONGEST_RUSH_S * self.speed * 1000
+        earned_ms = self._allowed_ms + turn_s * CATCHING_UP * self.speed * 1000
+        self._allowed_ms = max(min(earned_ms, rush_ms), self._steady_from_ms)
         self.most_behind_s = max(self.most_behind_s, self._real_s - now_ms / 1000 / self.speed)
         from_ms, from_s = self._stretch_from
         if now_ms >= from_ms + STRETCH_MS:

@@ -57,13 +57,15 @@ export function verdictOf(report) {
 }
 
 // What is known of a query now, which is nothing unless its newest window is recent.
+// Once the run has ended, its last windows stay on show.
 export function presentOf(query) {
   const unknown = (text) => ({ kind: "nodata", text });
   if (query.state !== "running") return unknown(query.state[0].toUpperCase() + query.state.slice(1));
   if (!state.connected) return unknown("No data");
   const report = windowsOf(query.name).at(-1);
-  const isFresh =
-    report && state.status.now_ms <= report.window_end_ms + query.advance_ms + state.deployment.deadline_ms;
+  const { duration_ms, finish_ms, deadline_ms } = state.deployment;
+  const now_ms = state.status.now_ms < finish_ms ? state.status.now_ms : duration_ms;
+  const isFresh = report && now_ms <= report.window_end_ms + query.advance_ms + deadline_ms;
   if (isFresh) return { ...verdictOf(report), report };
   return unknown(report?.query_id === query.query_id ? "No recent data" : "No data yet");
 }

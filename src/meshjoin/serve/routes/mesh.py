@@ -28,6 +28,7 @@ def get_deployment(backend: Served) -> Deployment:
         start=origin.start if origin else None,
         warmup_ms=settings.warmup_ms,
         duration_ms=settings.duration_ms,
+        finish_ms=settings.finish_ms,
         deadline_ms=settings.deadline_ms,
         season_days=settings.season_days,
         range_m=settings.radio.range_m,

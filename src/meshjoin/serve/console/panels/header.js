@@ -33,6 +33,8 @@ export function banner() {
   const away = `No contact with the base station since ${clock(state.status.now_ms)}.`;
   return [
     !state.connected && h(".alarm", h("b", away), " What you see is old. Reconnecting…"),
+    state.status.now_ms >= state.deployment.finish_ms &&
+      h(".warning", "The run has ended. These are its last results, and nothing can be changed."),
     state.problem &&
       h(".alarm", state.problem, h("button", { onclick: () => update({ problem: null }) }, "Dismiss")),
     state.status.warnings.map((warning) => h(".warning", warning)),
@@ -56,6 +58,7 @@ function phase() {
   const { deployment, status } = state;
   if (!state.connected) return "last contact";
   if (status.now_ms < deployment.warmup_ms) return `mesh forming until ${clock(deployment.warmup_ms)}`;
+  if (status.now_ms >= deployment.finish_ms) return "the run has ended";
   if (status.now_ms > deployment.duration_ms) return "the last window has ended";
   return deployment.start
     ? `${new Date(Date.parse(deployment.start) + status.now_ms).toISOString().slice(0, 10)} UTC`
