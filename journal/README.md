@@ -35,6 +35,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | around it | |
 |---|---|
 | [strict-sql.md](strict-sql.md), [query-evaluation.md](query-evaluation.md) | the SQL front end, and its three evaluators |
+| [fidelity.md](fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown.md](pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox.md](sandbox.md), [answers.md](answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
 | [beside-the-loop.md](beside-the-loop.md) | a slow query must stop neither the radio nor another query |
@@ -44,6 +45,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [double-counts.md](double-counts.md), [one-judge.md](one-judge.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
+| [first-minutes.md](first-minutes.md) | how soon and how steadily `make run` shows results |
 | [import.md](import.md) | field data that does not fit a node |
 | [verifying-any-query.md](verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [serving.md](serving.md), [console.md](console.md) | the API and the console |

@@ -32,6 +32,7 @@ def test_two_readings_join_in_every_hopping_window_that_holds_both():
     [
         ("ST_DWithin(r.pos, s.pos, 200)", [PROBE]),
         ("ST_DWithin(r.pos, s.pos, 199.99)", []),
+        ("ST_Distance(r.pos, s.pos) <= 200", [PROBE]),
         ("NOT ST_DWithin(s.pos, r.pos, 399)", [FAR_PROBE]),
         ("(r.mm > 99 AND (s.x > 500))", [FAR_PROBE]),
         ("r.mm > 99 OR s.x > 500", [PROBE, FAR_PROBE]),
@@ -70,3 +71,9 @@ def test_units_may_be_singular_or_plural(span, size_ms):
     sql = f"CREATE QUERY q AS SELECT mm FROM rain WINDOW HOPPING (SIZE {span}, ADVANCE BY 1 MINUTE)"
     question = understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings)
     assert (question.size_ms, question.advance_ms) == (size_ms, 60_000)
+
+
+def test_a_call_in_a_listing_keeps_its_arguments():
+    call = "jaro_winkler_similarity(r.kind, 'RAIN', 0.9)"
+    sql = f"CREATE QUERY q AS SELECT {call} FROM rain r JOIN soil s ON s.node = 30 {HALF_MINUTES}"
+    assert answer(sql, [(GAUGE, 203_000), (PROBE, 206_000)])[1] == [(180_000, 0)]

@@ -18,7 +18,8 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.code import Predicate, Program
 from meshjoin.query.compile import compile_predicate, compile_program, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Flags, Fold, Partials, Query, Totals, partials_columns, plan_query
+from meshjoin.query.logical import Flags, Fold, Partials, Query, Totals, partials_columns
+from meshjoin.query.pushdown.driver import plan_query
 
 TABLES = {
     "rain": Table("rain", 10_000, 1, (Column("mm", 5, 1),)),
@@ -60,6 +61,7 @@ _FOLDS = {Fold.SUM: sum, Fold.MIN: min, Fold.MAX: max}
 _DB = duckdb.connect(config={"threads": 1})
 _DB.execute("""
     CREATE MACRO ST_DWithin(a, b, d) AS d >= 0 AND (a.x-b.x)**2 + (a.y-b.y)**2 <= d * d;
+    CREATE MACRO ST_Distance(a, b) AS sqrt((a.x-b.x)**2 + (a.y-b.y)**2);
     CREATE TABLE places (node BIGINT, kind TEXT, x BIGINT, y BIGINT, zone BIGINT, name TEXT, bank DEC(18, 3));
     CREATE TABLE limits (zone BIGINT, district TEXT, warn DECIMAL(18, 3));
     CREATE TABLE crews (zone BIGINT, crew TEXT, size BIGINT);

@@ -5,7 +5,8 @@ row are the stations that can, times the readings of each. Of those, the base pa
 pass their own table's filters. With no history, all are taken to.
 
 DuckDB's time goes on the combinations that it tries, not those that it keeps. For a distance it tries all
-that are near enough from west to east, which on a large map is fifteen times as many.
+that are near enough from west to east, which on a large map is fifteen times as many. For a comparison
+with ST_Distance it tries them all.
 
 It is an estimate: it knows nothing of bursts, or of joins between subqueries. The limits that hold
 regardless are the sandbox's, `Join`'s and `pair_listing`'s.
@@ -26,7 +27,7 @@ from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
-from meshjoin.query.sql.statement import printed
+from meshjoin.query.sql.dialect import DIALECT, call_name, printed
 
 # Measured on one core: see journal/answers.md.
 KERNEL_PAIRS_PER_S = 30_000_000
@@ -37,7 +38,10 @@ VALUE_BYTES = 16
 SANDBOX_COPIES = 4  # of an answer: DuckDB's, Arrow's, and one at each end of the pipe
 
 # These hold a value for each combination, where a sum or a count holds one for each group.
-_HOLISTIC = (exp.Median, exp.PercentileCont, exp.PercentileDisc, exp.Quantile, exp.ArrayAgg, exp.GroupConcat)
+_HOLISTIC = {
+    *("median", "percentile_cont", "percentile_disc", "quantile", "quantile_cont", "quantile_disc"),
+    *("list", "array_agg", "string_agg", "group_concat", "listagg"),
+}
 
 _snapshots_by_deployment: dict[int, list[Boxes]] = {}
 
@@ -65,7 +69,8 @@ def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
     reading_bytes = answerer.sandbox.nodes.nbytes / len(deployment.stations) + VALUE_BYTES * (
         1 + deployment.width
     )
-    held_bytes = kept * VALUE_BYTES if any(s.select.find(*_HOLISTIC) for s in answerer.scopes) else 0.0
+    calls = {call_name(node) for scope in answerer.scopes for node in scope.select.walk()}
+    held_bytes = kept * VALUE_BYTES if calls & _HOLISTIC else 0.0
     return Cost(tried, time_s, SANDBOX_COPIES * answer_bytes + held_bytes + readings * reading_bytes)
 
 
@@ -91,14 +96,18 @@ def _count(answerer: Answerer, select: str) -> float:
 
 def _with_one_strip(select: str) -> Iterator[str]:
     """For each distance that it requires, the SELECT with only the part that DuckDB can join on."""
-    tree = parse_one(select, "duckdb")
+    tree = parse_one(select, DIALECT)
     for call in list(tree.find_all(exp.Anonymous)):
-        if call.name.lower() == "st_dwithin" and len(call.expressions) == 3:
+        if call_name(call) == "st_dwithin" and len(call.expressions) == 3:
             a, b, metres = (f"({printed(argument)})" for argument in call.expressions)
-            strip = parse_one(f"({b}.x BETWEEN {a}.x - {metres} AND {a}.x + {metres})", "duckdb")
+            strip = parse_one(f"({b}.x BETWEEN {a}.x - {metres} AND {a}.x + {metres})", DIALECT)
             call.replace(strip)
             yield printed(tree)
             strip.replace(call)
+        elif call_name(call) == "st_distance" and (test := call.find_ancestor(exp.Predicate)):
+            test.replace(always := exp.true())
+            yield printed(tree)
+            always.replace(test)
 
 
 def _peak_share(join: Join, deployment: Deployment) -> float:

@@ -1,7 +1,7 @@
 """Lowers SQL expressions to the integer expressions that a node can run.
 
-BETWEEN, IN, NOT, >, >= and ST_DWithin all become the few operators of `query.code`. A distance is
-compared squared, so no root is taken and the boundary is exact.
+BETWEEN, IN, NOT, >, >=, ST_DWithin and ST_Distance all become the few operators of `query.code`. A distance
+is compared squared, so no root is taken and the boundary is exact.
 
 SQL has three truth values, and a node has two. So what is lowered is "this is true", or under a NOT
 "this is false", and a comparison is neither unless its operands are known not to be NULL. The result
@@ -15,17 +15,20 @@ from typing import Protocol
 
 from sqlglot import exp
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN
+from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN
 from meshjoin.query import fixed
-from meshjoin.query.algebra import conjunction, depth, disjunction, negation
+from meshjoin.query.algebra import comparison, conjunction, depth, disjunction, negation
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Expr, Measured, Time
+from meshjoin.query.model import FALSE, TRUE, TS_LIMIT_MS, Constant, Expr, Measured, Time, fold_case
+from meshjoin.query.sql.dialect import call_name
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Reference, Source, has_only
 
 _MAX_DEPTH = MAX_DEPTH - 8  # leaves room to merge the predicates of many queries into one program
 _MAX_DIGITS = 38  # DuckDB reads a longer literal as a floating-point number
+# In units of its last digit. Up to this, a number compares with a rounded root as with the exact one.
+_MAX_BESIDE_A_ROOT = 2**24
 
 _ARITHMETIC = {exp.Add: fixed.add, exp.Sub: fixed.subtract, exp.Mul: fixed.multiply}
 _COMPARISONS = {exp.LT: Op.LT, exp.LTE: Op.LE, exp.EQ: Op.EQ, exp.NEQ: Op.NE}
@@ -130,7 +133,7 @@ class Lowering:
             case exp.Is() if isinstance(node.expression, exp.Null) and has_only(node, "this", "expression"):
                 known = self._value(node.this).known
                 return negation(known) if wanted else known
-            case exp.Anonymous() if node.name.lower() == "st_dwithin" and len(node.expressions) == 3:
+            case exp.Anonymous() if call_name(node) == "st_dwithin" and len(node.expressions) == 3:
                 return self._within(node.expressions, wanted)
             case exp.Binary() if type(node) in _COMPARISONS:
                 return self._compare(_COMPARISONS[type(node)], node.this, node.expression, wanted)
@@ -139,6 +142,8 @@ class Lowering:
         raise CannotLower
 
     def _compare(self, op: Op, left: exp.Expr, right: exp.Expr, wanted: bool) -> Expr:
+        if "st_distance" in (call_name(left.unnest()), call_name(right.unnest())):
+            return self._compare_distance(op, left.unnest(), right.unnest(), wanted)
         a, b = self._value(left), self._value(right)
         for text, other in ((left.unnest(), b), (right.unnest(), a)):
             if text.is_string and not other.is_text and not re.search(r"(?i)\d|inf|nan", text.name):
@@ -148,14 +153,24 @@ class Lowering:
         holds = fixed.compare(op, a.number, b.number)
         return conjunction(a.known, b.known, holds if wanted else negation(holds))
 
+    def _compare_distance(self, op: Op, left: exp.Expr, right: exp.Expr, wanted: bool) -> Expr:
+        def squared(node: exp.Expr) -> Number:
+            if call_name(node) == "st_distance" and len(node.expressions) == 2:
+                return self._squared_distance(*node.expressions)
+            metres = self._number(node)
+            if metres.known != TRUE or metres.number.lo < 0 or metres.number.hi > _MAX_BESIDE_A_ROOT:
+                raise CannotLower
+            return fixed.multiply(metres.number, metres.number)
+
+        holds = fixed.compare(op, squared(left), squared(right))
+        return holds if wanted else negation(holds)
+
+    def _squared_distance(self, one: exp.Expr, other: exp.Expr) -> Number:
+        dx, dy = map(fixed.subtract, self._position(one), self._position(other))
+        return fixed.add(fixed.multiply(dx, dx), fixed.multiply(dy, dy))
+
     def _within(self, arguments: list[exp.Expr], wanted: bool) -> Expr:
-        a, b, distance = (
-            self._position(arguments[0]),
-            self._position(arguments[1]),
-            self._number(arguments[2]),
-        )
-        dx, dy = fixed.subtract(a[0], b[0]), fixed.subtract(a[1], b[1])
-        squared = fixed.add(fixed.multiply(dx, dx), fixed.multiply(dy, dy))
+        squared, distance = self._squared_distance(*arguments[:2]), self._number(arguments[2])
         near = fixed.compare(Op.LE, squared, fixed.multiply(distance.number, distance.number))
         holds = conjunction(fixed.compare(Op.LE, fixed.constant(0), distance.number), near)
         return conjunction(distance.known, holds if wanted else negation(holds))
@@ -207,8 +222,10 @@ class Lowering:
         for side, stations in enumerate(self._sides):
             if reference and reference.source is stations.source and reference.source.sensor:
                 for index, column in enumerate(reference.source.sensor.columns):
-                    if column.name.lower() == reference.name:
-                        return Value(Number(Measured(side, index), VALUE_MIN, VALUE_MAX, column.scale))
+                    if fold_case(column.name) == reference.name:
+                        field = Measured(side, index)
+                        known = comparison(Op.LT, Constant(NULL_VALUE), field) if column.nullable else TRUE
+                        return Value(Number(field, VALUE_MIN, VALUE_MAX, column.scale), known)
                 if reference.name == "ts":
                     return Value(Number(Time(side), 0, TS_LIMIT_MS - 1))
                 return stations.column(side, reference.name)
