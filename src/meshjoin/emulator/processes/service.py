@@ -47,7 +47,9 @@ class EmulatorHandle:
         self._waiting: dict[int, Future[Any]] = {}
         self._tickets = count()
 
-    def inject(self, kind: str, nodes: list[int], duration_s: float | None, back_s: float | None) -> Fault:
+    def inject(
+        self, kind: str, nodes: list[int], duration_s: float | None, back_s: float | None = None
+    ) -> Fault:
         """Start a fault in a moment, for good if it has no duration. Returns it as outages.csv will."""
         nodes = sorted({int(node) for node in nodes})
         duration_ms = None if duration_s is None else _ms(duration_s)
