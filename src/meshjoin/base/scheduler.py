@@ -17,7 +17,7 @@ import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import Lacking, Needs, Rechecks, orders_for
+from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, Lacking, Needs, Rechecks, orders_for
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE, DOWN
@@ -29,7 +29,6 @@ from meshjoin.planner.workload import Workload
 from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.messages import Order
 
-FEW_SOURCES, MANY_SOURCES = 12, 50
 LAST_CHANCE_SHARE = 0.3  # of the deadline. With less left, nothing is waited for any longer
 HEDGE_TRIES = 30  # then a few sources are asked again by another route this often, without a timeout
 STALLED_TRIES = 40  # without an answer
@@ -112,8 +111,12 @@ class Scheduler:
     def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
         is_hedged = self._is_last_chance(now_ms, lacking) and len(needs) <= FEW_SOURCES
         since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
-        awaited = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
-        is_plentiful = len(needs) <= MANY_SOURCES  # then one request serves all the windows
+        is_plentiful = self.monitor.reach.reachable[list(needs)].sum() <= MANY_SOURCES
+        awaited = {
+            station
+            for station, until_ms in self.downlink.awaited(is_urgent=True, since_ms=since_ms).items()
+            if not (is_plentiful and station in needs and until_ms < needs[station].end_ms)
+        }
         for each in (needs,) if is_plentiful else (lacking.earliest, needs):
             orders = orders_for({s: each[s] for s in each if s in needs}, self.monitor.reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})

@@ -2,20 +2,22 @@
 
 A packet that fits one frame has no header. The frames of a longer one have consecutive counters, and a byte
 each with their number. `send` has every frame acknowledged, and backs off between tries, so that together
-they outlast a bad spell. `send_once` asks for no acknowledgement, and leaves recovery to the receiver's
+they outlast a bad spell. A few packets are in flight at once, so that lost acknowledgements hold none up.
+`send_once` asks for no acknowledgement, and leaves recovery to the receiver's
 NACKs. A repeat is the very same sealed frame, so the replay filter also drops the copies that lost
 acknowledgements cause.
 """
 
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import islice
 
 from meshjoin.net.neighbours import GOOD_ETX, POOR_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
 from meshjoin.net.timing import HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import COUNT_BITS, Seal
+from meshjoin.wire.seal import COUNT_BITS, WINDOW_FRAMES, Seal
 
 MAX_FRAMES = 48
 TRIES = 7
@@ -23,25 +25,28 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
-FRAMES_IN_FLIGHT = 8
+FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
-_ASSEMBLY_BYTES = 8  # kept with each partial packet: its sender, first counter and length
+_ASSEMBLY_BYTES = 16  # kept with each partial packet: its sender, first counter, expiry and length
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
 _FRAME_BYTES = 4  # kept with a frame that belongs to no such packet: its counter
 
-_Key = tuple[int, bool | None]
-"""Of a partial packet: its sender, and whether it is acknowledged, or None for a broadcast."""
+_Key = tuple[int, int]
+"""Of a partial packet: its sender and first counter. A sender has only one of each of these kinds at a time:"""
+_ONCE, _TO_ALL = -1, -2
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Packet:
     data: bytes
     about: object
     tries: int
     expires_ms: int
+    in_order: bool
+    unacknowledged: list[Frame] = field(default_factory=list)  # once it is in flight
 
 
 @dataclass(slots=True)
@@ -49,7 +54,6 @@ class _Flow:
     """What is on its way to one neighbour."""
 
     packets: deque[_Packet] = field(default_factory=deque)
-    unacknowledged: list[Frame] = field(default_factory=list)  # of the first packet
     with_radio: deque[Frame] = field(default_factory=deque)
     failures: int = 0  # since the last acknowledgement
     failing_since_ms: int = 0
@@ -59,6 +63,7 @@ class _Flow:
 @dataclass(slots=True)
 class _Assembly:
     first_count: int
+    expires_ms: int
     frames: dict[int, bytes] = field(default_factory=dict)
     total: int | None = None
     size_bytes: int = 0
@@ -74,7 +79,8 @@ class Link:
         self, seal: Seal, mac: Mac, payload_bytes: int, memory: Memory, neighbours: Neighbours
     ) -> None:
         self.wake_at_ms = NEVER
-        self.rejected_frames = 0
+        self.rejected_frames = self.repeated_frames = 0
+        """Those that are forged or stale, and fresh copies: a retry and a prompt replay look just alike."""
         self.harsh_until_ms = 0
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
@@ -83,13 +89,16 @@ class Link:
         self._flows: dict[int, _Flow] = {}
         self._assemblies: dict[_Key, _Assembly] = {}  # oldest first
 
-    def send(self, now_ms: int, dst: int, data: bytes, about: object, tries: int = TRIES) -> bool:
-        """False if there is no room for it. `about` is handed back if the neighbour has to be given up."""
+    def send(
+        self, now_ms: int, dst: int, data: bytes, about: object, tries: int = TRIES, in_order: bool = False
+    ) -> bool:
+        """False if there is no room for it. `about` is handed back if the neighbour has to be given up.
+        Only a packet `in_order` is sure not to overtake those before it."""
         fits = len(data) <= MAX_FRAMES * (self.payload_bytes - 1)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES):
             return False
         flow = self._flows.setdefault(dst, _Flow())
-        flow.packets.append(_Packet(data, about, tries, now_ms + PACKET_LIFE_MS))
+        flow.packets.append(_Packet(data, about, tries, now_ms + PACKET_LIFE_MS, in_order))
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True
@@ -115,9 +124,13 @@ class Link:
         """Whether a packet about such a thing is still on its way there."""
         return dst in self._flows and any(isinstance(each.about, kind) for each in self._flows[dst].packets)
 
+    def count(self, kind: type) -> int:
+        """Of the packets about such a thing that are on their way to anyone."""
+        return sum(isinstance(each.about, kind) for flow in self._flows.values() for each in flow.packets)
+
     def received_from(self, src: int) -> tuple[int, bool]:
         """Which frames of an unacknowledged packet have come, as bits, and whether its last is among them."""
-        assembly = self._assemblies.get((src, False))
+        assembly = self._assemblies.get((src, _ONCE))
         return (
             (sum(1 << number for number in assembly.frames), assembly.total is not None)
             if assembly
@@ -125,7 +138,7 @@ class Link:
         )
 
     def forget_received(self, src: int) -> None:
-        self._drop((src, False))
+        self._drop((src, _ONCE))
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> list[tuple[object, int]]:
         """If `dst` has to be given up: what each of its packets was about, and the tries it was given."""
@@ -135,8 +148,8 @@ class Link:
         frame = flow.with_radio.popleft()
         if not frame.wants_ack:
             self._memory.queue.give_back(len(frame.payload) + _FRAME_BYTES)
-        elif acked and frame in flow.unacknowledged:
-            flow.unacknowledged.remove(frame)
+        elif acked and (packet := next((p for p in flow.packets if frame in p.unacknowledged), None)):
+            packet.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
             self.has_seen_spell |= (
                 is_harsh and flow.failures >= TRIES and self._neighbours.etx(dst) < POOR_ETX
@@ -145,8 +158,8 @@ class Link:
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
             flow.failures = 0
-            if not flow.unacknowledged:
-                self._release(flow)
+            if not packet.unacknowledged:
+                self._release(flow, packet)
         elif not any(other.wants_ack for other in flow.with_radio):
             flow.failing_since_ms = flow.failing_since_ms if flow.failures else now_ms
             flow.failures += 1
@@ -169,9 +182,10 @@ class Link:
             self.rejected_frames += 1
             return None
         if not self._seal.is_new(now_ms, frame):
+            self.repeated_frames += 1
             return None
         self._note_sign_of_life(now_ms, frame.src)
-        return self._assemble(frame, payload) if payload[0] & _MORE else payload
+        return self._assemble(now_ms, frame, payload) if payload[0] & _MORE else payload
 
     def _note_sign_of_life(self, now_ms: int, node: int) -> None:
         given_up_ms = self._neighbours.on_heard(now_ms, node)
@@ -190,6 +204,8 @@ class Link:
             patience_ms = HARSH_SPELL_MS + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
             return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
 
+        if not flow.packets:
+            return self._go_on(now_ms, dst, flow)
         if is_worth_a_try(flow.packets[0]):
             longest_ms = HARSH_PAUSE_MS if is_harsh else LONGEST_PAUSE_MS
             flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
@@ -199,27 +215,44 @@ class Link:
         given_up = []
         while flow.packets and not is_worth_a_try(flow.packets[0]):
             given_up.append((flow.packets[0].about, flow.packets[0].tries))
-            self._release(flow)
+            self._release(flow, flow.packets[0])
         self._go_on(now_ms, dst, flow)
         return given_up
 
     def _go_on(self, now_ms: int, dst: int, flow: _Flow) -> list:
         while flow.packets and flow.packets[0].expires_ms <= now_ms:
-            self._release(flow)
+            self._release(flow, flow.packets[0])
         if not flow.packets:
             del self._flows[dst]
             return []
-        if not flow.unacknowledged:
-            flow.unacknowledged = self._frames(now_ms, dst, flow.packets[0].data, wants_ack=True)
-        elif flow.failures > 1:  # it may be only the acknowledgements that are lost, so the frames take turns
-            flow.unacknowledged.append(flow.unacknowledged.pop(0))
-        for frame in flow.unacknowledged[: 1 if flow.failures > 1 else FRAMES_IN_FLIGHT]:
+        older = [frame for packet in flow.packets for frame in packet.unacknowledged]
+        train = self._admit(now_ms, dst, flow, older)
+        if flow.failures <= 1:
+            train = older + train
+        elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
+            train = [older[flow.failures % len(older)]]
+        for frame in train[:FRAMES_IN_FLIGHT]:
             self._transmit(frame)
         return []
 
-    def _release(self, flow: _Flow) -> None:
-        self._memory.queue.give_back(len(flow.packets.popleft().data) + _PACKET_BYTES)
-        flow.unacknowledged = []
+    def _admit(self, now_ms: int, dst: int, flow: _Flow, older: list[Frame]) -> list[Frame]:
+        """The frames of the packets that may now join those in flight. The oldest frame must stay within the
+        receiver's replay window, or it would be acknowledged and dropped."""
+        admitted: list[Frame] = []
+        for packet in islice(flow.packets, PACKETS_IN_FLIGHT):
+            if packet.unacknowledged:
+                continue
+            if ahead := older + admitted:
+                frames = self._seal.closed_since(ahead[0]) + len(packet.data) // (self.payload_bytes - 1)
+                if packet.in_order or len(admitted) >= FRAMES_IN_FLIGHT or frames > WINDOW_FRAMES * 3 // 4:
+                    break
+            packet.unacknowledged = self._frames(now_ms, dst, packet.data, wants_ack=True)
+            admitted += packet.unacknowledged
+        return admitted
+
+    def _release(self, flow: _Flow, packet: _Packet) -> None:
+        flow.packets.remove(packet)
+        self._memory.queue.give_back(len(packet.data) + _PACKET_BYTES)
 
     def _frames(self, now_ms: int, dst: int, data: bytes, wants_ack: bool) -> list[Frame]:
         payloads, room = [data], self.payload_bytes - 1
@@ -232,18 +265,20 @@ class Link:
             self._seal.close(now_ms, dst, payload, wants_ack and dst != BROADCAST) for payload in payloads
         ]
 
-    def _assemble(self, frame: Frame, payload: bytes) -> bytes:
-        key, number = (frame.src, None if frame.dst == BROADCAST else frame.wants_ack), payload[0] & _NUMBER
+    def _assemble(self, now_ms: int, frame: Frame, payload: bytes) -> bytes:
+        number = payload[0] & _NUMBER
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
-        if key in self._assemblies and self._assemblies[key].first_count != first_count:
-            self._drop(key)
+        key = frame.src, _TO_ALL if frame.dst == BROADCAST else first_count if frame.wants_ack else _ONCE
+        for other, partial in list(self._assemblies.items()):
+            if partial.expires_ms <= now_ms or (other == key and partial.first_count != first_count):
+                self._drop(other)
         while not self._memory.reassembly.take(
             size_bytes := len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies), may_borrow=True
         ):
             if not self._assemblies:
                 return b""
             self._drop(next(iter(self._assemblies)))
-        assembly = self._assemblies.setdefault(key, _Assembly(first_count))
+        assembly = self._assemblies.setdefault(key, _Assembly(first_count, now_ms + PACKET_LIFE_MS))
         assembly.frames[number] = payload[1:]
         assembly.size_bytes += size_bytes
         if payload[0] & _LAST:

@@ -10,7 +10,7 @@ from meshjoin.net.ports import Mac
 from meshjoin.net.timing import Timing, usual_shape
 from meshjoin.wire import codec
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Message
+from meshjoin.wire.messages import Enrol, Message
 from meshjoin.wire.seal import COUNT_BITS, Seal
 
 FRESH_TRIES = 240  # a slow radio's frames wait longer, and so must stay good for longer
@@ -44,7 +44,9 @@ class Transport(Link):
 
     def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:
         """With acknowledgements. False if there is no room for it."""
-        return self.send(now_ms, dst, codec.encode(message, now_ms), message, tries)
+        return self.send(
+            now_ms, dst, codec.encode(message, now_ms), message, tries, isinstance(message, Enrol)
+        )
 
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
         return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)

@@ -317,7 +317,7 @@ class Collection:
         ):
             sent.frames, self._handed_ms = transport.send_once(now_ms, parent, data), now_ms
         else:
-            transport.send(now_ms, parent, data, sent.wave)
+            transport.send(now_ms, parent, data, sent.wave, in_order=not transport.is_harsh(now_ms))
             self._parent_heard_ms = now_ms
 
     def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

@@ -7,9 +7,11 @@ that is cut off: the base will ask again.
 """
 
 from collections import deque
+from itertools import chain, islice
 from typing import NamedTuple
 
 from meshjoin.net.discovery import Discovery
+from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
@@ -19,6 +21,7 @@ from meshjoin.wire.messages import Alive, Battery, Detour, Fact, Hello, Status
 MOST_SETBACKS = 8
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
+STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 REST_MS = 5_000  # when every neighbour has failed
 
 
@@ -39,19 +42,21 @@ class Detours:
         )
         self._evidence: deque[_Waiting] = deque()
         self._news: deque[_Waiting] = deque()  # of the nodes' health, which gives way to evidence
-        self._next_hop: int | None = None  # while a detour is on its way there
+        self._stalled_ms = 0  # from when the latest detour is not waited for
         self._is_rested = False
+        self._company_ms = 0  # until when the facts that have just come wait for others
 
     def post(self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0) -> None:
         """They wait a moment for company, or as long as is given."""
+        ready_ms = now_ms + (wait_ms or self._transport.timing.try_ms)
+        if not (self._evidence or self._news):
+            self._company_ms = ready_ms
         for fact in facts if setbacks <= MOST_SETBACKS else ():
             if self._pool.take(held_bytes(fact)):
                 queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
-                    self.wake_at_ms = min(
-                        self.wake_at_ms, now_ms + (wait_ms or self._transport.timing.try_ms)
-                    )
+                    self.wake_at_ms = min(self.wake_at_ms, ready_ms)
 
     def on_detour(self, now_ms: int, src: int, detour: Detour) -> None:
         neighbours = self._transport.neighbours
@@ -59,10 +64,9 @@ class Detours:
         has_turned_back = neighbours.best(now_ms)[0] >= detour.cost
         self.post(now_ms, detour.facts, detour.setbacks + TURN_BACK * has_turned_back)
 
-    def on_sent(self, now_ms: int, dst: int) -> None:
-        if dst == self._next_hop and not self._transport.holds(dst, Detour):
-            self._next_hop = None
-            self.wake_at_ms = now_ms if self._evidence or self._news else NEVER
+    def on_sent(self, now_ms: int) -> None:
+        if (self._evidence or self._news) and not self._is_rested:
+            self.wake_at_ms = min(self.wake_at_ms, self._ready_ms(now_ms))
 
     def on_route(self, now_ms: int) -> None:
         """A neighbour has advertised its cost."""
@@ -75,10 +79,10 @@ class Detours:
             while queue and queue[0].expires_ms <= now_ms:
                 self._pool.give_back(held_bytes(queue.popleft().fact))
         was_rested, self._is_rested = self._is_rested, False
-        if not (self._evidence or self._news) or transport.holds(self._next_hop, Detour):
+        if not (self._evidence or self._news):
             return
-        if not self._evidence and now_ms < self.news_held_until_ms:
-            self.wake_at_ms = self.news_held_until_ms
+        if (ready_ms := self._ready_ms(now_ms)) > now_ms:
+            self.wake_at_ms = ready_ms
             return
         cost, next_hop = neighbours.best(now_ms)
         if next_hop is None:
@@ -89,12 +93,28 @@ class Detours:
             self._is_rested, self.wake_at_ms = True, now_ms + REST_MS
             return
         packet, packet_bytes = self._next_packet()
-        if 2 * packet_bytes > self._packet_bytes:  # it gains little from company, so the load is spread
-            next_hop = transport.random.choice(neighbours.nearly_best(now_ms) or [next_hop])
-        self._next_hop = next_hop
-        detour = Detour(cost, packet[0].setbacks, [each.fact for each in packet])
-        if not transport.deliver(now_ms, next_hop, detour):
-            self.wake_at_ms = now_ms
+        if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
+            ways = neighbours.nearly_best(now_ms) or [next_hop]
+            next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
+        transport.deliver(now_ms, next_hop, Detour(cost, packet[0].setbacks, [each.fact for each in packet]))
+        self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
+        self.on_sent(now_ms)
+
+    def _ready_ms(self, now_ms: int) -> int:
+        """When the next detour may go."""
+        in_flight = self._transport.count(Detour)
+        if in_flight >= PACKETS_IN_FLIGHT:
+            return NEVER
+        ready_ms = max(now_ms, self._company_ms, 0 if self._evidence else self.news_held_until_ms)
+        if not in_flight or self._waiting_bytes >= self._packet_bytes:
+            return ready_ms
+        return max(ready_ms, self._stalled_ms) if self._transport.is_harsh(now_ms) else NEVER
+
+    @property
+    def _waiting_bytes(self) -> int:
+        return sum(
+            size_bytes(each.fact) for each in islice(chain(self._evidence, self._news), self._packet_bytes)
+        )
 
     def _next_packet(self) -> tuple[list[_Waiting], int]:
         """A fact that is about to be dropped travels apart, so that it takes no others with it."""

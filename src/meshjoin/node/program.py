@@ -117,7 +117,7 @@ class Node:
             self._plans.serve(now_ms)
         elif not self._transport.is_busy(dst):
             self.collection.on_idle(now_ms, dst)
-        self._detours.on_sent(now_ms, dst)
+        self._detours.on_sent(now_ms)
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:

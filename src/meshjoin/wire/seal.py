@@ -51,6 +51,9 @@ class Seal:
         counter = epoch % (1 << _EPOCH_BITS) << COUNT_BITS | count
         return Frame(self._node, dst, counter, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack)
 
+    def closed_since(self, frame: Frame) -> int:
+        return (self._count - frame.counter) % _COUNTS
+
     def open(self, now_ms: int, frame: Frame) -> bytes | None:
         """None unless the frame is genuine, recent, and meant for this node."""
         epoch = _epoch_of(now_ms, frame)

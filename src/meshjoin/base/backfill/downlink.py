@@ -17,6 +17,7 @@ from meshjoin.base.health.monitor import Reach
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
+from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.mesh import route
@@ -44,6 +45,7 @@ class _Flight:
     until_ms: int
     is_timed: bool  # nothing has failed, so its round trip is a fair sample
     is_urgent: bool = False
+    is_probe: bool = False
 
 
 class Outgoing(NamedTuple):
@@ -81,15 +83,17 @@ class Downlink:
     def is_idle(self) -> bool:
         return not self._flights
 
-    def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> set[int]:
-        """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that."""
-        return {
-            station
-            for flight in self._flights.values()
-            if flight.sent_ms >= since_ms and flight.is_urgent >= is_urgent
-            for station in flight.routes
-            if flight.orders[station].wants_reply
-        }
+    def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, int]:
+        """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.
+        For each, the end of the latest span that was asked for."""
+        awaited: dict[int, int] = {}
+        for flight in self._flights.values():
+            if flight.sent_ms >= since_ms and flight.is_urgent >= is_urgent:
+                for station in flight.routes:
+                    if (order := flight.orders[station]).wants_reply:
+                        end_ms = order.request.end_ms if order.request and not flight.is_probe else NEVER
+                        awaited[station] = max(awaited.get(station, 0), end_ms)
+        return awaited
 
     def mending_bytes(self) -> float:
         """Orders that want no reply have a window of their own."""
@@ -151,7 +155,7 @@ class Downlink:
             for node, branch in tree_of(routes, orders, self._node_of).items():
                 own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
                 flight = self._launch(now_ms, own, orders, size_bytes, is_probe)
-                flight.is_urgent = is_urgent
+                flight.is_urgent, flight.is_probe = is_urgent, is_probe
                 outgoing.append(
                     Outgoing(
                         node,

@@ -15,6 +15,7 @@ from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Order, Request
 
+FEW_SOURCES, MANY_SOURCES = 12, 50  # that can be asked for in about one second of air, and in two or three
 BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
 LONGEST_SILENCE_MS = HEALTH_MS + 120_000
 

@@ -15,7 +15,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Need, Needs, gathered, oldest_run
+from meshjoin.base.backfill.needs import (
+    MANY_SOURCES,
+    NOTHING_LACKING,
+    Lacking,
+    Need,
+    Needs,
+    gathered,
+    oldest_run,
+)
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
@@ -144,7 +152,8 @@ class Windows:
                     ready.append(window)
                 else:
                     from_ms = self._watched_from_ms(window)
-                    may_name |= (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
+                    was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
+                    may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
                     may_name |= from_ms < self.back_ms
                     needs, excuses = window.needs, may_name.tolist()
                     if 2 * (self._deadline_ms(window) - now_ms) < self._deployment.settings.deadline_ms:
