@@ -242,7 +242,7 @@ class Base:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
         called_ms = roll_call.called_ms
-        if outcome := roll_call.end(now_ms, radio.last_heard_ms):
+        if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
             self._flooded.note_call(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
                 self._away_ms[:] = outcome.called_ms
@@ -250,8 +250,13 @@ class Base:
                     outcome.called_ms // self.controller.round_ms * self.controller.round_ms
                 )
             self._replan_effort = self._replan_effort or Effort.KEEP
+        round_, spoke_ms = self._round, self.controller.statistics.spoke_ms
+        is_lost = round_.due & (spoke_ms < round_.end_ms) & self.monitor.reach.reachable
+        lost_sources = int(is_lost.sum()) * (not round_.is_collecting)
         left_ms = self.windows.urgent_deadline_ms - now_ms
-        if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(now_ms):
+        if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(
+            now_ms, lost_sources
+        ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
             self._flooded.note_roll_call(now_ms)

@@ -185,6 +185,7 @@ class Radio:
             case m.Chunk() if plan is None:
                 self._plans.on_chunk(now_ms, src, message)
             case m.FloodedRequest(cost, flood):
+                self.heard_flood = max(self.heard_flood, flood)
                 self._flooding.on_heard(now_ms, src, cost, flood)
             case m.Beacon():
                 self._on_beacon(now_ms, frame, message)

@@ -20,7 +20,7 @@ from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, Lacking, Needs, Rechecks, orders_for
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.batteries import Batteries
-from meshjoin.base.health.detector import ALIVE, DOWN
+from meshjoin.base.health.detector import ALIVE, DOWN, Event
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import Phase, Round
@@ -59,6 +59,9 @@ class Scheduler:
         is_open = self.round.phase == Phase.REPAIRING and roll_call_ms is None
         if not self._is_wave_near(now_ms):
             self._mend(now_ms)
+        detector = self.monitor.detector
+        unanswered = self.flooded.unanswered(now_ms, detector.heard_ms, self.monitor.air.is_harsh)
+        detector.apply(now_ms, unanswered, Event.PROBE_FAILED)
         needs = self._not_merely_slow(now_ms, lacking)
         self._asked_ms = {station: ms for station, ms in self._asked_ms.items() if station in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
@@ -66,8 +69,9 @@ class Scheduler:
         if needs and (
             within_reach <= MANY_SOURCES or not is_air_taken or self._is_last_chance(now_ms, lacking)
         ):
-            self._request(now_ms, needs, lacking)
-            self._flood(now_ms, needs, lacking)
+            district = self._lost_district(needs)
+            self._request(now_ms, {s: need for s, need in needs.items() if s not in district}, lacking)
+            self._flood(now_ms, needs, lacking, district)
         is_starved = now_ms - self._fed_ms >= STARVED_MS and not self._is_wave_near(now_ms)
         if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
             self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
@@ -100,6 +104,13 @@ class Scheduler:
             return needs
         return needs if self._is_last_chance(now_ms, lacking) else {s: needs[s] for s in needs.keys() - slow}
 
+    def _lost_district(self, needs: Needs) -> set[int]:
+        """To probe each of many silent sources that lie together would fill the air around them."""
+        reach = self.monitor.reach
+        silent = [station for station in needs if not reach.reachable[station]]
+        is_large = len(silent) > 2 * FEW_SOURCES and reach.border[silent].sum() > FEW_SOURCES
+        return set(silent) if is_large and self.flooded.is_compact(silent, reach.reachable) else set()
+
     def _mend(self, now_ms: int) -> None:
         controller, reach = self.controller, self.monitor.reach
         mending = {s: order for s, order in controller.reconciler.mending.items() if reach.reachable[s]}
@@ -124,34 +135,27 @@ class Scheduler:
         sought = (s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s]))
         self._asked_ms = dict.fromkeys(sought, now_ms) | self._asked_ms
 
-    def _flood(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
-        """For those that probes should have settled by now, or that a verdict still waits for."""
-        flooded, reach, timing, round_ms = (
-            self.flooded,
-            self.monitor.reach,
-            self.radio.timing,
-            self.controller.round_ms,
-        )
+    def _flood(self, now_ms: int, needs: Needs, lacking: Lacking, district: set[int]) -> None:
+        """For a lost district, for those that source routes should have settled by now, and to confirm a verdict."""
+        flooded, reach, timing = self.flooded, self.monitor.reach, self.radio.timing
         if not flooded.is_ready(now_ms):
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
         stalled_ms = STALLED_TRIES * timing.crowded_ms
         patience_ms = stalled_ms + timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
-        is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, round_ms)
         overdue = [s for s, asked_ms in self._asked_ms.items() if now_ms - asked_ms > patience_ms]
-        is_stalled = now_ms - self.downlink.progress_ms > stalled_ms
-        is_late = 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
-        is_light = reach.reachable[list(needs)].sum() <= (MANY_SOURCES if is_last_chance else FEW_SOURCES)
         called = [station for station in needs if not reach.reachable[station]]
-        if (
-            reach.border[called].sum() > FEW_SOURCES
-        ):  # scattered, they would fill many pages, and probes reach them
+        if not district and reach.border[called].sum() > FEW_SOURCES:  # scattered: they are left to probes
             called = [s for s in called if not reach.border[s] and self.monitor.detector.state[s] < DOWN]
-        if is_light or is_stalled:
+        is_stalled = now_ms - self.downlink.progress_ms > stalled_ms
+        if is_stalled or reach.reachable[list(needs)].sum() <= 2 * MANY_SOURCES:
             called += [station for station in overdue if reach.reachable[station]][:MANY_SOURCES]
-        causes = [s for s in overdue if (is_stalled or is_late) and s in called]
-        causes += [s for s in called if reach.cut_off[s] and is_stalled]
+        is_late = 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
+        causes = [*district, *(s for s in called if reach.cut_off[s] and is_stalled)]
+        causes += set(overdue).intersection(called) if is_stalled or is_late else ()
+        is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, self.round.end_ms)
         if is_worth[causes].any():
+            self.rechecks.note_try(now_ms, called)
             flood = self.radio.next_flood(now_ms, is_harsh)
             end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in called)
             end_ms = end_ms or max(needs[station].end_ms for station in called)

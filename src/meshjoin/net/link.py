@@ -12,7 +12,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from itertools import islice
 
-from meshjoin.net.neighbours import GOOD_ETX, POOR_ETX, Neighbours
+from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
 from meshjoin.net.timing import HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
@@ -29,6 +29,7 @@ FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
+SPELL_ETX = 2.4  # unless its link is so poor that it fails by chance
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
 _ASSEMBLY_BYTES = 16  # kept with each partial packet: its sender, first counter, expiry and length
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
@@ -151,9 +152,7 @@ class Link:
         elif acked and (packet := next((p for p in flow.packets if frame in p.unacknowledged), None)):
             packet.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
-            self.has_seen_spell |= (
-                is_harsh and flow.failures >= TRIES and self._neighbours.etx(dst) < POOR_ETX
-            )
+            self.has_seen_spell |= is_harsh and self._neighbours.is_spell(dst, flow.failures)
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
@@ -190,7 +189,7 @@ class Link:
     def _note_sign_of_life(self, now_ms: int, node: int) -> None:
         given_up_ms = self._neighbours.on_heard(now_ms, node)
         if given_up_ms is not None and given_up_ms < TOO_SOON_MS:
-            self.has_seen_spell |= self._neighbours.table[node].etx < POOR_ETX
+            self.has_seen_spell |= self._neighbours.table[node].etx < SPELL_ETX
 
     def _transmit(self, frame: Frame) -> None:
         self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)

@@ -19,6 +19,7 @@ POOR_ETX = 3.0  # such a link fails by chance, and loses so many NACKs that wave
 UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this node
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
+SPELL_TRIES = 7
 ETX_MEMORY = 12  # frames
 SHUNNED_MS = 50_000
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
@@ -67,6 +68,10 @@ class Neighbours:
         """With no estimate, the link is taken to be as good as whoever chose it believed."""
         known = self.table.get(node)
         return known.etx if known and known.etx != UNTRIED_ETX else GOOD_ETX
+
+    def is_spell(self, node: int, failures: int) -> bool:
+        """Whether so many tries in a row would hardly have failed by chance, on a link like this one."""
+        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2
 
     def on_heard(self, now_ms: int, node: int) -> int | None:
         """If it had been given up: how long ago."""
@@ -131,6 +136,8 @@ class Neighbours:
         own = self.best(now_ms)[0]
         farther = [known.flood_s for known in good if known.cost > own + COST_STEPS // 2]
         silent = sum(known.flood_s < self.flood_s for known in good)
+        if not any(known.flood_s >= self.flood_s for known in self.table.values()):
+            return True
         return 5 * silent > 2 * len(good) or max(farther, default=self.flood_s) < self.flood_s
 
     def nearly_best(self, now_ms: int) -> list[int]:

@@ -5,6 +5,7 @@ working route at once. But it costs every node about as much as two rounds, and 
 control. So floods are spaced, and a source that has ignored several is called only once in a round.
 """
 
+from collections.abc import Iterable
 from functools import reduce
 from itertools import pairwise
 
@@ -21,7 +22,7 @@ GAP_TRIES, PAGE_TRIES = (
     50,
     30,
 )  # for a flood to cross the mesh and its answers to come back, and more by the page
-INSISTENT_FLOODS = 4
+INSISTENT_FLOODS = 3
 MOST_PAGES = 1 << codec.PAGE_BITS
 LONGEST_SPAN_MS = 90_000
 MOST_BYSTANDERS = 16  # sources that may be made to answer needlessly, if that saves a page
@@ -37,7 +38,8 @@ class FloodedRequests:
         self._try_ms = Timing.of(deployment.settings).crowded_ms
         self._gap_ms = (GAP_TRIES + PAGE_TRIES) * self._try_ms
         self._number_of = {station: number for number, station in enumerate(workload.station_of.tolist())}
-        self._sent_ms = -self._gap_ms
+        self._sent_ms, self._named = -self._gap_ms, np.zeros(0, int)
+        self._compact = 0, True
         self._called_ms = np.full(len(deployment.stations), -1)
         self._calls = np.zeros(len(deployment.stations), int)  # since it was last heard
 
@@ -49,13 +51,13 @@ class FloodedRequests:
         self._calls[heard_ms >= self._called_ms] = 0
         return np.maximum(self._calls - (now_ms - self._called_ms < self._gap_ms), 0)
 
-    def is_worth_calling(self, now_ms: int, heard_ms: np.ndarray, round_ms: int) -> np.ndarray:
+    def is_worth_calling(self, now_ms: int, heard_ms: np.ndarray, round_end_ms: int) -> np.ndarray:
         is_hopeful = self.ignored(now_ms, heard_ms) < INSISTENT_FLOODS
-        return is_hopeful | (now_ms - self._called_ms >= round_ms - self._gap_ms)
+        return is_hopeful | (self._called_ms < round_end_ms)
 
     def note_roll_call(self, now_ms: int) -> None:
         """It is a flood too."""
-        self._sent_ms = now_ms
+        self._sent_ms, self._named = now_ms, self._named[:0]
 
     def note_call(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
         self._called_ms[stations] = called_ms
@@ -73,21 +75,46 @@ class FloodedRequests:
         for table in workload.directory:
             own = [workload.failing_bands(needs[s].joins)[s] for s in table if s in needs and needs[s].joins]
             bands.append(reduce(band.meet, own) if own else band.NOTHING)
-        blank = FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0)
-        wanted = sum(1 << self._number_of[station] for station in needs)
-        options = []
-        for gap in BRIDGED_GAPS:
-            sources = _bridged(wanted, gap)
-            if reachable[workload.station_of[members(sources ^ wanted)]].sum() <= MOST_BYSTANDERS:
-                options.append(self._cut(now_ms, blank, sources))
-        pages = min(options, key=len)
+        wanted = self._numbered(needs)
+        pages = self._fewest_pages(
+            now_ms, FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), wanted, reachable
+        )
         pages.sort(
             key=lambda page: self._called_ms[workload.station_of[members(page.sources & wanted)]].min()
         )
         pages = [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
         self._sent_ms, self._gap_ms = now_ms, (GAP_TRIES + PAGE_TRIES * len(pages)) * self._try_ms
-        self.note_call(now_ms, workload.station_of[members(wanted & sum(page.sources for page in pages))])
+        self._named = workload.station_of[members(wanted & sum(page.sources for page in pages))]
+        self.note_call(now_ms, self._named)
         return pages
+
+    def is_compact(self, stations: list[int], reachable: np.ndarray) -> bool:
+        """Whether one flood can name them all, as when they lie together in a district."""
+        if (wanted := self._numbered(stations)) != self._compact[0]:
+            blank = FloodedRequest(0, Flood(0), 0, 0, 0, (((0, 0),),) * 2, 0)
+            self._compact = wanted, len(self._fewest_pages(0, blank, wanted, reachable)) <= MOST_PAGES
+        return self._compact[1]
+
+    def unanswered(self, now_ms: int, heard_ms: np.ndarray, is_harsh: bool) -> np.ndarray:
+        """Once, when the latest flood has had its time: those that it named, if none of them has answered."""
+        if now_ms - self._sent_ms < self._gap_ms * (1 + is_harsh):
+            return self._named[:0]
+        named, self._named = self._named, self._named[:0]
+        is_met_with_silence = (heard_ms[named] < self._sent_ms).all()
+        return named[self._calls[named] > 1] if is_met_with_silence else named[:0]
+
+    def _numbered(self, stations: Iterable[int]) -> int:
+        return sum(1 << self._number_of[station] for station in stations)
+
+    def _fewest_pages(
+        self, now_ms: int, blank: FloodedRequest, wanted: int, reachable: np.ndarray
+    ) -> list[FloodedRequest]:
+        options = []
+        for gap in BRIDGED_GAPS:
+            sources = _bridged(wanted, gap)
+            if reachable[self._workload.station_of[members(sources ^ wanted)]].sum() <= MOST_BYSTANDERS:
+                options.append(self._cut(now_ms, blank, sources))
+        return min(options, key=len)
 
     def _cut(self, now_ms: int, blank: FloodedRequest, sources: int) -> list[FloodedRequest]:
         pages = [blank]

@@ -113,11 +113,7 @@ class Monitor:
         self._version += kept != self._failures
         self._failures, self._counted_from_ms = kept, now_ms
 
-    def end_roll_call(self, now_ms: int, silent: np.ndarray, is_isolated: bool) -> None:
-        """A call that nobody heard tells only against the base's neighbours."""
-        if is_isolated:
-            mesh = self.topology.mesh
-            silent = mesh.dst[mesh.src == BASE]
+    def end_roll_call(self, now_ms: int, silent: np.ndarray) -> None:
         self.detector.apply(now_ms, silent, Event.MISSED)
         self._counted_from_ms = now_ms
 

@@ -22,16 +22,18 @@ from meshjoin.planner.mesh import Mesh
 from meshjoin.wire.messages import Flood
 
 HELLO_TRIES = 1.0  # the air near the base that one node's hello takes
-LEAST_TRIES = 24
+LEAST_TRIES = 48
 FLOWING_TRIES = 30  # between answers, at most, while they are queued behind other traffic
-UNHEARD_TRIES = 48  # in which the base has sent all its copies, and some neighbour would have passed one on
+UNHEARD_CALLS = 3  # in a row, with no frame from anyone, that show the base to be cut off
+UNHEARD_TRIES = 54  # in which the base has sent all its copies, and some neighbour would have passed one on
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS = 15_000  # after a call that was answered, so that its own stragglers do not set off the next
+LOST_PER_CHANGE = 12  # sources. If so many are lost behind a few failures, there are probably more
 FEWEST_CHANGES, NODES_PER_CHANGE = 3, 150  # that make damage, or its end, wide
 
 
 class Outcome(NamedTuple):
-    called_ms: int
+    called_ms: int  # or, if it is isolated, when the first of the unheard calls was
     silent: np.ndarray  # the stations that did not answer, or none if the air was too full to tell
     is_isolated: bool  # not even a neighbour was heard
 
@@ -41,23 +43,22 @@ class RollCall:
         self.called_ms: int | None = None
         """While the base is listening for the answers."""
         self.has_ended_once = False
-        self.answered_ms = 0
+        self.answered_ms = self._stamp_s = 0
+        self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
         self._wide = max(FEWEST_CHANGES, len(deployment.stations) // NODES_PER_CHANGE)
         self._next_at_ms, self._repeat_ms = first_at_ms, REPEAT_MS
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms = first_at_ms
 
-    def is_due(self, now_ms: int) -> bool:
+    def is_due(self, now_ms: int, lost_sources: int) -> bool:
+        """`lost_sources` should have spoken in this round, seem to be within reach, and have not."""
         if self.called_ms is not None or now_ms < min(self._rested_ms, self._next_at_ms):
             return False
         is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
-        return (
-            self._next_at_ms <= now_ms
-            or is_isolated
-            or self._monitor.new_failures >= self._wide
-            or self._has_healed()
-        )
+        failures = self._monitor.new_failures
+        is_damaged = failures >= self._wide or (failures > 1 and lost_sources > LOST_PER_CHANGE * self._wide)
+        return self._next_at_ms <= now_ms or is_isolated or is_damaged or self._has_healed()
 
     def begin(self, now_ms: int, flood: Flood) -> Flood:
         """Returns the flood with the call in it."""
@@ -68,40 +69,48 @@ class RollCall:
         known = np.isfinite(costs) & (wants_hellos | np.isin(np.arange(mesh.size), list(topology.hellos)))
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
         spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
-        wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + 2 * flood.is_harsh)
-        self.called_ms, self._next_at_ms = now_ms, NEVER
+        wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
+        self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
         return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
 
-    def end(self, now_ms: int, last_heard_ms: int) -> Outcome | None:
-        """If it is over. `last_heard_ms` is when the base last heard any frame."""
+    def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
+        """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
         monitor, called_ms, try_ms = self._monitor, self.called_ms, self._timing.crowded_ms
         if called_ms is None:
             return None
+        stations, nobody = len(self._deployment.stations), np.zeros(0, int)
+        if echoed_s < self._stamp_s and self.answered_ms < called_ms:
+            if now_ms - called_ms < UNHEARD_TRIES * try_ms:
+                return None
+            self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
+            self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
+            self.called_ms, self.has_ended_once, self._next_at_ms = None, True, now_ms
+            if is_isolated := len(self._unheard_ms) == UNHEARD_CALLS:
+                monitor.end_roll_call(now_ms, monitor.topology.mesh.dst[monitor.topology.mesh.src == BASE])
+            return Outcome(self._unheard_ms[0] if is_isolated else called_ms, nobody, is_isolated)
         silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
-        unheard_ms = UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh)
-        is_isolated = last_heard_ms < called_ms < now_ms - unheard_ms
         is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
-        has_everyone = not len(silent) and len(monitor.topology.hellos) == len(self._deployment.stations)
-        is_over = has_everyone or is_isolated or (not is_flowing and now_ms >= self._earliest_end_ms)
-        if not is_over and now_ms < self._latest_end_ms:
+        has_everyone = not len(silent) and len(monitor.topology.hellos) == stations
+        # If many more are silent than were known to be, their answers may be taking a long way round.
+        is_surprising = 4 * monitor.reach.reachable[silent].sum() > stations
+        end_ms = self._latest_end_ms if is_surprising or is_flowing else self._earliest_end_ms
+        if now_ms < end_ms and not has_everyone:
             return None
         self.called_ms, self.has_ended_once, self._ended_ms = None, True, now_ms
-        self._rested_ms = now_ms + REST_MS * (not is_isolated)
-        if is_isolated:
-            self._next_at_ms = now_ms
-        elif not monitor.topology.is_mostly_known:
+        self._rested_ms = now_ms + REST_MS * (stations - len(silent)) // stations
+        if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
             self._next_at_ms = now_ms + self._repeat_ms
-        silent = silent if is_over and not is_isolated else silent[:0]
-        monitor.end_roll_call(now_ms, silent, is_isolated)
-        return Outcome(called_ms, silent, is_isolated)
+        silent = nobody if is_flowing else silent
+        monitor.end_roll_call(now_ms, silent)
+        return Outcome(called_ms, silent, False)
 
     def _has_healed(self) -> bool:
         """Stragglers of the latest call, and nodes that come back one by one, do not count."""
         detector = self._monitor.detector
-        since_ms = max(self._ended_ms + REST_MS // 2, detector.returned_ms.max() - 2 * REST_MS)
+        since_ms = max((self._ended_ms + self._rested_ms) // 2, detector.returned_ms.max() - 2 * REST_MS)
         is_back = (detector.state == ALIVE) & (detector.returned_ms > since_ms)
         is_back &= detector.suspected_ms <= self._ended_ms
         if not is_back.any() or (detector.state != ALIVE).sum() < self._wide:
