@@ -34,6 +34,7 @@ HEDGE_TRIES = 30  # then a few sources are asked again by another route this oft
 STALLED_TRIES = 40  # without an answer
 BACKLOG_STEP_MS = 2_000
 STARVED_MS = 30_000
+BACKLOG_PATIENCE_MS = 120_000  # after which the backlog has half a window that nothing can take
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 
 
@@ -50,7 +51,10 @@ class Scheduler:
     radio: Radio
     _backlog_at_ms: int = field(default=0, init=False)
     _fed_ms: int = field(default=0, init=False)  # when the backlog last had its turn
-    _asked_ms: dict[int, int] = field(default_factory=dict, init=False)  # when each source was first asked
+    _owing_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when it could have been asked
+    _asked_ms: dict[int, int] = field(
+        default_factory=dict, init=False
+    )  # since when each has failed to answer
 
     def step(
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
@@ -63,7 +67,8 @@ class Scheduler:
         unanswered = self.flooded.unanswered(now_ms, detector.heard_ms, self.monitor.air.is_harsh)
         detector.apply(now_ms, unanswered, Event.PROBE_FAILED)
         needs = self._not_merely_slow(now_ms, lacking)
-        self._asked_ms = {station: ms for station, ms in self._asked_ms.items() if station in needs}
+        heard_ms = detector.heard_ms
+        self._asked_ms = {s: max(ms, heard_ms[s]) for s, ms in self._asked_ms.items() if s in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
         is_air_taken = roll_call_ms is not None or self._is_wave_near(now_ms)
         if needs and (
@@ -72,7 +77,12 @@ class Scheduler:
             district = self._lost_district(needs)
             self._request(now_ms, {s: need for s, need in needs.items() if s not in district}, lacking)
             self._flood(now_ms, needs, lacking, district)
-        is_starved = now_ms - self._fed_ms >= STARVED_MS and not self._is_wave_near(now_ms)
+        is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > BACKLOG_PATIENCE_MS
+        is_pressed = within_reach > 0 and self._is_last_chance(now_ms, lacking)
+        is_starved = now_ms - self._fed_ms >= STARVED_MS or (
+            is_overdue and not is_pressed and roll_call_ms is None
+        )
+        is_starved &= not self._is_wave_near(now_ms)
         if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
             self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
             self._use_spare_air(now_ms, backlog() | lacking.excused, is_starved)
@@ -122,11 +132,12 @@ class Scheduler:
     def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
         is_hedged = self._is_last_chance(now_ms, lacking) and len(needs) <= FEW_SOURCES
         since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
-        is_plentiful = self.monitor.reach.reachable[list(needs)].sum() <= MANY_SOURCES
+        is_plentiful = self.monitor.reach.reachable[list(needs)].sum() <= 2 * MANY_SOURCES
+        is_few = self.monitor.reach.reachable[list(needs)].sum() <= FEW_SOURCES
         awaited = {
             station
             for station, until_ms in self.downlink.awaited(is_urgent=True, since_ms=since_ms).items()
-            if not (is_plentiful and station in needs and until_ms < needs[station].end_ms)
+            if not (is_few and station in needs and until_ms < needs[station].end_ms)
         }
         for each in (needs,) if is_plentiful else (lacking.earliest, needs):
             orders = orders_for({s: each[s] for s in each if s in needs}, self.monitor.reach, self.workload)
@@ -156,6 +167,7 @@ class Scheduler:
         is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, self.round.end_ms)
         if is_worth[causes].any():
             self.rechecks.note_try(now_ms, called)
+            self._asked_ms |= {station: now_ms for station in called if reach.reachable[station]}
             flood = self.radio.next_flood(now_ms, is_harsh)
             end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in called)
             end_ms = end_ms or max(needs[station].end_ms for station in called)
@@ -164,6 +176,7 @@ class Scheduler:
 
     def _use_spare_air(self, now_ms: int, backlog: Needs, is_starved: bool) -> None:
         controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
+        self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in backlog if reach.reachable[s]}
         is_owing = np.isin(np.arange(reach.mesh.size), list(backlog))
         is_due = self.rechecks.due(now_ms, detector, is_owing) & ~reach.cut_off
         is_due[BASE] = False

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.batch import Batch, Layout, read_batch
-from meshjoin.wire.bits import BitReader
+from meshjoin.wire.bits import BitReader, unwrap
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
 
@@ -73,10 +73,10 @@ class Children:
         else:
             assert wave.relative
             round_ms = layout.round_ms if layout else NEVER
-            end_ms, source = now_ms // round_ms * round_ms, BitReader(*wave.relative[1:])
+            end_ms = unwrap(wave.relative[0], ROUND_BITS, now_ms // round_ms) * round_ms
+            source = BitReader(*wave.relative[1:])
             is_in_turn = child.heard_end_ms + round_ms == end_ms  # or it may rest on a wave that was lost
-            is_this_round = wave.relative[0] == end_ms // round_ms % (1 << ROUND_BITS)
-            is_readable = bool(child.context) and child.checksum == checksum and is_in_turn and is_this_round
+            is_readable = bool(child.context) and child.checksum == checksum and is_in_turn
         if child.heard_end_ms >= end_ms > 0:
             return None
         self._transport.forget_received(node)

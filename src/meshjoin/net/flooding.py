@@ -107,4 +107,4 @@ class Flooding:
 
 def _held_bytes(page: FloodedRequest) -> int:
     sources_bytes = min(2 * page.sources.bit_count(), page.sources.bit_length() // 8) + 8
-    return _PAGE_BYTES + sources_bytes + 5 * sum(map(len, page.bands))
+    return _PAGE_BYTES + sources_bytes + sum(1 + 5 * len(band or ()) for band in page.bands)

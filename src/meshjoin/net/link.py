@@ -96,7 +96,7 @@ class Link:
         """False if there is no room for it. `about` is handed back if the neighbour has to be given up.
         Only a packet `in_order` is sure not to overtake those before it."""
         fits = len(data) <= MAX_FRAMES * (self.payload_bytes - 1)
-        if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES):
+        if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.setdefault(dst, _Flow())
         flow.packets.append(_Packet(data, about, tries, now_ms + PACKET_LIFE_MS, in_order))
@@ -112,7 +112,7 @@ class Link:
     def repeat(self, frames: list[Frame]) -> None:
         """Frames that want no acknowledgement. One for which there is no room is lost, as on the air."""
         for frame in frames:
-            if self._memory.queue.take(len(frame.payload) + _FRAME_BYTES):
+            if self._memory.queue.take(len(frame.payload) + _FRAME_BYTES, may_borrow=True):
                 self._transmit(frame)
 
     def is_harsh(self, now_ms: int) -> bool:

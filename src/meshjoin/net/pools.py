@@ -7,7 +7,7 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     registers    timers, the parent, the band, the log's head        (its size is fixed)
     neighbours   link estimates, replay windows, expected children   the worst or oldest is forgotten
     reassembly   packets that are partly received                    it borrows; then the oldest goes
-    queue        packets, facts, and frames that wait for the radio  the newcomer is dropped
+    queue        packets, facts, and frames that wait for the radio  a packet borrows; then it is dropped
     tuples       the batch that is being joined                      it goes on, to be held further along
     contexts     the previous batch on each link                     batches are sent in full
 
@@ -48,9 +48,9 @@ class Pool:
         self.used_bytes = 0
 
     def take(self, size_bytes: int, may_borrow: bool = False) -> bool:
-        """It can borrow only what the other pools are not using, and no more than the queue could hold."""
+        """It can borrow only what the other pools are not using, and at most half as much again as the queue holds."""
         memory = self._memory
-        most_bytes = memory.queue.capacity_bytes if may_borrow else self.capacity_bytes
+        most_bytes = memory.queue.capacity_bytes * 3 // 2 if may_borrow else self.capacity_bytes
         if size_bytes > min(most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):
             return False
         self.used_bytes += size_bytes

@@ -304,7 +304,7 @@ class Collection:
         notes_bytes = sum(map(held_bytes, sent.wave.notes))
         sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + notes_bytes
         queue = self._memory.queue
-        leaves_room = queue.used_bytes + sent.size_bytes <= queue.capacity_bytes - _SPARE_BYTES
+        leaves_room = queue.used_bytes + sent.size_bytes + len(data) <= queue.capacity_bytes - _SPARE_BYTES
         if leaves_room and queue.take(sent.size_bytes):
             self._sent = sent
         fits = len(data) <= 3 * self._largest_bytes // 2
@@ -317,7 +317,9 @@ class Collection:
         ):
             sent.frames, self._handed_ms = transport.send_once(now_ms, parent, data), now_ms
         else:
-            transport.send(now_ms, parent, data, sent.wave, in_order=not transport.is_harsh(now_ms))
+            # A relative wave names its round by two bits, so it must never be overtaken by four others.
+            may_overtake = transport.is_harsh(now_ms) and 3 * sent.plan.round_ms >= PACKET_LIFE_MS
+            transport.send(now_ms, parent, data, sent.wave, in_order=not may_overtake)
             self._parent_heard_ms = now_ms
 
     def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

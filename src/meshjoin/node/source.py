@@ -148,10 +148,11 @@ class Source:
     def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
         """A source with no plan cannot tell whether it is meant, so it answers once for each span."""
         is_meant = page.sources >> self._number & 1 if self._plan else page.end_ms > self._volunteered_ms
-        if not is_meant or self._table >= len(page.bands):
+        own_band = page.bands[self._table] if self._table < len(page.bands) else None
+        if not is_meant or own_band is None:
             return []
         self._volunteered_ms = page.end_ms
-        return self.answer(now_ms, Request(page.start_ms, page.end_ms, page.bands[self._table]))
+        return self.answer(now_ms, Request(page.start_ms, page.end_ms, own_band))
 
     def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:
         """When the followers that it needs have changed: a reading from which the base can work them out."""

@@ -179,7 +179,8 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
     for band in page.bands:
-        write_band(out, band)
+        if out.flag(band is not None):
+            write_band(out, band or ())
     write_runs(out, page.sources, MAX_NODE_ID + 1)
 
 
@@ -191,7 +192,7 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
         source.take(PAGE_BITS),
         read_span(source, 1000 * stamp_s),
     )
-    bands = tuple(read_band(source) for _ in range(source.count(1, MOST_TABLES)))
+    bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1))
 
 

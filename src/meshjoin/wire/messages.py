@@ -257,7 +257,7 @@ class FloodedRequest(NamedTuple):
     number: int
     start_ms: int
     end_ms: int
-    bands: tuple[Band, ...]  # by table
+    bands: tuple[Band | None, ...]  # by table, or None if none of its sources is named
     sources: int  # a bit for each, by its number in the directory
 
 

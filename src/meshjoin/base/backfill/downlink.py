@@ -105,7 +105,8 @@ class Downlink:
         """That orders which can wait may ask for now, if the air is to be clear again after so long."""
         drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
         spare_bytes = min(self._window_bytes, drained_bytes) - self._awaited_bytes()
-        return max(spare_bytes, self._window_bytes / 3) if is_starved else spare_bytes
+        share_bytes = self._window_bytes / 2 - (self._awaited_bytes() - self._awaited_bytes(is_urgent=True))
+        return max(spare_bytes, share_bytes) if is_starved else spare_bytes
 
     def begin_round(self) -> None:
         """What shrank the window has probably been mended."""
@@ -132,7 +133,7 @@ class Downlink:
         is_urgent = spare_bytes is None
         room_bytes = self._window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
         dispatch_bytes = min(self._dispatch_bytes, self._window_bytes)
-        if not orders or room_bytes < dispatch_bytes / 2:
+        if not orders or room_bytes < dispatch_bytes / 3:
             return []
         price, outgoing = (
             1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),

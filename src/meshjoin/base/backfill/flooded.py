@@ -64,17 +64,19 @@ class FloodedRequests:
         self._calls[stations] += 1
 
     def pages(
-        self, now_ms: int, flood: Flood, needs: Needs, reachable: np.ndarray, end_ms: int
+        self, now_ms: int, flood: Flood, needs: Needs, reachable: np.ndarray, first_end_ms: int
     ) -> list[FloodedRequest]:
-        """They ask for a short span that ends then. A source that answers can be asked for the rest.
+        """They ask for a short span around the end of the earliest window. A source that answers can be asked for the rest.
         If the pages cannot name everyone, those that were called longest ago come first."""
         workload = self._workload
-        start_ms = max(min(need.start_ms for need in needs.values()), end_ms - LONGEST_SPAN_MS)
-        start_ms = min(start_ms, end_ms - 1)
-        bands = []
+        start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - LONGEST_SPAN_MS)
+        end_ms = min(max(need.end_ms for need in needs.values()), first_end_ms + LONGEST_SPAN_MS)
+        bands: list[band.Band | None] = []
         for table in workload.directory:
             own = [workload.failing_bands(needs[s].joins)[s] for s in table if s in needs and needs[s].joins]
-            bands.append(reduce(band.meet, own) if own else band.NOTHING)
+            bands.append(
+                reduce(band.meet, own) if own else band.NOTHING if needs.keys() & set(table) else None
+            )
         wanted = self._numbered(needs)
         pages = self._fewest_pages(
             now_ms, FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), wanted, reachable

@@ -27,14 +27,15 @@ FLOWING_TRIES = 30  # between answers, at most, while they are queued behind oth
 UNHEARD_CALLS = 3  # in a row, with no frame from anyone, that show the base to be cut off
 UNHEARD_TRIES = 54  # in which the base has sent all its copies, and some neighbour would have passed one on
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
-REST_MS = 15_000  # after a call that was answered, so that its own stragglers do not set off the next
+REST_MS, LONGEST_REST_MS = 15_000, 120_000  # after a call, doubling while calls follow each other closely
+ISOLATED_REST_MS = 6_000  # the mesh may hear a base that does not hear it
 LOST_PER_CHANGE = 12  # sources. If so many are lost behind a few failures, there are probably more
 FEWEST_CHANGES, NODES_PER_CHANGE = 3, 150  # that make damage, or its end, wide
 
 
 class Outcome(NamedTuple):
-    called_ms: int  # or, if it is isolated, when the first of the unheard calls was
-    silent: np.ndarray  # the stations that did not answer, or none if the air was too full to tell
+    called_ms: int
+    silent: np.ndarray  # the stations that ignored it, or none if answers were still coming in
     is_isolated: bool  # not even a neighbour was heard
 
 
@@ -49,7 +50,7 @@ class RollCall:
         self._wide = max(FEWEST_CHANGES, len(deployment.stations) // NODES_PER_CHANGE)
         self._next_at_ms, self._repeat_ms = first_at_ms, REPEAT_MS
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
-        self._rested_ms = first_at_ms
+        self._rested_ms, self._rest_ms = first_at_ms, REST_MS
 
     def is_due(self, now_ms: int, lost_sources: int) -> bool:
         """`lost_sources` should have spoken in this round, seem to be within reach, and have not."""
@@ -59,6 +60,11 @@ class RollCall:
         failures = self._monitor.new_failures
         is_damaged = failures >= self._wide or (failures > 1 and lost_sources > LOST_PER_CHANGE * self._wide)
         return self._next_at_ms <= now_ms or is_isolated or is_damaged or self._has_healed()
+
+    def on_heard(self, now_ms: int) -> None:
+        """A base that was cut off calls at once."""
+        if self._unheard_ms and self.called_ms is None:
+            self._unheard_ms, self._next_at_ms = [], now_ms
 
     def begin(self, now_ms: int, flood: Flood) -> Flood:
         """Returns the flood with the call in it."""
@@ -86,10 +92,12 @@ class RollCall:
                 return None
             self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
             self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
-            self.called_ms, self.has_ended_once, self._next_at_ms = None, True, now_ms
-            if is_isolated := len(self._unheard_ms) == UNHEARD_CALLS:
+            is_isolated = len(self._unheard_ms) == UNHEARD_CALLS
+            self.called_ms, self.has_ended_once = None, True
+            self._next_at_ms = self._rested_ms = now_ms + ISOLATED_REST_MS * is_isolated
+            if is_isolated:
                 monitor.end_roll_call(now_ms, monitor.topology.mesh.dst[monitor.topology.mesh.src == BASE])
-            return Outcome(self._unheard_ms[0] if is_isolated else called_ms, nobody, is_isolated)
+            return Outcome(called_ms, nobody, is_isolated)
         silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
         is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
         has_everyone = not len(silent) and len(monitor.topology.hellos) == stations
@@ -98,19 +106,20 @@ class RollCall:
         end_ms = self._latest_end_ms if is_surprising or is_flowing else self._earliest_end_ms
         if now_ms < end_ms and not has_everyone:
             return None
+        is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
+        self._rest_ms = min(2 * self._rest_ms, LONGEST_REST_MS) if is_soon else REST_MS
         self.called_ms, self.has_ended_once, self._ended_ms = None, True, now_ms
-        self._rested_ms = now_ms + REST_MS * (stations - len(silent)) // stations
+        self._rested_ms = now_ms + self._rest_ms
         if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
             self._next_at_ms = now_ms + self._repeat_ms
-        silent = nobody if is_flowing else silent
         monitor.end_roll_call(now_ms, silent)
-        return Outcome(called_ms, silent, False)
+        return Outcome(called_ms, nobody if is_flowing else silent, False)
 
     def _has_healed(self) -> bool:
         """Stragglers of the latest call, and nodes that come back one by one, do not count."""
         detector = self._monitor.detector
-        since_ms = max((self._ended_ms + self._rested_ms) // 2, detector.returned_ms.max() - 2 * REST_MS)
+        since_ms = max(self._ended_ms + REST_MS // 3, detector.returned_ms.max() - 2 * REST_MS)
         is_back = (detector.state == ALIVE) & (detector.returned_ms > since_ms)
         is_back &= detector.suspected_ms <= self._ended_ms
         if not is_back.any() or (detector.state != ALIVE).sum() < self._wide:
