@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import pytest
 
+from meshjoin.base.evidence import chains
 from meshjoin.deployment import Hardware, Radio
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import series
@@ -128,15 +129,20 @@ def test_a_sensor_that_crashes_as_it_joins_loses_no_row_and_is_named_only_for_it
 
 @pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 def test_readings_that_the_base_cannot_decode_settle_nothing(monkeypatch, ram_bytes):
-    mesh, decode, spoilt = cluster("path", ram_bytes=ram_bytes).run_to(359), series.decode, []
+    mesh, spoilt = cluster("path", ram_bytes=ram_bytes).run_to(359), []
 
-    def spoil_the_first(*arguments):
-        if not spoilt:
-            spoilt.append(True)
-            raise Malformed("for the test")
-        return decode(*arguments)
+    def spoiling(decode):
+        def spoil_the_first(*arguments):
+            if not spoilt:
+                spoilt.append(True)
+                raise Malformed("for the test")
+            return decode(*arguments)
 
-    monkeypatch.setattr("meshjoin.base.evidence.intake.series", type("", (), {"decode": spoil_the_first}))
+        return spoil_the_first
+
+    in_answers = type("", (), {"decode": spoiling(series.decode)})
+    monkeypatch.setattr("meshjoin.base.evidence.intake.series", in_answers)
+    monkeypatch.setattr(chains, "decode_tuple", spoiling(chains.decode_tuple))
     mesh.run_until(lambda: spoilt)
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
