@@ -10,8 +10,8 @@ their logs. Faults stay as simple as they were, and a window need not even end w
 
 | days, seed 1 | joined at the base | joined when due |
 |---|---|---|
-| `flags`, with one-minute windows | 304 | 496 |
-| `totals`, with one-minute windows | 304 | 415 |
+| `flags`, with one-minute windows | 304 | 504 |
+| `totals`, with one-minute windows | 304 | 418 |
 | `tarrow`, where 8 of 40 listings have them (seeds 1 and 2) | 556, 553 | 545, 551 |
 
 `tarrow` loses about 1%: its one-minute listings are rare, and their tuples are held for partners that are far away. Choosing
@@ -22,11 +22,12 @@ would spare those that pass no long join, but on `tarrow` that is 3 KB of 525 KB
 crossed the link in the round before. Peaks are now taken by pane, so windows of different sizes can share them.
 
 **What it still costs.** With only one-minute joins, nothing is held in the first round, so the second has no anchor. That is
-why those last 496 and 415 days, where 30-second joins last 595 and 527. A tuple that is coded against the window before
+why those last 504 and 418 days, where 30-second joins last 576 and 526. A tuple that is coded against the window before
 would mend it, but needs a context that outlives a round.
 
 **Followers in the tree.** The tree was laid while the probes slept, and counted each as a fifth of a speaker, so relays
-got many children. Counting them whole took `flags` from 536 days to 595, and `totals` from 520 to 527 (546 and 561 on seeds 2 and 3).
+got many children. Counting them and their tuples whole took `flags` from 536 days to 576, 597 and 600 on three seeds, and `totals`
+from 520 to 526, 551 and 520. Counting only the speakers gave about ten days more, but in a small mesh it sent partners up different branches.
 For listings it gains no days, and took the radio energy of `dry` from 51 J to 87 J. So only flags and totals do it.
 
 **A lost round.** A series that continued a lost round was thrown away, and so was every later one until an answer

@@ -26,10 +26,10 @@ def test_a_dormant_follower_counts_for_a_little_so_that_the_tree_is_ready_for_a_
 
 
 @pytest.mark.parametrize("sql", [FLAGS, TOTAL])
-def test_a_dormant_follower_of_flags_or_totals_counts_as_a_speaker_whose_tuple_is_not_held(sql):
+def test_a_dormant_follower_of_flags_or_totals_counts_in_full_and_so_does_its_tuple(sql):
     dry = load(sql, Observed.nothing(WORKLOAD))
     assert dry.speaks.nonzero()[0].tolist() == [*SOURCES] and (dry.speaks[SOURCES] == 1).all()
-    assert dry.holding == 0 and any(dry.partners)
+    assert members(dry.holding) == [*PROBES] and any(dry.partners)
 
 
 def test_in_a_storm_tuples_are_held_for_their_partners_unless_the_base_joins_them():

@@ -3,8 +3,9 @@
 It is the weather of the moment, with some weight on that which may come: a source that is dormant or calm now
 counts for a fraction of what it would send. So the tree is ready for a storm that it has not seen.
 
-Flags and totals are so small that a storm costs frames, not bits. Their followers count as speaking even
-while they sleep, or a relay would be given more children than it can afford to hear.
+Flags and totals are so small that a storm costs frames, not bits. Their followers count in full even while
+they sleep, or a relay would be given more children than it can afford to hear. So do those followers' tuples,
+or spreading the children would part them from their partners.
 """
 
 from collections.abc import Mapping
@@ -108,6 +109,7 @@ def load_of(
             groups[group] = groups.get(group, 0) + row_bits
     base_bits += expected * series_bits * (IDLE_WEIGHT if observed.spoke.any() else 1)
     partners, holding = _partners(workload, placements, observed, is_active)
+    holding |= speaking & ~is_active
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
     tuple_bits = float(series_bits[holding if holding.any() else sources].mean()) if sources.any() else 0.0
     speaks = np.where(speaking, 1, IDLE_WEIGHT) * sources
