@@ -83,7 +83,7 @@ class Radio:
     def wake_at_ms(self) -> int:
         return min(
             self._transport.wake_at_ms, self._flooding.wake_at_ms, self._discovery.wake_at_ms,
-            self._children.wake_at_ms, self._plans.wake_at_ms, self._plans.serve_at_ms,
+            self._children.wake_at_ms, self._plans.wake_at_ms,
         )  # fmt: skip
 
     @property
@@ -129,8 +129,6 @@ class Radio:
         )
 
     def on_timer(self, now_ms: int) -> None:
-        if self._plans.serve_at_ms <= now_ms:
-            self._plans.serve(now_ms)
         for part in (self._transport, self._flooding, self._discovery, self._children, self._plans):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)

@@ -19,11 +19,9 @@ NO_PLAN = Version(0, 0, 0)
 LARGEST_PLAN_BYTES = 32_768
 FETCH_GAP_TRIES = 24  # of silence, before asking again
 PATIENT_PAUSES = 6  # for which others' chunks can put a request off
-LONGEST_PAUSE_MS = 8_000  # a node never gives up, because nobody would advertise again
+LONGEST_PAUSE_MS = 16_000  # a node never gives up, because nobody would advertise again
 DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
-import os
-
-YIELDING = int(os.environ.get("Y", 2))
+SERVED_AT_ONCE = 3
 TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
 _HEADER = struct.Struct(">IHII")  # the version, and a check that it was not torn
@@ -44,8 +42,7 @@ def _header_of(version: Version) -> bytes:
 
 class Dissemination:
     def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
-        self.wake_at_ms = self.serve_at_ms = self._handed_ms = NEVER
-        self._rested_ms = 0
+        self.wake_at_ms = NEVER
         self._transport, self._flash = transport, flash
         self._room_bytes = plan_room_bytes(flash_bytes)
         self._chunk_bytes = transport.payload_bytes - CHUNK_HEADER_BYTES
@@ -130,9 +127,7 @@ class Dissemination:
             # The server may have been cut off, and the plan comes from the base.
             upstream = self._transport.neighbours.best(now_ms)[1] if self._idle_fetches % 2 else None
             self._transport.mention(now_ms, self._server if upstream is None else upstream, fetch)
-            self._idle_fetches += (
-                1 if self._idle_fetches < 4 * DOUBTING_FETCHES else -3 * DOUBTING_FETCHES - 1
-            )
+            self._idle_fetches = self._idle_fetches % (4 * DOUBTING_FETCHES) + 1
             self.wake_at_ms = now_ms + min(self._pause_ms() * self._idle_fetches, LONGEST_PAUSE_MS)
             self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
 
@@ -171,29 +166,20 @@ class Dissemination:
         return False
 
     def serve(self, now_ms: int) -> None:
-        """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved.
-
-        If the air held the last one back, the next waits twice as long. That leaves air for the rounds, and
-        gives other servers' chunks time to make this one's needless."""
-        transport, self.serve_at_ms = self._transport, NEVER
-        if transport.is_busy(BROADCAST):
+        """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved."""
+        if not self._requested or self._transport.is_busy(BROADCAST):
             return
-        if self._handed_ms != NEVER:
-            held_ms = min(now_ms - self._handed_ms - transport.timing.try_ms, LONGEST_PAUSE_MS)
-            self._handed_ms, self._rested_ms = NEVER, now_ms + YIELDING * held_ms
-        if not (ready := self._requested & ~self._lacking & ~self._assumed):
-            return
-        if now_ms < self._rested_ms:
-            self.serve_at_ms = self._rested_ms
-            return
-        ahead = ready >> self._served << self._served or ready
-        self._served = number = (ahead & -ahead).bit_length() - 1
-        self._requested ^= 1 << number
-        offset, self._handed_ms = number * self._chunk_bytes, now_ms
-        data = self._flash.read(
-            _HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset)
-        )
-        transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data))
+        for _ in range(SERVED_AT_ONCE):
+            if not (ready := self._requested & ~self._lacking & ~self._assumed):
+                return
+            ahead = ready >> self._served << self._served or ready
+            self._served = number = (ahead & -ahead).bit_length() - 1
+            self._requested ^= 1 << number
+            offset = number * self._chunk_bytes
+            data = self._flash.read(
+                _HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset)
+            )
+            self._transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data))
 
     def _consider(self, now_ms: int, holder: int) -> None:
         """A neighbour with the plan becomes the server if its link is better or the present one is silent."""

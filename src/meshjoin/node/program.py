@@ -70,7 +70,7 @@ class Node:
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms = NEVER
-        self._owes_hello = False
+        self._owes_hello, self._compare_at_ms = False, now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
         self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
@@ -134,8 +134,6 @@ class Node:
             self._tell_health(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
-        if self._plans.serve_at_ms <= now_ms:
-            self._plans.serve(now_ms)
         if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
             self._compare_plans(now_ms, server)
         for part in (
@@ -156,7 +154,6 @@ class Node:
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
-            self._plans.serve_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -290,10 +287,9 @@ class Node:
         self._replies.pass_on(
             now_ms, src, dispatch, self._obey(now_ms, dispatch.issued_ms, order) if order else []
         )
-        if (
-            dispatch.plan_check != self._version.checksum % (1 << codec.PLAN_CHECK_BITS)
-            and self._plans.wake_at_ms == NEVER
-        ):
+        is_other_plan = dispatch.plan_check != self._version.checksum % (1 << codec.PLAN_CHECK_BITS)
+        if is_other_plan and not self._plans.is_fetching and now_ms >= self._compare_at_ms:
+            self._compare_at_ms = now_ms + PACKET_LIFE_MS
             self._compare_plans(now_ms, src)
 
     def _obey(self, now_ms: int, issued_ms: int, order: m.Order) -> list[m.Fact]:
