@@ -117,8 +117,8 @@ class Radio:
             self._plans.publish(max(now_ms // 1000, self._plans.newest.stamp_s + 1), log)
             self._discovery.pass_on(now_ms, self._plans.tail)
 
-    def next_flood(self, now_ms: int, is_harsh: bool) -> m.Flood:
-        return m.Flood(max(now_ms // 1000, self._flooding.flood.stamp_s + 1), is_harsh)
+    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
+        return m.Flood(max(now_ms // 1000, self._flooding.flood.stamp_s + 1), is_harsh, is_thorough)
 
     def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
         self._flooding.start(now_ms, flood, pages)

@@ -61,7 +61,8 @@ class Scheduler:
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         is_open = self.round.phase == Phase.REPAIRING and roll_call_ms is None
-        if not self._is_wave_near(now_ms):
+        is_planless = self._is_planless(lacking)
+        if not self._is_wave_near(now_ms) and not is_planless:
             self._mend(now_ms)
         detector = self.monitor.detector
         unanswered = self.flooded.unanswered(now_ms, detector.heard_ms, self.monitor.air.is_harsh)
@@ -75,6 +76,10 @@ class Scheduler:
             within_reach <= MANY_SOURCES or not is_air_taken or self._is_last_chance(now_ms, lacking)
         ):
             district = self._lost_district(needs)
+            if is_planless and self.flooded.sent_ms < self.round.end_ms:
+                district = {station for station in needs if self.controller.leads[station]}
+            elif is_planless and not self._has_run_dry(now_ms):
+                return
             self._request(now_ms, {s: need for s, need in needs.items() if s not in district}, lacking)
             self._flood(now_ms, needs, lacking, district)
         is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > BACKLOG_PATIENCE_MS
@@ -93,6 +98,20 @@ class Scheduler:
         detector = self.monitor.detector
         has_ignored = self.flooded.ignored(now_ms, detector.heard_ms) > 0
         return self.monitor.reach.cut_off & ((detector.state >= DOWN) | has_ignored)
+
+    def _is_planless(self, lacking: Lacking) -> bool:
+        """Most of the mesh has never had the query plan, and windows are falling due. A tree is then of no use
+        yet, and each source answers any flood, so one flood a round fetches them all."""
+        leads = self.controller.leads
+        return (
+            len(lacking.urgent) > 2 * MANY_SOURCES
+            and 2 * (leads & (self.controller.statistics.spoke_ms < 0)).sum() > leads.sum() > 0
+        )
+
+    def _has_run_dry(self, now_ms: int) -> bool:
+        """Whether the answers to the latest flood have all come."""
+        quiet_ms = now_ms - self.downlink.answered_ms
+        return self.flooded.is_ready(now_ms) and quiet_ms > STALLED_TRIES * self.radio.timing.crowded_ms // 2
 
     def _is_wave_near(self, now_ms: int) -> bool:
         round_ = self.round
@@ -149,6 +168,7 @@ class Scheduler:
     def _flood(self, now_ms: int, needs: Needs, lacking: Lacking, district: set[int]) -> None:
         """For a lost district, for those that source routes should have settled by now, and to confirm a verdict."""
         flooded, reach, timing = self.flooded, self.monitor.reach, self.radio.timing
+        detector = self.monitor.detector
         if not flooded.is_ready(now_ms):
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
@@ -163,12 +183,18 @@ class Scheduler:
             called += [station for station in overdue if reach.reachable[station]][:MANY_SOURCES]
         is_late = 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
         causes = [*district, *(s for s in called if reach.cut_off[s] and is_stalled)]
-        causes += set(overdue).intersection(called) if is_stalled or is_late else ()
+        was_down = (
+            (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms) & (not is_last_chance)
+        )
+        causes += [
+            s for s in set(overdue).intersection(called) if (is_stalled or is_late) and not was_down[s]
+        ]
+        called += district.difference(called)
         is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, self.round.end_ms)
         if is_worth[causes].any():
             self.rechecks.note_try(now_ms, called)
             self._asked_ms |= {station: now_ms for station in called if reach.reachable[station]}
-            flood = self.radio.next_flood(now_ms, is_harsh)
+            flood = self.radio.next_flood(now_ms, is_harsh, flooded.needs_care(causes, detector.returned_ms))
             end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in called)
             end_ms = end_ms or max(needs[station].end_ms for station in called)
             pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach.reachable, end_ms)

@@ -50,6 +50,10 @@ class Discovery:
         """It took part in the survey, and has never told the base what it heard."""
         return self._surveyed and not self._is_introduced
 
+    @property
+    def is_surveyed(self) -> bool:
+        return self._surveyed
+
     def hello(self) -> Hello:
         self._is_introduced = True
         return Hello(self._transport.node, self._surveyed, self._neighbours.heard(MOST_LISTED))
@@ -60,8 +64,8 @@ class Discovery:
         if 4 * known.heard > QUALITY_STEPS or self.is_soliciting:
             return False
         before, known.heard = self._neighbours.heard(MOST_LISTED), QUALITY_STEPS // 2
-        is_churn = self._neighbours.is_full and len(before) >= ENOUGH_COPIES  # of a table that is too small
-        return self._is_introduced and not is_churn and self._neighbours.heard(MOST_LISTED) != before
+        is_needed = len(before) < ENOUGH_COPIES  # or the base knows enough ways to it already
+        return self._is_introduced and is_needed and self._neighbours.heard(MOST_LISTED) != before
 
     def solicit(self, now_ms: int) -> None:
         if now_ms >= self._rested_ms:

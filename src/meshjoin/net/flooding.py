@@ -2,14 +2,17 @@
 
 A node passes a flood on with its own cost, after a wait in proportion to its link's ETX, so that the best
 routes tend to be heard first. Its neighbours' copies are its acknowledgements: it repeats the flood while
-many are lacking, so that a flood does not die in a bottleneck. A flood is either a beacon, or one or two
+many are lacking, so that a flood does not die in a bottleneck. In a crowd most copies are needless, so
+unless the flood is thorough, a node that has heard enough keeps quiet at first, as in Trickle.
+
+A flood is either a beacon, or one or two
 pages of a request, each in one frame.
 """
 
 from collections.abc import Callable, Sequence
 
 from meshjoin.deployment import BASE
-from meshjoin.net.neighbours import UNTRIED_ETX
+from meshjoin.net.neighbours import ENOUGH_ECHOES, UNTRIED_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import HARSH_MS
 from meshjoin.net.transport import Transport
@@ -18,6 +21,7 @@ from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Beacon, Flood, FloodedR
 
 MOST_COPIES = 4  # that one node sends of a flood
 ECHO_TRIES = 12  # in which the neighbours will have passed it on
+LISTENING_TRIES = 6  # over which the nodes of a crowd spread their copies, so that they hear each other first
 WORTH_TELLING = 3 * COST_STEPS  # a fall in this node's cost since it last sent the flood
 _PAGE_BYTES = 16  # of RAM for a page, besides two bytes for each source or the bitmap, whichever is less
 
@@ -30,7 +34,7 @@ class Flooding:
         self._transport, self._neighbours = transport, transport.neighbours
         self._pages: list[FloodedRequest] = []  # held only while they may have to be repeated
         self._pages_seen = 0  # a bit for each
-        self._copies_left, self._told_cost = 0, NO_ROUTE
+        self._copies_left, self._told_cost, self._may_keep_quiet = 0, NO_ROUTE, False
 
     def beacon(self, now_ms: int) -> Beacon:
         return Beacon(self._neighbours.best(now_ms)[0], self.flood, self.version())
@@ -38,6 +42,7 @@ class Flooding:
     def start(self, now_ms: int, flood: Flood, pages: Sequence[FloodedRequest] = ()) -> None:
         """At the base."""
         self._adopt(flood)
+        self._may_keep_quiet = False
         for page in pages:
             self._hold(page)
         self.wake_at_ms = now_ms
@@ -67,7 +72,13 @@ class Flooding:
         transport, try_ms = self._transport, self._transport.timing.crowded_ms
         if self._told_cost < NO_ROUTE and transport.is_busy(BROADCAST):
             self.wake_at_ms = now_ms + ECHO_TRIES * try_ms // 2
-        elif self._copies_left and (self._has_news(now_ms) or self._neighbours.lack_the_flood(now_ms)):
+        elif self._may_keep_quiet and self._neighbours.copies >= ENOUGH_ECHOES:
+            self._may_keep_quiet, self._told_cost = False, self._neighbours.best(now_ms)[0]
+            self.wake_at_ms = now_ms + 2 * ECHO_TRIES * try_ms
+        elif self._copies_left and (
+            self._has_news(now_ms) or self._neighbours.lack_the_flood(now_ms, self.flood.is_thorough)
+        ):
+            self._may_keep_quiet = False
             beacon = self.beacon(now_ms)
             self._copies_left, self._told_cost = self._copies_left - 1, beacon.cost
             for page in self._pages:
@@ -84,14 +95,17 @@ class Flooding:
 
     def _pass_on_soon(self, now_ms: int, src: int) -> None:
         try_ms, etx = self._transport.timing.crowded_ms, min(self._neighbours.etx(src), UNTRIED_ETX)
-        self.wake_at_ms = min(
-            self.wake_at_ms, now_ms + int(etx * try_ms) + self._transport.random.randrange(try_ms)
-        )
+        self._may_keep_quiet &= src != BASE  # its neighbours share the load, so each must be known as a way
+        spread_ms = try_ms * (LISTENING_TRIES if self._may_keep_quiet else 1)
+        if self.wake_at_ms == NEVER or not self._may_keep_quiet:
+            wait_ms = int(etx * try_ms) + self._transport.random.randrange(spread_ms)
+            self.wake_at_ms = min(self.wake_at_ms, now_ms + wait_ms)
 
     def _adopt(self, flood: Flood) -> None:
         self._release_pages()
         self.flood, self._pages_seen, self.wake_at_ms = flood, 0, NEVER
         self._copies_left, self._told_cost = MOST_COPIES, NO_ROUTE
+        self._may_keep_quiet = not flood.is_thorough and self._neighbours.is_crowded
         self._neighbours.begin_flood(flood.stamp_s)
         self._transport.harsh_until_ms = (1000 * flood.stamp_s + HARSH_MS) * flood.is_harsh
 

@@ -19,6 +19,7 @@ POOR_ETX = 3.0  # such a link fails by chance, and loses so many NACKs that wave
 UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this node
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
+ENOUGH_ECHOES = 4
 SPELL_TRIES = 7
 ETX_MEMORY = 12  # frames
 SHUNNED_MS = 50_000
@@ -130,15 +131,25 @@ class Neighbours:
         ]
         return min(ways, key=lambda n: (self.table[n].failures, self._cost_by(now_ms, n)), default=None)
 
-    def lack_the_flood(self, now_ms: int) -> bool:
-        """Whether many of the good neighbours, or all those farther out, have yet to pass it on."""
+    def lack_the_flood(self, now_ms: int, is_thorough: bool) -> bool:
+        """Whether too few of the good neighbours have passed it on, or none of those farther out."""
+        if not self.copies:
+            return True
         good = [n for n in self.table.values() if n.etx <= ECHOING_ETX and not n.failures]
         own = self.best(now_ms)[0]
         farther = [known.flood_s for known in good if known.cost > own + COST_STEPS // 2]
-        silent = sum(known.flood_s < self.flood_s for known in good)
-        if not any(known.flood_s >= self.flood_s for known in self.table.values()):
-            return True
-        return 5 * silent > 2 * len(good) or max(farther, default=self.flood_s) < self.flood_s
+        echoes = sum(known.flood_s >= self.flood_s for known in good)
+        needed = 0.6 * len(good) if is_thorough else min(0.6 * len(good), ENOUGH_ECHOES)
+        return echoes < needed or max(farther, default=self.flood_s) < self.flood_s
+
+    @property
+    def copies(self) -> int:
+        """The neighbours that have passed the latest flood on."""
+        return sum(known.flood_s >= self.flood_s for known in self.table.values())
+
+    @property
+    def is_crowded(self) -> bool:
+        return sum(known.etx <= ECHOING_ETX for known in self.table.values()) > 2 * ENOUGH_ECHOES
 
     def nearly_best(self, now_ms: int) -> list[int]:
         """The neighbours that are nearer the base, by a way that costs at most one transmission more."""

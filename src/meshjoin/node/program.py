@@ -311,8 +311,11 @@ class Node:
         return facts or ([self._health(now_ms)] if order.wants_reply else [])
 
     def _plead(self, now_ms: int) -> None:
-        """Until it has a parent, and ever more rarely. If the first went unheeded, the base may lack its links."""
-        hello: list[m.Fact] = [self._discovery.hello()] if self._plea_gap_ms > FIRST_PLEA_MS else []
+        """Until it has a parent, and ever more rarely. If that goes unheeded, the base may lack its links."""
+        is_unheeded = self._plea_gap_ms == LAST_PLEA_MS
+        hello: list[m.Fact] = (
+            [self._discovery.hello()] if is_unheeded and not self._discovery.is_surveyed else []
+        )
         self._detours.post(now_ms, [m.Unplaced(self._node), *hello])
         self._plead_at_ms = now_ms + self._plea_gap_ms
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)

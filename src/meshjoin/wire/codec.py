@@ -100,7 +100,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
     return out.to_bytes()
 
 
-_BEACON_ORDERS = (6, 12, 0, 0, 0, 12, 10)
+_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 12, 10)
 
 
 def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
@@ -147,10 +147,13 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, is_harsh, roll_call, over_s, plan_s, size_bytes = (
+            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
-            flood, checksum = m.Flood(flood_s, bool(is_harsh), roll_call, over_s), source.take(32)
+            flood, checksum = (
+                m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s),
+                source.take(32),
+            )
             tail = data[len(data) - source.left // 8 :]
             return m.Beacon(cost, flood, m.Version(plan_s, size_bytes, checksum), tail)
         case m.Fetch:
@@ -175,6 +178,7 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     out.put(page.cost, COST_BITS)
     out.put(page.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
     out.flag(page.flood.is_harsh)
+    out.flag(page.flood.is_thorough)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
@@ -188,7 +192,7 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost = source.take(COST_BITS)
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
     flood, number, span = (
-        m.Flood(stamp_s, source.flag()),
+        m.Flood(stamp_s, source.flag(), source.flag()),
         source.take(PAGE_BITS),
         read_span(source, 1000 * stamp_s),
     )

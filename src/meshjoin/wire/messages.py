@@ -217,6 +217,7 @@ class Flood(NamedTuple):
 
     stamp_s: int
     is_harsh: bool = False  # the air, from now on
+    is_thorough: bool = True  # or a node that has heard it from enough neighbours keeps quiet
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
     hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
 

@@ -76,7 +76,7 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
-        self._issued_ms = self._shrunk_ms = self._answered_ms = self.progress_ms = 0
+        self._issued_ms = self._shrunk_ms = self.answered_ms = self.progress_ms = 0
         """When an urgent order was last answered, or found to have failed."""
 
     @property
@@ -170,7 +170,7 @@ class Downlink:
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole)
-        self._answered_ms = now_ms if is_evidence else self._answered_ms
+        self.answered_ms = now_ms if is_evidence else self.answered_ms
         for flight in self._flights.values():
             if station not in flight.routes or not flight.orders[station].wants_reply:
                 continue
@@ -215,7 +215,7 @@ class Downlink:
         """Returns the orders whose replies have not come in time, by station."""
         unanswered: dict[int, Order] = {}
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
-        is_flowing = now_ms - self._answered_ms < FLOWING_TRIES * self._try_ms
+        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
         for issued_ms, flight in list(self._flights.items()):
             if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
                 del self._flights[issued_ms]

@@ -38,13 +38,13 @@ class FloodedRequests:
         self._try_ms = Timing.of(deployment.settings).crowded_ms
         self._gap_ms = (GAP_TRIES + PAGE_TRIES) * self._try_ms
         self._number_of = {station: number for number, station in enumerate(workload.station_of.tolist())}
-        self._sent_ms, self._named = -self._gap_ms, np.zeros(0, int)
+        self.sent_ms, self._named = -self._gap_ms, np.zeros(0, int)
         self._compact = 0, True
         self._called_ms = np.full(len(deployment.stations), -1)
         self._calls = np.zeros(len(deployment.stations), int)  # since it was last heard
 
     def is_ready(self, now_ms: int) -> bool:
-        return now_ms - self._sent_ms >= self._gap_ms
+        return now_ms - self.sent_ms >= self._gap_ms
 
     def ignored(self, now_ms: int, heard_ms: np.ndarray) -> np.ndarray:
         """How many floods have had time to reach each station since it was last heard."""
@@ -55,9 +55,17 @@ class FloodedRequests:
         is_hopeful = self.ignored(now_ms, heard_ms) < INSISTENT_FLOODS
         return is_hopeful | (self._called_ms < round_end_ms)
 
+    def needs_care(self, stations: list[int], returned_ms: np.ndarray) -> bool:
+        """A flood that is not thorough may miss a pocket with only one way in. So the second for any source is
+        thorough, and so is the first since a node has come back."""
+        return bool(
+            (self._calls[stations] == 1).any()
+            or (returned_ms.max() > self.sent_ms and self._calls[stations].any())
+        )
+
     def note_roll_call(self, now_ms: int) -> None:
         """It is a flood too."""
-        self._sent_ms, self._named = now_ms, self._named[:0]
+        self.sent_ms, self._named = now_ms, self._named[:0]
 
     def note_call(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
         self._called_ms[stations] = called_ms
@@ -85,7 +93,7 @@ class FloodedRequests:
             key=lambda page: self._called_ms[workload.station_of[members(page.sources & wanted)]].min()
         )
         pages = [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
-        self._sent_ms, self._gap_ms = now_ms, (GAP_TRIES + PAGE_TRIES * len(pages)) * self._try_ms
+        self.sent_ms, self._gap_ms = now_ms, (GAP_TRIES + PAGE_TRIES * len(pages)) * self._try_ms
         self._named = workload.station_of[members(wanted & sum(page.sources for page in pages))]
         self.note_call(now_ms, self._named)
         return pages
@@ -99,10 +107,10 @@ class FloodedRequests:
 
     def unanswered(self, now_ms: int, heard_ms: np.ndarray, is_harsh: bool) -> np.ndarray:
         """Once, when the latest flood has had its time: those that it named, if none of them has answered."""
-        if now_ms - self._sent_ms < self._gap_ms * (1 + is_harsh):
+        if now_ms - self.sent_ms < self._gap_ms * (1 + is_harsh):
             return self._named[:0]
         named, self._named = self._named, self._named[:0]
-        is_met_with_silence = (heard_ms[named] < self._sent_ms).all()
+        is_met_with_silence = (heard_ms[named] < self.sent_ms).all()
         return named[self._calls[named] > 1] if is_met_with_silence else named[:0]
 
     def _numbered(self, stations: Iterable[int]) -> int:

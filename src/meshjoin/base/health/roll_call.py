@@ -79,7 +79,7 @@ class RollCall:
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
-        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
+        return flood._replace(is_thorough=wants_hellos, roll_call=farthest_etx, hellos_over_s=spread_s)
 
     def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
         """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
