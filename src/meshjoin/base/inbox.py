@@ -64,7 +64,11 @@ class Inbox:
                 heard.update(self._open(now_ms, batch))
             except Malformed:
                 self.malformed += 1
-        if arrival.reply:
+        if not arrival.reply:
+            self.round.note_unrouted(
+                now_ms, sum(isinstance(f, m.Logged | m.Bounded | m.Alive) for _, f in facts)
+            )
+        else:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
             heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
         rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}

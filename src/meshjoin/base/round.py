@@ -8,17 +8,23 @@ A source whose batch is still on its way must not be asked. That would double th
 would be later still. So the base measures how long batches take, and waits for that long.
 """
 
+from collections import deque
 from enum import Enum, auto
 
 import numpy as np
 
-from meshjoin.net.timing import PACKET_LIFE_MS, Timing
+from meshjoin.net.timing import Timing
 
 HUSH_MS = 2_000
 COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
 SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
 FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
 USUAL_PERCENTILE = 90
+BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
+JAMMED_SOURCES, JAMMED_MS = (
+    100,
+    40_000,
+)  # so many, in batches that late, show that the wave has too little air
 
 
 class Phase(Enum):
@@ -51,6 +57,7 @@ class Round:
         self._timing = timing
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
         self._usual_delay_ms = self._batch_ms = 0
+        self._unrouted: deque[int] = deque(maxlen=BACKED_UP_ANSWERS)  # when the latest came
 
     @property
     def is_collecting(self) -> bool:
@@ -67,9 +74,23 @@ class Round:
         self._usual_delay_ms = int(np.percentile(earlier_ms or [0], USUAL_PERCENTILE))
 
     def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
-        self._delays_ms[-1] += [min(now_ms - end_ms, PACKET_LIFE_MS)] * sources
+        self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
+
+    def note_unrouted(self, now_ms: int, answers: int) -> None:
+        """Answers that came by detours, which no window controls."""
+        self._unrouted += [now_ms] * answers
+
+    def is_backed_up(self, now_ms: int) -> bool:
+        flowing_ms = FLOWING_TRIES * self._timing.crowded_ms
+        return len(self._unrouted) == BACKED_UP_ANSWERS and now_ms - self._unrouted[0] < flowing_ms
+
+    @property
+    def is_jammed(self) -> bool:
+        return (
+            self._delays_ms[-1].count(JAMMED_MS) + self._delays_ms[-2].count(JAMMED_MS) // 2 > JAMMED_SOURCES
+        )
 
     def has_waited_enough(self, now_ms: int, time_left_ms: int) -> bool:
         """Then the windows are opened, whatever is still on its way."""

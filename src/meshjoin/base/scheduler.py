@@ -33,6 +33,7 @@ LAST_CHANCE_SHARE = 0.3  # of the deadline. With less left, nothing is waited fo
 HEDGE_TRIES = 30  # then a few sources are asked again by another route this often, without a timeout
 STALLED_TRIES = 40  # without an answer
 BACKLOG_STEP_MS = 2_000
+UNHEARD_PRICE = 10
 STARVED_MS = 30_000
 BACKLOG_PATIENCE_MS = 120_000  # after which the backlog has half a window that nothing can take
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
@@ -50,6 +51,7 @@ class Scheduler:
     rechecks: Rechecks
     radio: Radio
     _backlog_at_ms: int = field(default=0, init=False)
+    _roll_call_ms: int | None = field(default=None, init=False)
     _fed_ms: int = field(default=0, init=False)  # when the backlog last had its turn
     _owing_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when it could have been asked
     _asked_ms: dict[int, int] = field(
@@ -71,7 +73,18 @@ class Scheduler:
         heard_ms = detector.heard_ms
         self._asked_ms = {s: max(ms, heard_ms[s]) for s, ms in self._asked_ms.items() if s in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
-        is_air_taken = roll_call_ms is not None or self._is_wave_near(now_ms)
+        if (
+            within_reach > MANY_SOURCES and self.round.is_jammed
+        ):  # a window or two are given up, to save the rest
+            needs = {}
+        if (
+            within_reach > MANY_SOURCES
+            and roll_call_ms is not None
+            and not self._is_last_chance(now_ms, lacking)
+        ):
+            needs = {station: need for station, need in needs.items() if heard_ms[station] >= roll_call_ms}
+        is_air_taken = self._is_wave_near(now_ms) or self.round.is_backed_up(now_ms)
+        self._roll_call_ms = roll_call_ms
         if needs and (
             within_reach <= MANY_SOURCES or not is_air_taken or self._is_last_chance(now_ms, lacking)
         ):
@@ -87,10 +100,17 @@ class Scheduler:
         is_starved = now_ms - self._fed_ms >= STARVED_MS or (
             is_overdue and not is_pressed and roll_call_ms is None
         )
-        is_starved &= not self._is_wave_near(now_ms)
+        is_starved &= not self._is_wave_near(now_ms) and not self.round.is_jammed
         if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
             self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
             self._use_spare_air(now_ms, backlog() | lacking.excused, is_starved)
+
+    def is_air_free(self, now_ms: int) -> bool:
+        return (
+            self.flooded.is_ready(now_ms)
+            and not self.round.is_backed_up(now_ms)
+            and not self.downlink.is_loaded
+        )
 
     def confirmed_cut_off(self, now_ms: int) -> np.ndarray:
         """The base may not know every link. So a source that lies behind dead nodes, and was not itself
@@ -169,12 +189,12 @@ class Scheduler:
         """For a lost district, for those that source routes should have settled by now, and to confirm a verdict."""
         flooded, reach, timing = self.flooded, self.monitor.reach, self.radio.timing
         detector = self.monitor.detector
-        if not flooded.is_ready(now_ms):
+        if not flooded.is_ready(now_ms) or self.round.is_backed_up(now_ms) or self.round.is_jammed:
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
         stalled_ms = STALLED_TRIES * timing.crowded_ms
         patience_ms = stalled_ms + timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
-        overdue = [s for s, asked_ms in self._asked_ms.items() if now_ms - asked_ms > patience_ms]
+        overdue = [s for s, ms in self._asked_ms.items() if s in needs and now_ms - ms > patience_ms]
         called = [station for station in needs if not reach.reachable[station]]
         if not district and reach.border[called].sum() > FEW_SOURCES:  # scattered: they are left to probes
             called = [s for s in called if not reach.border[s] and self.monitor.detector.state[s] < DOWN]
@@ -238,6 +258,9 @@ class Scheduler:
         controller, reach, sent = self.controller, self.monitor.reach, set[int]()
         orders = controller.reconciler.added_to(orders)
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
+        if self._roll_call_ms is not None:  # whoever has yet to answer it may be dead
+            is_unheard = self.monitor.detector.heard_ms[reach.mesh.dst] < self._roll_call_ms
+            reach = reach._replace(link_etx=reach.link_etx * np.where(is_unheard, UNHEARD_PRICE, 1))
         plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0
         for outgoing in self.downlink.send(now_ms, orders, reach, price, plan_check, spare_bytes):
             controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)

@@ -83,6 +83,10 @@ class Downlink:
     def is_idle(self) -> bool:
         return not self._flights
 
+    @property
+    def is_loaded(self) -> bool:
+        return 4 * self._awaited_bytes() > self._first_window_bytes
+
     def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, int]:
         """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.
         For each, the end of the latest span that was asked for."""

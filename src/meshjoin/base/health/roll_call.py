@@ -52,14 +52,14 @@ class RollCall:
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
 
-    def is_due(self, now_ms: int, lost_sources: int) -> bool:
+    def is_due(self, now_ms: int, lost_sources: int, is_air_free: bool) -> bool:
         """`lost_sources` should have spoken in this round, seem to be within reach, and have not."""
         if self.called_ms is not None or now_ms < min(self._rested_ms, self._next_at_ms):
             return False
         is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
         failures = self._monitor.new_failures
         is_damaged = failures >= self._wide or (failures > 1 and lost_sources > LOST_PER_CHANGE * self._wide)
-        return self._next_at_ms <= now_ms or is_isolated or is_damaged or self._has_healed()
+        return self._next_at_ms <= now_ms or is_isolated or is_damaged or (is_air_free and self._has_healed())
 
     def on_heard(self, now_ms: int) -> None:
         """A base that was cut off calls at once."""
@@ -120,7 +120,7 @@ class RollCall:
         """Stragglers of the latest call, and nodes that come back one by one, do not count."""
         detector = self._monitor.detector
         since_ms = max(self._ended_ms + REST_MS // 3, detector.returned_ms.max() - 2 * REST_MS)
-        is_back = (detector.state == ALIVE) & (detector.returned_ms > since_ms)
+        is_back = (detector.state == ALIVE) & (np.minimum(detector.returned_ms, detector.heard_ms) > since_ms)
         is_back &= detector.suspected_ms <= self._ended_ms
         if not is_back.any() or (detector.state != ALIVE).sum() < self._wide:
             return False
