@@ -85,6 +85,7 @@ class Base:
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
         self.topology = Topology(deployment, store.state("hellos"))
         self.monitor = Monitor(self.topology, size)
+        self.monitor.air.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
@@ -280,6 +281,7 @@ class Base:
         joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
+            self.store.put_state("harsh air", self.monitor.air.state)
             if joined:
                 self.store.add_batches(min(joined).start_ms, round_.end_ms, pack_batches(joined))
             if not self.topology.is_saved and self._roll_call.called_ms is None:

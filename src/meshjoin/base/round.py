@@ -88,8 +88,8 @@ class Round:
 
     @property
     def is_jammed(self) -> bool:
-        return (
-            self._delays_ms[-1].count(JAMMED_MS) + self._delays_ms[-2].count(JAMMED_MS) // 2 > JAMMED_SOURCES
+        return self._delays_ms[-1].count(JAMMED_MS) + self._delays_ms[-2].count(JAMMED_MS) // 2 > min(
+            JAMMED_SOURCES, self.due.sum() // 2
         )
 
     def has_waited_enough(self, now_ms: int, time_left_ms: int) -> bool:

@@ -96,7 +96,7 @@ class Scheduler:
             self._request(now_ms, {s: need for s, need in needs.items() if s not in district}, lacking)
             self._flood(now_ms, needs, lacking, district)
         is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > BACKLOG_PATIENCE_MS
-        is_pressed = within_reach > 0 and self._is_last_chance(now_ms, lacking)
+        is_pressed = within_reach > 0 and self._is_late(now_ms, lacking)
         is_starved = now_ms - self._fed_ms >= STARVED_MS or (
             is_overdue and not is_pressed and roll_call_ms is None
         )
@@ -137,6 +137,9 @@ class Scheduler:
         round_ = self.round
         is_early = 3 * (now_ms - round_.end_ms) < round_.next_end_ms - round_.end_ms
         return round_.phase == Phase.HUSHED or (round_.is_collecting and is_early)
+
+    def _is_late(self, now_ms: int, lacking: Lacking) -> bool:
+        return 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
 
     def _is_last_chance(self, now_ms: int, lacking: Lacking) -> bool:
         return (
@@ -199,9 +202,12 @@ class Scheduler:
         if not district and reach.border[called].sum() > FEW_SOURCES:  # scattered: they are left to probes
             called = [s for s in called if not reach.border[s] and self.monitor.detector.state[s] < DOWN]
         is_stalled = now_ms - self.downlink.progress_ms > stalled_ms
-        if is_stalled or reach.reachable[list(needs)].sum() <= 2 * MANY_SOURCES:
-            called += [station for station in overdue if reach.reachable[station]][:MANY_SOURCES]
-        is_late = 2 * (lacking.deadline_ms - now_ms) < self.workload.deployment.settings.deadline_ms
+        in_reach = [station for station in overdue if reach.reachable[station]]
+        is_silent = now_ms - self.downlink.answered_ms > stalled_ms * (2 + 2 * is_harsh)
+        if len(in_reach) > FEW_SOURCES and not is_silent:  # the others are probably only queued
+            in_reach = [station for station in in_reach if station in self.downlink.rerouted]
+        called += in_reach[:MANY_SOURCES]
+        is_late = self._is_late(now_ms, lacking)
         causes = [*district, *(s for s in called if reach.cut_off[s] and is_stalled)]
         was_down = (
             (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms) & (not is_last_chance)

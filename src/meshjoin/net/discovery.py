@@ -21,6 +21,7 @@ SOLICIT_GAP_TRIES = 6
 SOLICIT_REST_MS = 60_000  # a neighbour that finds a route meanwhile will advertise it
 SECOND_LOOK_TRIES = 40  # after the first route, by when the other neighbours will have one too
 PROOF_WAIT_TRIES = 50  # for a flood to come over a proven link, before an unproven one is tried
+MOST_PROOFS = 3
 TAIL_WAIT_TRIES = 5
 BASE_REPEATS = 4  # of a new version, which nobody else can tell of
 ENOUGH_COPIES = 3  # a node that has heard an advertisement from fewer neighbours sends its own once more
@@ -134,7 +135,7 @@ class Discovery:
         beacon = self._flooding.beacon(now_ms)
         if is_for_this_node:
             transport.deliver(now_ms, src, beacon)
-        elif beacon.cost < NO_ROUTE and not transport.is_busy(src) and (src != BASE or known.etx < WORST_ETX):
+        elif known.etx < WORST_ETX if src == BASE else beacon.cost < NO_ROUTE and not transport.is_busy(src):
             transport.mention(now_ms, src, beacon)
 
     def on_beacon(self, now_ms: int, src: int, beacon: Beacon, is_answer: bool) -> bool:
@@ -167,9 +168,9 @@ class Discovery:
                 self._rearm()
 
     def _needs_proof(self, now_ms: int, node: int) -> bool:
-        """It offers a route or a flood that no proven neighbour has brought, and has never failed."""
+        """It offers a route or a flood that no proven neighbour has brought, and has seldom failed."""
         neighbours, known = self._neighbours, self._neighbours.table.get(node)
-        if not known or known.is_proven or known.failures or known.cost == NO_ROUTE:
+        if not known or known.is_proven or known.failures >= MOST_PROOFS or known.cost == NO_ROUTE:
             return False
         has_more = known.flood_s > neighbours.flood_s or neighbours.best(now_ms)[0] == NO_ROUTE
         return has_more and self._transport.node != BASE and not self._transport.is_busy(node)

@@ -3,7 +3,7 @@
 As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
 shrinks when a dispatch times out for no known reason. A dead node is no sign of congestion: a report of a
 broken link only frees whatever was routed over it. The timeout follows the measured round trip for each hop.
-Urgent orders have the whole window, and others only what those leave of it.
+Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
 """
 
 from collections.abc import Iterable, Mapping
@@ -26,6 +26,7 @@ from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole,
 
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
+LARGE_MESH = 500  # nodes. A small one often has a single way to the base
 ORDER_BYTES = 4
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
@@ -33,6 +34,7 @@ FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
 LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
 DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
+QUEUED_MS = 9_000  # a round trip that takes longer has stood in a queue
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -72,6 +74,10 @@ class Downlink:
         self._swell = dict.fromkeys(
             settings.tables, 1.0
         )  # how much larger answers are than at the usual rate
+        self._spare_window_bytes = self._window_bytes * (0.3 + 0.7 * min(len(self._node_of) / LARGE_MESH, 1))
+        self.rerouted: set[int] = set()
+        """The stations whose urgent orders have met a broken link in this round or the last."""
+        self._rerouted_now: set[int] = set()
         self._lost = np.zeros(len(self._node_of))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
@@ -108,14 +114,17 @@ class Downlink:
     def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
         """That orders which can wait may ask for now, if the air is to be clear again after so long."""
         drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
-        spare_bytes = min(self._window_bytes, drained_bytes) - self._awaited_bytes()
-        share_bytes = self._window_bytes / 2 - (self._awaited_bytes() - self._awaited_bytes(is_urgent=True))
+        spare_bytes = min(self._spare_window_bytes, drained_bytes) - self._awaited_bytes()
+        share_bytes = self._spare_window_bytes / 2 - (
+            self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
+        )
         return max(spare_bytes, share_bytes) if is_starved else spare_bytes
 
     def begin_round(self) -> None:
         """What shrank the window has probably been mended."""
         self._window_bytes = max(self._window_bytes, self._first_window_bytes)
         self._lost /= 2
+        self.rerouted, self._rerouted_now = self._rerouted_now, set()
 
     def _awaited_bytes(self, is_urgent: bool = False) -> int:
         flights = (flight for flight in self._flights.values() if flight.is_urgent >= is_urgent)
@@ -136,7 +145,9 @@ class Downlink:
         One for a node that is not known to be reachable is a probe."""
         is_urgent = spare_bytes is None
         room_bytes = self._window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
-        dispatch_bytes = min(self._dispatch_bytes, self._window_bytes)
+        dispatch_bytes = min(
+            self._dispatch_bytes, self._window_bytes if is_urgent else self._spare_window_bytes / 2
+        )
         if not orders or room_bytes < dispatch_bytes / 3:
             return []
         price, outgoing = (
@@ -182,6 +193,8 @@ class Downlink:
                 if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
                     continue
                 self._weigh(station, fact)
+            if not flight.is_urgent:
+                self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
             del flight.routes[station]
             self.progress_ms = now_ms if flight.is_urgent else self.progress_ms
             self._window_bytes = min(
@@ -212,6 +225,8 @@ class Downlink:
                     if flight := self._flights.get(issued_ms):
                         if flight.routes.pop(target, None) and flight.is_urgent:
                             self.progress_ms = now_ms
+                            self.rerouted.add(target)
+                            self._rerouted_now.add(target)
                         flight.is_timed = False
         return lost
 
@@ -279,6 +294,14 @@ class Downlink:
         frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
         awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
         return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
+
+    def _pace(self, took_ms: int, size_bytes: int) -> None:
+        """What can wait must not stand in queues for long, where the next wave would stand behind it."""
+        is_prompt = took_ms < QUEUED_MS * (1 + self.is_harsh)
+        window_bytes = self._spare_window_bytes + (size_bytes if is_prompt else -size_bytes) / 2
+        self._spare_window_bytes = min(
+            max(window_bytes, 2 * self._least_window_bytes), self._most_window_bytes
+        )
 
     def _weigh(self, station: int, fact: Fact) -> None:
         """In a cloudburst, gauges sample many times faster."""

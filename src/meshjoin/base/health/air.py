@@ -22,9 +22,13 @@ class Air:
     def note_spell(self, now_ms: int, station: int) -> None:
         self._spells[station] = now_ms
 
-    def resume(self, now_ms: int, told_ms: int) -> None:
-        """A base that starts learns from its neighbours that the air was declared harsh at that time."""
-        if now_ms - told_ms < HARSH_MS:
+    @property
+    def state(self) -> int | None:
+        return self._told_ms if self.is_harsh else None
+
+    def resume(self, now_ms: int, told_ms: int | None) -> None:
+        """A base that starts learns, from its store or its neighbours, when the air was declared harsh."""
+        if told_ms is not None and now_ms - told_ms < HARSH_MS:
             self.is_harsh, self._told_ms, self._harsh_since_ms = True, told_ms, now_ms
 
     def is_news(self, now_ms: int) -> bool:

@@ -88,7 +88,7 @@ class RollCall:
             return None
         stations, nobody = len(self._deployment.stations), np.zeros(0, int)
         if echoed_s < self._stamp_s and self.answered_ms < called_ms:
-            if now_ms - called_ms < UNHEARD_TRIES * try_ms:
+            if now_ms - called_ms < UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh):
                 return None
             self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
             self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
