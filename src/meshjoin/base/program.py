@@ -196,9 +196,10 @@ class Base:
         if round_.is_collecting and self._has_collected(now_ms):
             round_.apply(Event.WAVE_IS_IN)
             controller.end_round(round_.end_ms, self.monitor.detector.state == ALIVE)
-            windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
             self._replan_effort = Effort.ADJUST
             self._plan(now_ms)
+        if round_.is_time_to_open(now_ms, self._time_left_ms):
+            windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
         if round_.next_end_ms - now_ms <= HUSH_MS:
             round_.apply(Event.END_IS_NEAR)
         controller.reconciler.note_lost(self._downlink.expire(now_ms))
@@ -270,7 +271,7 @@ class Base:
 
     def _begin_round(self, now_ms: int) -> None:
         controller, round_, round_ms = self.controller, self._round, self.controller.round_ms
-        if round_.is_collecting:
+        if round_.is_time_to_open(now_ms, 0):
             self.windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
         spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
@@ -288,13 +289,15 @@ class Base:
                 self.store.put_state("hellos", self.topology.state)
                 self.topology.is_saved = True
 
+    @property
+    def _time_left_ms(self) -> int:
+        queries = list(self.controller.queries.values())
+        return time_left_ms(self._deployment.settings, queries, self.controller.round_ms)
+
     def _has_collected(self, now_ms: int) -> bool:
         """The children have delivered, and whoever else should have spoken has had time for a detour."""
         round_, controller, try_ms = self._round, self.controller, self._timing.try_ms
-        left_ms = time_left_ms(
-            self._deployment.settings, list(controller.queries.values()), controller.round_ms
-        )
-        if round_.has_waited_enough(now_ms, left_ms):
+        if round_.has_waited_enough(now_ms, self._time_left_ms):
             return True
         if self._roll_call.called_ms is not None or self._radio.due_ms(round_.end_ms) is not None:
             return False

@@ -19,7 +19,7 @@ HUSH_MS = 2_000
 COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
 SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
 FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
-USUAL_PERCENTILE = 90
+USUAL_PERCENTILE = 80
 BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
 JAMMED_SOURCES, JAMMED_MS = (
     100,
@@ -56,7 +56,7 @@ class Round:
         """By station: it should speak in this round without being asked."""
         self._timing = timing
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
-        self._usual_delay_ms = self._batch_ms = 0
+        self._usual_delay_ms = self._batch_ms = self._opened_ms = 0
         self._unrouted: deque[int] = deque(maxlen=BACKED_UP_ANSWERS)  # when the latest came
 
     @property
@@ -92,8 +92,15 @@ class Round:
             JAMMED_SOURCES, self.due.sum() // 2
         )
 
+    def is_time_to_open(self, now_ms: int, time_left_ms: int) -> bool:
+        """Once in a round. A slow wave must not hold up the requests for sources that are no part of it."""
+        is_time = not self.is_collecting or now_ms - self.end_ms >= COLLECTING_SHARES[0] * time_left_ms
+        if is_due := is_time and self._opened_ms < self.end_ms:
+            self._opened_ms = self.end_ms
+        return is_due
+
     def has_waited_enough(self, now_ms: int, time_left_ms: int) -> bool:
-        """Then the windows are opened, whatever is still on its way."""
+        """Then the wave counts as in, whatever is still on its way."""
         least_ms, most_ms = (share * time_left_ms for share in COLLECTING_SHARES)
         return now_ms - self.end_ms >= min(max(self._usual_delay_ms + SPARE_MS, least_ms), most_ms)
 

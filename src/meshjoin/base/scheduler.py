@@ -73,9 +73,7 @@ class Scheduler:
         heard_ms = detector.heard_ms
         self._asked_ms = {s: max(ms, heard_ms[s]) for s, ms in self._asked_ms.items() if s in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
-        if (
-            within_reach > MANY_SOURCES and self.round.is_jammed
-        ):  # a window or two are given up, to save the rest
+        if within_reach > FEW_SOURCES and self.round.is_jammed:  # a window is given up, to save the rest
             needs = {}
         if (
             within_reach > MANY_SOURCES
@@ -152,7 +150,8 @@ class Scheduler:
         is_awaited &= self.monitor.reach.reachable
         start_ms = 2 * round_.end_ms - round_.next_end_ms
         slow = {station for station, need in needs.items() if is_awaited[station] and need.end_ms > start_ms}
-        if len(slow) <= MANY_SOURCES or not round_.is_wave_flowing(now_ms):
+        is_undamaged = round_.is_collecting and not self.monitor.new_failures
+        if not (is_undamaged or (len(slow) > MANY_SOURCES and round_.is_wave_flowing(now_ms))):
             return needs
         return needs if self._is_last_chance(now_ms, lacking) else {s: needs[s] for s in needs.keys() - slow}
 

@@ -11,7 +11,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import Needs
+from meshjoin.base.backfill.needs import MANY_SOURCES, Needs
 from meshjoin.net.timing import Timing
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
@@ -77,7 +77,8 @@ class FloodedRequests:
         """They ask for a short span around the end of the earliest window. A source that answers can be asked for the rest.
         If the pages cannot name everyone, those that were called longest ago come first."""
         workload = self._workload
-        start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - LONGEST_SPAN_MS)
+        span_ms = LONGEST_SPAN_MS * (4 if len(needs) <= MANY_SOURCES else 1)
+        start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - span_ms)
         end_ms = min(max(need.end_ms for need in needs.values()), first_end_ms + LONGEST_SPAN_MS)
         bands: list[band.Band | None] = []
         for table in workload.directory:
