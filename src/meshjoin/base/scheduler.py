@@ -64,7 +64,7 @@ class Scheduler:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         is_open = self.round.phase == Phase.REPAIRING and roll_call_ms is None
         is_planless = self._is_planless(lacking)
-        if not self._is_wave_near(now_ms) and not is_planless:
+        if not is_planless:
             self._mend(now_ms)
         detector = self.monitor.detector
         unanswered = self.flooded.unanswered(now_ms, detector.heard_ms, self.monitor.air.is_harsh)
@@ -166,8 +166,11 @@ class Scheduler:
         controller, reach = self.controller, self.monitor.reach
         mending = {s: order for s, order in controller.reconciler.mending.items() if reach.reachable[s]}
         has_time = len(mending) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
-        is_overdue = now_ms - controller.reconciler.mending_since_ms > STARVED_MS
-        if not controller.is_planning and (has_time or is_overdue):
+        has_time |= now_ms - controller.reconciler.mending_since_ms > STARVED_MS
+        is_pressing = bool(mending) and controller.reconciler.is_repairing(
+            self.monitor.detector.state == ALIVE
+        )
+        if not controller.is_planning and (is_pressing or (has_time and not self._is_wave_near(now_ms))):
             self._send(now_ms, mending, self.downlink.mending_bytes())
 
     def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:

@@ -65,6 +65,7 @@ class Flooding:
             return False
         self._hold(page)
         self._copies_left, self._told_cost = max(self._copies_left, 1), NO_ROUTE
+        self._may_keep_quiet = not page.flood.is_thorough and self._neighbours.is_crowded
         self._pass_on_soon(now_ms, src)
         return True
 

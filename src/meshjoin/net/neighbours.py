@@ -140,6 +140,8 @@ class Neighbours:
         farther = [known.flood_s for known in good if known.cost > own + COST_STEPS // 2]
         echoes = sum(known.flood_s >= self.flood_s for known in good)
         needed = 0.6 * len(good) if is_thorough else min(0.6 * len(good), ENOUGH_ECHOES)
+        if not is_thorough and echoes >= 2 * ENOUGH_ECHOES:
+            return False
         return echoes < needed or max(farther, default=self.flood_s) < self.flood_s
 
     @property

@@ -25,6 +25,7 @@ GAP_TRIES, PAGE_TRIES = (
 INSISTENT_FLOODS = 3
 MOST_PAGES = 1 << codec.PAGE_BITS
 LONGEST_SPAN_MS = 90_000
+SOURCES_PER_PAGE = 100  # whose probes cost as much as one more page
 MOST_BYSTANDERS = 16  # sources that may be made to answer needlessly, if that saves a page
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16)
 
@@ -103,7 +104,11 @@ class FloodedRequests:
         """Whether one flood can name them all, as when they lie together in a district."""
         if (wanted := self._numbered(stations)) != self._compact[0]:
             blank = FloodedRequest(0, Flood(0), 0, 0, 0, (((0, 0),),) * 2, 0)
-            self._compact = wanted, len(self._fewest_pages(0, blank, wanted, reachable)) <= MOST_PAGES
+            self._compact = (
+                wanted,
+                len(self._fewest_pages(0, blank, wanted, reachable))
+                <= min(1 + len(stations) // SOURCES_PER_PAGE, MOST_PAGES),
+            )
         return self._compact[1]
 
     def unanswered(self, now_ms: int, heard_ms: np.ndarray, is_harsh: bool) -> np.ndarray:

@@ -43,6 +43,14 @@ class Reconciler:
         """Those of the orders owed that change the tree."""
         return {station: order for station, order in self.owed.items() if order.parent is not None}
 
+    def is_repairing(self, is_alive: np.ndarray) -> bool:
+        """Whether some node that is owed a parent is still sending to one that has failed."""
+        return any(
+            not is_alive[self._former.get(station, NO_PARENT)]
+            for station in self.mending
+            if self._former.get(station, NO_PARENT) != NO_PARENT
+        )
+
     @property
     def reminders(self) -> dict[int, Order]:
         parent, stations = self.parent or [], self._deployment.stations
