@@ -64,11 +64,13 @@ class Inbox:
                 heard.update(self._open(now_ms, batch))
             except Malformed:
                 self.malformed += 1
-        if not arrival.reply:
+        if arrival.is_detour:
+            if any(isinstance(fact, m.Status | m.Hello | m.Alive) for _, fact in facts):
+                self.roll_call.answered_ms = now_ms
             self.round.note_unrouted(
                 now_ms, sum(isinstance(f, m.Logged | m.Bounded | m.Alive) for _, f in facts)
             )
-        else:
+        if arrival.reply:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
             heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
         rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
@@ -103,8 +105,6 @@ class Inbox:
                 self.monitor.topology.degrade(now_ms, station, index_of[node], quality)
             case m.Broken(neighbour=node, probed=probed) if node in index_of:
                 self._take_failure(now_ms, station, index_of[node], probed)
-        if isinstance(fact, m.Status | m.Hello | m.Alive):
-            self.roll_call.answered_ms = now_ms
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
             self.downlink.answered(now_ms, station, fact)
 

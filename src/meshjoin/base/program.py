@@ -253,13 +253,10 @@ class Base:
                     outcome.called_ms // self.controller.round_ms * self.controller.round_ms
                 )
             self._replan_effort = self._replan_effort or Effort.KEEP
-        round_, spoke_ms = self._round, self.controller.statistics.spoke_ms
-        is_lost = round_.due & (spoke_ms >= 0) & (spoke_ms < round_.end_ms) & self.monitor.reach.reachable
-        lost_sources = int(is_lost.sum()) * (not round_.is_collecting)
-        is_air_free = round_.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
+        is_air_free = self._round.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
         left_ms = self.windows.urgent_deadline_ms - now_ms
         if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(
-            now_ms, lost_sources, is_air_free
+            now_ms, is_air_free
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())

@@ -30,6 +30,7 @@ class Arrival(NamedTuple):
     facts: list[m.Fact]
     batch: Batch | None = None  # of the present plan
     reply: m.Reply | None = None  # that the facts came in
+    is_detour: bool = False
 
 
 class _Shelf:
@@ -171,7 +172,7 @@ class Radio:
                     return Arrival(message.notes, batch)
                 return Arrival([*message.notes, batch]) if batch else None
             case m.Upward(facts=facts) | m.Detour(facts=facts):
-                return Arrival(facts)
+                return Arrival(facts, is_detour=isinstance(message, m.Detour))
             case m.Reply(facts=facts):
                 return Arrival(facts, reply=message)
             case m.Enrol(end_ms, due_ms):

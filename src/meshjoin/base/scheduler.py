@@ -75,24 +75,20 @@ class Scheduler:
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
         if within_reach > FEW_SOURCES and self.round.is_jammed:  # a window is given up, to save the rest
             needs = {}
-        if (
-            within_reach > MANY_SOURCES
-            and roll_call_ms is not None
-            and not self._is_last_chance(now_ms, lacking)
-        ):
-            needs = {station: need for station, need in needs.items() if heard_ms[station] >= roll_call_ms}
-        is_air_taken = self._is_wave_near(now_ms) or self.round.is_backed_up(now_ms)
         self._roll_call_ms = roll_call_ms
-        if needs and (
-            within_reach <= MANY_SOURCES or not is_air_taken or self._is_last_chance(now_ms, lacking)
-        ):
-            district = self._lost_district(needs)
-            if is_planless and self.flooded.sent_ms < self.round.end_ms:
-                district = {station for station in needs if self.controller.leads[station]}
-            elif is_planless and not self._has_run_dry(now_ms):
-                return
+        district = self._lost_district(needs)
+        if is_planless and self.flooded.sent_ms < self.round.end_ms:
+            district = {station for station in needs if self.controller.leads[station]}
+        is_air_taken = (
+            self._is_wave_near(now_ms) or roll_call_ms is not None or self.round.is_backed_up(now_ms)
+        )
+        is_air_taken |= is_planless and not self.flooded.is_ready(now_ms)
+        is_narrow = is_air_taken and not self._is_last_chance(now_ms, lacking)
+        self.downlink.is_narrow = is_narrow
+        if needs:
             self._request(now_ms, {s: need for s, need in needs.items() if s not in district}, lacking)
-            self._flood(now_ms, needs, lacking, district)
+            if not is_narrow or within_reach <= MANY_SOURCES or is_planless:
+                self._flood(now_ms, needs, lacking, district)
         is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > BACKLOG_PATIENCE_MS
         is_pressed = within_reach > 0 and self._is_late(now_ms, lacking)
         is_starved = now_ms - self._fed_ms >= STARVED_MS or (
@@ -122,14 +118,9 @@ class Scheduler:
         yet, and each source answers any flood, so one flood a round fetches them all."""
         leads = self.controller.leads
         return (
-            len(lacking.urgent) > 2 * MANY_SOURCES
+            len(lacking.urgent.keys() | lacking.excused.keys()) > 2 * MANY_SOURCES
             and 2 * (leads & (self.controller.statistics.spoke_ms < 0)).sum() > leads.sum() > 0
         )
-
-    def _has_run_dry(self, now_ms: int) -> bool:
-        """Whether the answers to the latest flood have all come."""
-        quiet_ms = now_ms - self.downlink.answered_ms
-        return self.flooded.is_ready(now_ms) and quiet_ms > STALLED_TRIES * self.radio.timing.crowded_ms // 2
 
     def _is_wave_near(self, now_ms: int) -> bool:
         round_ = self.round
@@ -225,7 +216,7 @@ class Scheduler:
             flood = self.radio.next_flood(now_ms, is_harsh, flooded.needs_care(causes, detector.returned_ms))
             end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in called)
             end_ms = end_ms or max(needs[station].end_ms for station in called)
-            pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach.reachable, end_ms)
+            pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach, end_ms)
             self.radio.flood(now_ms, flood, pages)
 
     def _use_spare_air(self, now_ms: int, backlog: Needs, is_starved: bool) -> None:

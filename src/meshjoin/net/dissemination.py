@@ -8,6 +8,7 @@ first fetches just the end. If the checksum then fails, it fetches everything.
 import struct
 import zlib
 
+from meshjoin.deployment import BASE
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.transport import Transport
@@ -22,6 +23,9 @@ PATIENT_PAUSES = 6  # for which others' chunks can put a request off
 LONGEST_PAUSE_MS = 16_000  # a node never gives up, because nobody would advertise again
 DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
 SERVED_AT_ONCE = 3
+import os
+
+YIELDING = int(os.environ.get("Y", 2))
 TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
 _HEADER = struct.Struct(">IHII")  # the version, and a check that it was not torn
@@ -42,7 +46,8 @@ def _header_of(version: Version) -> bytes:
 
 class Dissemination:
     def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
-        self.wake_at_ms = NEVER
+        self.wake_at_ms = self.serve_at_ms = self._handed_ms = NEVER
+        self._rested_ms = 0
         self._transport, self._flash = transport, flash
         self._room_bytes = plan_room_bytes(flash_bytes)
         self._chunk_bytes = transport.payload_bytes - CHUNK_HEADER_BYTES
@@ -166,15 +171,28 @@ class Dissemination:
         return False
 
     def serve(self, now_ms: int) -> None:
-        """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved."""
-        if not self._requested or self._transport.is_busy(BROADCAST):
+        """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved.
+
+        If the air held the last ones back, a node rests in proportion. That leaves air for the rounds, and gives
+        other servers' chunks time to make its own needless. The base never rests, as all chunks come from it."""
+        transport, self.serve_at_ms = self._transport, NEVER
+        if transport.is_busy(BROADCAST):
+            return
+        if self._handed_ms != NEVER and transport.node != BASE:
+            held_ms = (
+                min(now_ms - self._handed_ms, LONGEST_PAUSE_MS) - SERVED_AT_ONCE * transport.timing.try_ms
+            )
+            self._rested_ms = now_ms + YIELDING * held_ms
+        self._handed_ms = NEVER
+        if now_ms < self._rested_ms:
+            self.serve_at_ms = self._rested_ms if self._requested else NEVER
             return
         for _ in range(SERVED_AT_ONCE):
             if not (ready := self._requested & ~self._lacking & ~self._assumed):
                 return
             ahead = ready >> self._served << self._served or ready
             self._served = number = (ahead & -ahead).bit_length() - 1
-            self._requested ^= 1 << number
+            self._requested, self._handed_ms = self._requested ^ 1 << number, now_ms
             offset = number * self._chunk_bytes
             data = self._flash.read(
                 _HEADER.size + offset, min(self._chunk_bytes, self.newest.size_bytes - offset)

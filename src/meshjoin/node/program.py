@@ -134,6 +134,8 @@ class Node:
             self._tell_health(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
+        if self._plans.serve_at_ms <= now_ms:
+            self._plans.serve(now_ms)
         if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
             self._compare_plans(now_ms, server)
         for part in (
@@ -154,6 +156,7 @@ class Node:
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
+            self._plans.serve_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:

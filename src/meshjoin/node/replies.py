@@ -1,6 +1,6 @@
 """Passes a dispatch down its source route, and gathers the replies on their way back (an echo).
 
-A node waits for the branches that owe a reply, and sends all that they said in one packet. A branch that
+A node waits a little for the branches that owe a reply, and sends all that they said in one packet. A branch that
 cannot be reached is reported in its place. Whatever comes late, or cannot go back the way it came, takes a
 detour.
 """
@@ -15,7 +15,8 @@ from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import Dispatch, Fact, Reply
 
 TRIES_PER_HOP = 5  # down and back, with some losses
-_ECHO_BYTES = 32
+COMPANY_TRIES, HARSH_COMPANY_TRIES = 24, 5  # for which facts wait for the other branches
+_ECHO_BYTES = 40
 
 
 @dataclass(slots=True)
@@ -25,6 +26,7 @@ class _Echo:
     until_ms: int
     facts: list[Fact] = field(default_factory=list)
     size_bytes: int = 0
+    flush_ms: int = NEVER
 
 
 class Replies:
@@ -59,20 +61,29 @@ class Replies:
             echo.size_bytes += reply_bytes
         if reply.last:
             echo.awaited.discard(src)  # type: ignore[arg-type]
-        if not echo.awaited or echo.size_bytes >= self._packet_bytes:
+        if echo.facts and src is not None:
+            tries = HARSH_COMPANY_TRIES if self._transport.is_harsh(now_ms) else COMPANY_TRIES
+            is_alone = echo.awaited == {src}
+            echo.flush_ms = min(
+                echo.flush_ms, now_ms + tries * self._transport.timing.try_ms * (not is_alone)
+            )
+        if not echo.awaited or echo.size_bytes >= self._packet_bytes or echo.flush_ms <= now_ms:
             self._flush(now_ms, reply.issued_ms, last=not echo.awaited)
         self._rearm()
 
     def on_timer(self, now_ms: int) -> None:
-        for issued_ms in [issued_ms for issued_ms, echo in self._echoes.items() if echo.until_ms <= now_ms]:
-            self._flush(now_ms, issued_ms, last=True)
+        for issued_ms, echo in list(self._echoes.items()):
+            if min(echo.until_ms, echo.flush_ms) <= now_ms:
+                self._flush(now_ms, issued_ms, last=echo.until_ms <= now_ms)
         self._rearm()
 
     def _flush(self, now_ms: int, issued_ms: int, last: bool) -> None:
         echo = self._echoes.pop(issued_ms) if last else self._echoes[issued_ms]
         self._pool.give_back(sum(map(held_bytes, echo.facts)) + _ECHO_BYTES * last)
         self._transport.deliver(now_ms, echo.upstream, Reply(issued_ms, last, echo.facts))
-        echo.facts, echo.size_bytes = [], 0
+        echo.facts, echo.size_bytes, echo.flush_ms = [], 0, NEVER
 
     def _rearm(self) -> None:
-        self.wake_at_ms = min((echo.until_ms for echo in self._echoes.values()), default=NEVER)
+        self.wake_at_ms = min(
+            (min(echo.until_ms, echo.flush_ms) for echo in self._echoes.values()), default=NEVER
+        )

@@ -78,6 +78,8 @@ class Downlink:
         self.rerouted: set[int] = set()
         """The stations whose urgent orders have met a broken link in this round or the last."""
         self._rerouted_now: set[int] = set()
+        self.is_narrow = False
+        """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
         self._lost = np.zeros(len(self._node_of))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
@@ -144,7 +146,10 @@ class Downlink:
 
         One for a node that is not known to be reachable is a probe."""
         is_urgent = spare_bytes is None
-        room_bytes = self._window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
+        window_bytes = (
+            min(self._window_bytes, self._first_window_bytes / 3) if self.is_narrow else self._window_bytes
+        )
+        room_bytes = window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
         dispatch_bytes = min(
             self._dispatch_bytes, self._window_bytes if is_urgent else self._spare_window_bytes / 2
         )

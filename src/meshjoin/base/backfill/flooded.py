@@ -12,16 +12,15 @@ from itertools import pairwise
 import numpy as np
 
 from meshjoin.base.backfill.needs import MANY_SOURCES, Needs
+from meshjoin.base.health.monitor import Reach
 from meshjoin.net.timing import Timing
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
 from meshjoin.wire.sets import members
 
-GAP_TRIES, PAGE_TRIES = (
-    50,
-    30,
-)  # for a flood to cross the mesh and its answers to come back, and more by the page
+HOP_TRIES, PAGE_TRIES = 4, 30  # for a flood to cross the mesh and its answers to come back
+LEAST_HOPS = 12
 INSISTENT_FLOODS = 3
 MOST_PAGES = 1 << codec.PAGE_BITS
 LONGEST_SPAN_MS = 90_000
@@ -37,7 +36,7 @@ class FloodedRequests:
         deployment = workload.deployment
         self._workload, self._frame_bytes = workload, deployment.settings.radio.payload_bytes
         self._try_ms = Timing.of(deployment.settings).crowded_ms
-        self._gap_ms = (GAP_TRIES + PAGE_TRIES) * self._try_ms
+        self._gap_ms = PAGE_TRIES * self._try_ms
         self._number_of = {station: number for number, station in enumerate(workload.station_of.tolist())}
         self.sent_ms, self._named = -self._gap_ms, np.zeros(0, int)
         self._compact = 0, True
@@ -67,13 +66,14 @@ class FloodedRequests:
     def note_roll_call(self, now_ms: int) -> None:
         """It is a flood too."""
         self.sent_ms, self._named = now_ms, self._named[:0]
+        self._gap_ms = max(self._gap_ms, (HOP_TRIES * LEAST_HOPS + PAGE_TRIES) * self._try_ms)
 
     def note_call(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
         self._called_ms[stations] = called_ms
         self._calls[stations] += 1
 
     def pages(
-        self, now_ms: int, flood: Flood, needs: Needs, reachable: np.ndarray, first_end_ms: int
+        self, now_ms: int, flood: Flood, needs: Needs, reach: Reach, first_end_ms: int
     ) -> list[FloodedRequest]:
         """They ask for a short span around the end of the earliest window. A source that answers can be asked for the rest.
         If the pages cannot name everyone, those that were called longest ago come first."""
@@ -89,13 +89,16 @@ class FloodedRequests:
             )
         wanted = self._numbered(needs)
         pages = self._fewest_pages(
-            now_ms, FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), wanted, reachable
+            now_ms, FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), wanted, reach.reachable
         )
         pages.sort(
             key=lambda page: self._called_ms[workload.station_of[members(page.sources & wanted)]].min()
         )
         pages = [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
-        self.sent_ms, self._gap_ms = now_ms, (GAP_TRIES + PAGE_TRIES * len(pages)) * self._try_ms
+        self.sent_ms, self._gap_ms = (
+            now_ms,
+            (HOP_TRIES * max(reach.mesh.deepest, LEAST_HOPS) + PAGE_TRIES * len(pages)) * self._try_ms,
+        )
         self._named = workload.station_of[members(wanted & sum(page.sources for page in pages))]
         self.note_call(now_ms, self._named)
         return pages
@@ -117,7 +120,7 @@ class FloodedRequests:
             return self._named[:0]
         named, self._named = self._named, self._named[:0]
         is_met_with_silence = (heard_ms[named] < self.sent_ms).all()
-        return named[self._calls[named] > 1] if is_met_with_silence else named[:0]
+        return named[self._calls[named] >= INSISTENT_FLOODS] if is_met_with_silence else named[:0]
 
     def _numbered(self, stations: Iterable[int]) -> int:
         return sum(1 << self._number_of[station] for station in stations)

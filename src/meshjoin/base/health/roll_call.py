@@ -29,7 +29,6 @@ UNHEARD_TRIES = 54  # in which the base has sent all its copies, and some neighb
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS, LONGEST_REST_MS = 15_000, 120_000  # after a call, doubling while calls follow each other closely
 ISOLATED_REST_MS = 6_000  # the mesh may hear a base that does not hear it
-LOST_PER_CHANGE = 12  # sources. If so many are lost behind a few failures, there are probably more
 FEWEST_CHANGES, NODES_PER_CHANGE = 3, 150  # that make damage, or its end, wide
 
 
@@ -52,13 +51,11 @@ class RollCall:
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
 
-    def is_due(self, now_ms: int, lost_sources: int, is_air_free: bool) -> bool:
-        """`lost_sources` should have spoken in this round, seem to be within reach, and have not."""
+    def is_due(self, now_ms: int, is_air_free: bool) -> bool:
         if self.called_ms is not None or now_ms < min(self._rested_ms, self._next_at_ms):
             return False
         is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
-        failures = self._monitor.new_failures
-        is_damaged = failures >= self._wide or (failures > 1 and lost_sources > LOST_PER_CHANGE * self._wide)
+        is_damaged = self._monitor.new_failures >= self._wide
         return self._next_at_ms <= now_ms or is_isolated or is_damaged or (is_air_free and self._has_healed())
 
     def on_heard(self, now_ms: int) -> None:
@@ -79,7 +76,7 @@ class RollCall:
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
-        return flood._replace(is_thorough=wants_hellos, roll_call=farthest_etx, hellos_over_s=spread_s)
+        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
 
     def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
         """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
@@ -87,7 +84,7 @@ class RollCall:
         if called_ms is None:
             return None
         stations, nobody = len(self._deployment.stations), np.zeros(0, int)
-        if echoed_s < self._stamp_s and self.answered_ms < called_ms:
+        if echoed_s < self._stamp_s:
             if now_ms - called_ms < UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh):
                 return None
             self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
@@ -109,7 +106,7 @@ class RollCall:
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
         self._rest_ms = min(2 * self._rest_ms, LONGEST_REST_MS) if is_soon else REST_MS
         self.called_ms, self.has_ended_once, self._ended_ms = None, True, now_ms
-        self._rested_ms = now_ms + self._rest_ms
+        self._rested_ms, self._unheard_ms = now_ms + self._rest_ms, []
         if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
             self._next_at_ms = now_ms + self._repeat_ms
