@@ -19,7 +19,7 @@ HUSH_MS = 2_000
 COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
 SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
 FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
-USUAL_PERCENTILE = 80
+USUAL_PERCENTILE = 90
 BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
 JAMMED_SOURCES, JAMMED_MS = (
     100,
@@ -70,8 +70,10 @@ class Round:
         self.apply(Event.ROUND_ENDS)
         self.end_ms, self.next_end_ms, self.due = end_ms, end_ms + round_ms, due
         self._delays_ms = [*self._delays_ms[1:], []]
-        earlier_ms = self._delays_ms[0] + self._delays_ms[1]
-        self._usual_delay_ms = int(np.percentile(earlier_ms or [0], USUAL_PERCENTILE))
+        # One slow round is damage, and two are the load.
+        self._usual_delay_ms = min(
+            int(np.percentile(each or [0], USUAL_PERCENTILE)) for each in self._delays_ms[:2]
+        )
 
     def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
         self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
@@ -104,7 +106,8 @@ class Round:
         least_ms, most_ms = (share * time_left_ms for share in COLLECTING_SHARES)
         return now_ms - self.end_ms >= min(max(self._usual_delay_ms + SPARE_MS, least_ms), most_ms)
 
-    def is_wave_flowing(self, now_ms: int) -> bool:
-        """Whether batches of this round may well be on their way still."""
-        is_early = now_ms - self.end_ms < self._usual_delay_ms + SPARE_MS
-        return is_early or now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
+    def is_wave_flowing(self, now_ms: int, end_ms: int) -> bool:
+        """Whether batches of the round that ended then may well be on their way still."""
+        is_early = now_ms - end_ms < self._usual_delay_ms + SPARE_MS
+        is_coming_in = now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
+        return is_early or (is_coming_in and end_ms == self.end_ms)

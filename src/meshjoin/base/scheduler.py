@@ -25,6 +25,7 @@ from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import Phase, Round
 from meshjoin.deployment import BASE
+from meshjoin.net.timing import next_multiple
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.messages import Order
@@ -136,15 +137,21 @@ class Scheduler:
         )
 
     def _not_merely_slow(self, now_ms: int, lacking: Lacking) -> Needs:
-        round_, needs = self.round, lacking.urgent
-        is_awaited = round_.due & (self.controller.statistics.spoke_ms < round_.end_ms)
-        is_awaited &= self.monitor.reach.reachable
-        start_ms = 2 * round_.end_ms - round_.next_end_ms
-        slow = {station for station, need in needs.items() if is_awaited[station] and need.end_ms > start_ms}
-        is_undamaged = round_.is_collecting and not self.monitor.new_failures
-        if not (is_undamaged or (len(slow) > MANY_SOURCES and round_.is_wave_flowing(now_ms))):
+        round_, needs, spoke_ms = self.round, lacking.urgent, self.controller.statistics.spoke_ms
+        if self._is_last_chance(now_ms, lacking):
             return needs
-        return needs if self._is_last_chance(now_ms, lacking) else {s: needs[s] for s in needs.keys() - slow}
+        round_ms = round_.next_end_ms - round_.end_ms
+        speaks = (
+            round_.due | (spoke_ms > max(round_.end_ms - 3 * round_ms, 0))
+        ) & self.monitor.reach.reachable
+        slow = {s for s, need in needs.items() if speaks[s] and spoke_ms[s] < need.end_ms}
+        ends_ms = {s: next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms) for s in slow}
+        flowing = {end_ms for end_ms in set(ends_ms.values()) if round_.is_wave_flowing(now_ms, end_ms)}
+        slow = {station for station in slow if ends_ms[station] in flowing}
+        if len(slow) <= MANY_SOURCES:  # then asking costs little
+            is_undamaged = round_.is_collecting and not self.monitor.new_failures
+            slow = {station for station in slow if is_undamaged and ends_ms[station] == round_.end_ms}
+        return {station: need for station, need in needs.items() if station not in slow}
 
     def _lost_district(self, needs: Needs) -> set[int]:
         """To probe each of many silent sources that lie together would fill the air around them."""

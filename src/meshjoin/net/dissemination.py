@@ -23,9 +23,8 @@ PATIENT_PAUSES = 6  # for which others' chunks can put a request off
 LONGEST_PAUSE_MS = 16_000  # a node never gives up, because nobody would advertise again
 DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
 SERVED_AT_ONCE = 3
-import os
 
-YIELDING = int(os.environ.get("Y", 2))
+YIELDING = 4  # times as long as its last chunks were held back, for which a node rests
 TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
 _HEADER = struct.Struct(">IHII")  # the version, and a check that it was not torn
