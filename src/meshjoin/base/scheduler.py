@@ -108,11 +108,12 @@ class Scheduler:
         )
 
     def confirmed_cut_off(self, now_ms: int) -> np.ndarray:
-        """The base may not know every link. So a source that lies behind dead nodes, and was not itself
-        probed, is given up only once it has ignored a flood as well."""
+        """The base may not know every link. So a source that lies behind dead nodes, or was probed only
+        over links that the map suggests, is given up only once it has ignored a flood as well."""
         detector = self.monitor.detector
         has_ignored = self.flooded.ignored(now_ms, detector.heard_ms) > 0
-        return self.monitor.reach.cut_off & ((detector.state >= DOWN) | has_ignored)
+        was_probed = (detector.state >= DOWN) & self.monitor.topology.is_known
+        return self.monitor.reach.cut_off & (was_probed | has_ignored)
 
     def _is_planless(self, lacking: Lacking) -> bool:
         """Most of the mesh has never had the query plan, and windows are falling due. A tree is then of no use

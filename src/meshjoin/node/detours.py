@@ -16,9 +16,10 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Alive, Battery, Detour, Fact, Hello, Status
+from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Status
 
 MOST_SETBACKS = 8
+MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
@@ -51,8 +52,11 @@ class Detours:
         ready_ms = now_ms + (wait_ms or self._transport.timing.try_ms)
         if not (self._evidence or self._news):
             self._company_ms = ready_ms
-        for fact in facts if setbacks <= MOST_SETBACKS else ():
-            if self._pool.take(held_bytes(fact)):
+        for fact in facts:
+            is_answer = isinstance(fact, Alive | Status | Hello | Logged | Bounded)
+            if setbacks <= (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS) and self._pool.take(
+                held_bytes(fact)
+            ):
                 queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:

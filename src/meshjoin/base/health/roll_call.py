@@ -69,7 +69,7 @@ class RollCall:
         wants_hellos = not topology.is_mostly_known
         mesh = Mesh.mapped(self._deployment) if wants_hellos else topology.mesh
         costs = mesh.tree(BASE, mesh.tries)[0]
-        known = np.isfinite(costs) & (wants_hellos | np.isin(np.arange(mesh.size), list(topology.hellos)))
+        known = np.isfinite(costs) & (wants_hellos | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
         spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)

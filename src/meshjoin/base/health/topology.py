@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import numpy as np
+
 from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
@@ -19,6 +21,8 @@ class Topology:
             for station, (node, surveyed, heard) in state or ()
         }
         self.is_saved = True
+        self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
+        """By station: its hello has come."""
         # By link: its quality at most, and until when.
         self._poorer: dict[tuple[int, int], tuple[float, int]] = {}
         self._surveyed: Mesh | None = None
@@ -46,6 +50,7 @@ class Topology:
     def add_hello(self, station: int, hello: Hello) -> None:
         if self.hellos.get(station) != hello:
             self.hellos[station], self.is_saved = hello, False
+            self.is_known[station] = True
             self._surveyed = self._mesh = None
 
     def degrade(self, now_ms: int, one: int, other: int, quality: int) -> None:
