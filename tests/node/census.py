@@ -41,7 +41,7 @@ CHARGED_TO = {
     "Flooding._pages": "queue",
     "Replies._echoes": "queue",
 }
-SAME_BYTES = {"_Packet.about", "_Flow.unacknowledged"}
+SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}
 """A queued packet, decoded and sealed. Both follow from its bytes and its first counter."""
 NOT_RAM = (Chip, _Ring, Fragments, Settings, Timing, Shape, AESCCM, FunctionType, MethodType, Memory, Pool)
 """Hardware, what lies in the flash, the program itself, and the accounts."""

@@ -43,7 +43,8 @@ NOTES_WAIT_MS = 120_000
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 LONGEST_ROUTE_HOPS = 64
 _SPARE_BYTES = 300  # of the queue, that a kept wave must leave for requests and their replies
-_SENT_BYTES = 12  # kept with a wave: its promise and its first counter
+_SENT_BYTES = 12  # kept with a wave: its promise and its round
+_FRAME_BYTES = 5  # and with each of its frames: its number and its counter
 
 
 @dataclass(slots=True)
@@ -302,7 +303,8 @@ class Collection:
     def _send(self, now_ms: int, parent: int, sent: _Sent, is_expected: bool) -> None:
         transport, data = self._transport, codec.encode(sent.wave, now_ms)
         notes_bytes = sum(map(held_bytes, sent.wave.notes))
-        sent.size_bytes = _SENT_BYTES + 2 * len(data) + sent.batch.size_bytes + notes_bytes
+        frames_bytes = len(data) + _FRAME_BYTES * -(-len(data) // (transport.payload_bytes - 1))
+        sent.size_bytes = _SENT_BYTES + len(data) + frames_bytes + sent.batch.size_bytes + notes_bytes
         queue = self._memory.queue
         leaves_room = queue.used_bytes + sent.size_bytes + len(data) <= queue.capacity_bytes - _SPARE_BYTES
         if leaves_room and queue.take(sent.size_bytes):
