@@ -150,7 +150,12 @@ def test_the_receiver_of_an_unacknowledged_packet_knows_which_frames_it_lacks():
     pair = Pair(lose=lambda number: number == 1)
     frames = pair.links[SENDER].send_once(pair.now_ms, RECEIVER, LONG)
     pair.send(2 * LONG)
-    assert pair.settle() == [2 * LONG] and pair.links[RECEIVER].received_from(SENDER) == (0b1101, True)
+    while not pair.delivered[RECEIVER]:
+        pair.step()
+    assert pair.delivered[RECEIVER] == [2 * LONG] and pair.links[RECEIVER].received_from(SENDER) == (
+        0b1101,
+        True,
+    )
     pair.links[SENDER].repeat(frames[1:2])
     assert pair.settle() == [2 * LONG, LONG] and pair.held_bytes() == 0
 
@@ -190,3 +195,9 @@ def test_no_air_and_no_reboot_can_corrupt_or_repeat_a_packet(seed):
         link.send_once(pair.now_ms, SENDER + RECEIVER - node, LONG)
     pair.settle()
     assert (pair.nonces_reused(), pair.held_bytes()) == ([], 0)
+
+
+def test_a_packet_that_is_never_finished_gives_its_memory_back_though_nothing_more_is_heard():
+    pair = Pair(lose=lambda number: number == 1)
+    pair.links[SENDER].send_once(pair.now_ms, BROADCAST, LONG)
+    assert (pair.settle(), pair.held_bytes()) == ([], 0)

@@ -172,7 +172,9 @@ class Link:
                 flow.retry_ms = NEVER
                 if not flow.with_radio:
                     self._go_on(now_ms, dst, flow)
-        self.wake_at_ms = min((flow.retry_ms for flow in self._flows.values()), default=NEVER)
+        for key in [key for key, partial in self._assemblies.items() if partial.expires_ms <= now_ms]:
+            self._drop(key)  # or what it has borrowed would be lost to the queue
+        self._rearm()
 
     def on_frame(self, now_ms: int, frame: Frame) -> bytes | None:
         """The packet that this frame completes, if any. Empty if it is new, but part of an unfinished one."""
@@ -268,9 +270,8 @@ class Link:
         number = payload[0] & _NUMBER
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
         key = frame.src, _TO_ALL if frame.dst == BROADCAST else first_count if frame.wants_ack else _ONCE
-        for other, partial in list(self._assemblies.items()):
-            if partial.expires_ms <= now_ms or (other == key and partial.first_count != first_count):
-                self._drop(other)
+        if key in self._assemblies and self._assemblies[key].first_count != first_count:
+            self._drop(key)
         while not self._memory.reassembly.take(
             size_bytes := len(payload) + 2 + _ASSEMBLY_BYTES * (key not in self._assemblies), may_borrow=True
         ):
@@ -278,6 +279,7 @@ class Link:
                 return b""
             self._drop(next(iter(self._assemblies)))
         assembly = self._assemblies.setdefault(key, _Assembly(first_count, now_ms + PACKET_LIFE_MS))
+        self.wake_at_ms = min(self.wake_at_ms, assembly.expires_ms)
         assembly.frames[number] = payload[1:]
         assembly.size_bytes += size_bytes
         if payload[0] & _LAST:
@@ -290,3 +292,10 @@ class Link:
     def _drop(self, key: _Key) -> None:
         if assembly := self._assemblies.pop(key, None):
             self._memory.reassembly.give_back(assembly.size_bytes)
+            self._rearm()
+
+    def _rearm(self) -> None:
+        expiries_ms = (partial.expires_ms for partial in self._assemblies.values())
+        self.wake_at_ms = min(
+            (*(flow.retry_ms for flow in self._flows.values()), *expiries_ms), default=NEVER
+        )
