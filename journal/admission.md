@@ -43,9 +43,16 @@ short where a source could take over 128 readings in one, and a burst's bits cou
 
 **Memory.** No node can pass its RAM: pools refuse, and the logs keep what they turn away. Too little shows as lateness.
 The rule is that a cluster's burst, times its hops, may be 8.5 queuefuls. That marks the end of what was tried more than
-a cliff. Under 2 KB every query is refused. The first engine carried a burst of 60 on 1,280 bytes, and this one does not:
-six divisions of memory and sizes of the base's window were all late there, because a queue of a few hundred bytes cannot
-hold the replies of ten sources. The test of that case still stands, and fails. A new one takes the largest burst that is
-admitted on 2 KB and on 3 KB, and demands that it be on time.
+a cliff. Under 1,280 bytes every query is refused. Small queues turn round faster, so any node is taken to carry 6,400
+bytes times hops: the ten gauges at 60 times their rate. For a time that was late on 1,280 bytes, for two reasons.
+Answers were cut into pieces that would fit the tuple pool, 13 readings each, which doubled their size. And partial
+packets that were never finished kept the memory that they had borrowed, until a gauge could not queue its own answer.
+
+| runs on time, of 8 | 60 times | 70 times | 90 times |
+|---|---|---|---|
+| 1,280 bytes, larger pieces alone | 5 | | |
+| 1,280 bytes, and partial packets expire | 8 | 3 | |
+| 2,048 bytes | 8 | 6 | |
+| 3,072 bytes | | | 4 |
 
 Flash is exact: one window in the log at the burst rate, and the query plan as the compiler would write it.

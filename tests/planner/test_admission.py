@@ -135,7 +135,7 @@ def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_
 
 def test_relays_with_less_than_the_smallest_memory_are_refused_any_query():
     mesh = mesh_with([(9, 97)], CROWD, must_last=False, hardware=Hardware(ram_bytes=SMALLEST_RAM_BYTES - 1))
-    assert "2,048 bytes of RAM" in submit(mesh.running(until_s=1), FLASH_FLOOD).reason
+    assert "1,280 bytes of RAM" in submit(mesh.running(until_s=1), FLASH_FLOOD).reason
 
 
 @pytest.mark.parametrize(("ram_bytes", "least_burst"), [(SMALLEST_RAM_BYTES, 30), (3_072, 60)])

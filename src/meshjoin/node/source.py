@@ -34,7 +34,9 @@ class Source:
         self._transport, self._node, self._period_ms = transport, transport.node, period_ms
         queue_bytes = transport.memory.queue.capacity_bytes
         self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
-        self._piece_values = min(PIECE_VALUES, transport.memory.tuples.capacity_bytes // 8)
+        # A piece of an answer only waits in queues. Small ones would each pay for a span and a first value.
+        self._piece_values = min(PIECE_VALUES, queue_bytes // 4)
+        self._tuple_values = min(PIECE_VALUES, transport.memory.tuples.capacity_bytes // 8)
         self._plan: Fragments | None = None
         self._number = 0
         self._awake_until_ms = self._woken_ms = 0
@@ -103,7 +105,7 @@ class Source:
             )
             batch = start_batch(plan, number, end_ms, readings, self._band if is_banded else None)
             if all(
-                len(kept) * plan.shape_of(number).columns <= self._piece_values
+                len(kept) * plan.shape_of(number).columns <= self._tuple_values
                 for kept in batch.tuples.values()
             ):
                 return batch, notes

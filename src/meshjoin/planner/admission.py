@@ -33,6 +33,7 @@ BURST_CROSSINGS = 2  # a burst upsets the round's timing, and much of it is aske
 QUEUE_REFILLS = (
     8.5  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 )
+LEAST_BURST_BYTES = 6_400  # times its hops, that even the smallest queues carry: they turn round faster
 
 
 class Objection(NamedTuple):
@@ -121,15 +122,16 @@ def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster]) -> Objection | 
     """Tuples that do not fit a node go on unjoined, so what must fit is one cluster's burst in the queues."""
     stations, ram_bytes = mesh.deployment.stations, mesh.deployment.settings.hardware.ram_bytes
     available_bytes = Budget.of(ram_bytes).queue_bytes
+    enough_bytes = max(available_bytes, int(LEAST_BURST_BYTES / QUEUE_REFILLS))
     for table, hops, members, bits in clusters:
         needed_bytes = math.ceil(len(members) * bits / 8 * len(hops) / QUEUE_REFILLS)
-        if needed_bytes > available_bytes and any(table.name in block.tables for block in query.blocks):
+        if needed_bytes > enough_bytes and any(table.name in block.tables for block in query.blocks):
             return Objection(
                 "memory",
                 f"memory: node {stations[hops[-1]].node} would need {needed_bytes:,} bytes of RAM to queue "
                 f"the {len(members)} {table.name} sources around node {stations[hops[0]].node} at "
                 f"{table.burst} times their usual rate, and has {available_bytes:,}. At most "
-                f"{len(members) * available_bytes // needed_bytes} of those sources would fit: narrow the "
+                f"{len(members) * enough_bytes // needed_bytes} of those sources would fit: narrow the "
                 "query by a column of nodes.csv",
             )
     if ram_bytes < SMALLEST_RAM_BYTES:
