@@ -31,6 +31,7 @@ from meshjoin.base.evidence.views import View
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
+from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
@@ -69,7 +70,7 @@ class Window:
     needs: Needs = field(default_factory=dict)  # of the sources that may yet fill them
     involved: np.ndarray | None = None  # the stations whose word could change its gaps
     judged_at: int = -1  # the dossier's version
-    revised_ms: int = 0
+    held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
 
 
@@ -84,8 +85,7 @@ class Windows:
         longest_ms = self._horizon_ms(self._deployment.settings.tables)
         reports = store.open_reports(min(now_ms, store.last_reported_ms()) - longest_ms - KEPT_MS)
         self._open = {
-            Window(catalog.entry(r.query_id), r.window_start, r.window_end, r, revised_ms=now_ms): None
-            for r in reports
+            Window(catalog.entry(r.query_id), r.window_start, r.window_end, r): None for r in reports
         }
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
@@ -179,8 +179,9 @@ class Windows:
         self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
         for window in self._next_to_judge():
             self._judge(window, standing)
-            is_patient = now_ms - window.revised_ms < LONGEST_UNREVISED_MS
-            if not (is_patient and any(standing.reachable[station] for station in window.needs)):
+            is_held = any(standing.reachable[station] for station in window.needs)
+            window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
+            if not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS:
                 ready.append(window)
         self._publish(now_ms, ready, standing)
         needs, changed_at = {}, self.dossier.changed_at
@@ -210,7 +211,7 @@ class Windows:
             window = self._answering.pop(statement)
             if window in self._live.get(window.entry, ()):
                 self._live[window.entry].remove(window)
-            window.latest, window.revised_ms, window.is_answering = report or window.latest, now_ms, False
+            window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
             is_open = bool(window.latest) and not statement.final
             self._open.update({window: None}) if is_open else self._open.pop(window, None)
             self._index(window, is_waiting=is_open)
