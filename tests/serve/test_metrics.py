@@ -42,3 +42,10 @@ def test_a_scrape_shows_every_report_that_was_published_before_it(flooded, clien
     before_s = scrape(flooded)["window_end_seconds", "flood"]
     flooded.advance(120)
     assert scrape(flooded)["window_end_seconds", "flood"] == before_s + 120
+
+
+def test_repeated_frames_are_shown_apart_from_rejected_ones(flooded, client):
+    """The air is lossy, so some acknowledgements have been lost. Nobody is attacking."""
+    figures = scrape(flooded)
+    assert figures[("repeated_frames_total",)] == client.status().repeated_frames > 0
+    assert figures[("rejected_frames_total",)] == 0

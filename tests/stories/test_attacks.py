@@ -1,12 +1,13 @@
 """Frames from someone without the key change nothing. Nonsense from someone with it crashes nothing."""
 
 import zlib
+from collections import Counter
 from random import Random
 
+import numpy as np
 import pytest
 
 from meshjoin.deployment import Radio
-from meshjoin.net.link import part_of
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import usual_shape
@@ -18,11 +19,11 @@ from meshjoin.wire import plan as wire
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, Seal
+from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
 from tests.node.census import overdrafts
 from tests.stories.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
 
-COUNTS = 1 << COUNT_BITS
+REJECTED, REPEATED = (1, 0), (0, 1)
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
 
 
@@ -37,8 +38,10 @@ def outcome(mesh):
     return mesh.reports(), (mesh.folder / "frames.parquet").read_bytes()
 
 
-def rejected(mesh):
-    return sum(program.rejected_frames for program in mesh.simulation.nodes.values())
+def counted(mesh):
+    """By all the programs, the base's too: rejected frames, and repeated ones."""
+    programs = mesh.simulation.nodes.values()
+    return np.array([(each.rejected_frames, each.repeated_frames) for each in programs]).sum(axis=0)
 
 
 def test_the_same_seed_gives_the_same_run_down_to_the_bytes_on_the_air():
@@ -66,46 +69,36 @@ def is_fresh(mesh, sent_ms):
     return sent_ms >= (mesh.simulation.now_ms - FRESH_MS) // EPOCH_MS * EPOCH_MS
 
 
-def could_be_a_retry(mesh, recorded, sent_ms, frame):
-    """A lost acknowledgement or a needless NACK causes a fresh copy of the sender's latest packet."""
-    if not is_fresh(mesh, sent_ms):
-        return False
-    audible = (
-        each for each in recorded if each[1].src == frame.src and each[1].dst in (frame.dst, BROADCAST)
-    )
-    latest_ms, latest = max(audible, key=lambda each: each[1].counter % COUNTS)
-    part = part_of(Seal(frame.dst, mesh.simulation.key, 0, senders=1).open(latest_ms, latest))
-    return (latest.counter - frame.counter) % COUNTS <= (part[0] if part else 0)
-
-
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_frames_from_an_outsider_are_dropped_and_counted_and_change_nothing(attack):
     mesh, untouched, random = stormy_mesh(), stormy_mesh(), Random(1)
-    recorded, injected, retries = recording(mesh), 0, 0
+    recorded, injected, fresh_copies = recording(mesh), 0, 0
     for quiet_s in range(325, 720, 60):
         mesh.run_to(quiet_s)
         for sent_ms, frame in [each for each in recorded if each[1].dst != BROADCAST]:
             mesh.simulation.inject_frame(frame.dst, ATTACKS[attack](frame, random))
             injected += 1
-            retries += attack == "replayed" and could_be_a_retry(mesh, recorded, sent_ms, frame)
-    assert rejected(mesh) - rejected(untouched.run_to(quiet_s)) == injected - retries > 100
+            fresh_copies += attack == "replayed" and is_fresh(mesh, sent_ms)
+    rejected, repeated = counted(mesh) - counted(untouched.run_to(quiet_s))
+    assert rejected == injected - fresh_copies > 100 and repeated == fresh_copies
     assert outcome(mesh) == outcome(untouched)
 
 
-def test_a_fresh_copy_is_counted_too_unless_it_could_be_a_retry():
+def test_every_copy_is_counted_a_fresh_one_as_repeated_and_a_stale_one_as_rejected():
     """While the mesh forms, its links carry packet after packet. In clear air, all have been heard."""
     mesh, untouched = (stormy_mesh(radio=Radio(loss=0), until_s=0) for _ in range(2))
-    recorded, injected, retries = recording(mesh), 0, 0
+    recorded, verdicts = recording(mesh), Counter()
     for at_s in range(10, 300, 15):
         mesh.run_to(at_s)
-        for sent_ms, frame in recorded:
+        for sent_ms, frame in [each for each in recorded if each[1].dst != BROADCAST]:
+            before = counted(mesh)
+            mesh.simulation.inject_frame(frame.dst, frame)
+            verdicts[verdict := tuple(counted(mesh) - before)] += 1
+            assert verdict in (REJECTED, REPEATED)
+            assert verdict == REJECTED or is_fresh(mesh, sent_ms)
             # A frame is sealed a little before it is sent, so the oldest may have gone stale.
-            if frame.dst != BROADCAST and is_fresh(mesh, sent_ms - 5_000):
-                mesh.simulation.inject_frame(frame.dst, frame)
-                injected += 1
-                retries += could_be_a_retry(mesh, recorded, sent_ms, frame)
-    assert min(retries, injected - retries) > 10
-    assert rejected(mesh) - rejected(untouched.run_to(at_s)) == injected - retries
+            assert verdict == REPEATED or not is_fresh(mesh, sent_ms - 5_000)
+    assert min(verdicts[REJECTED], verdicts[REPEATED]) > 10
     assert outcome(mesh) == outcome(untouched)
 
 
@@ -145,7 +138,7 @@ class Insider:
             wire.Selection(times_ms[1], (0,)),
         )
         log, now_ms = b"".join(map(wire.encode, records)), self.mesh.simulation.now_ms
-        beacon = m.Beacon(self.number(), m.Flood(0, 0), m.Version(stamp_s, len(log), zlib.crc32(log)))
+        beacon = m.Beacon(self.number(), m.Flood(0), m.Version(stamp_s, len(log), zlib.crc32(log)))
         for message in (beacon, m.Chunk(stamp_s, 0, log[:37]), m.Chunk(stamp_s, 1, log[37:])):
             self.say(src, dst, codec.encode(message, now_ms))
 
@@ -203,7 +196,7 @@ class Insider:
             m.Battery(number(), number() << 20),
             m.Status(number(), (self.value(),) * random.choice([0, 1, 1, 3])),
             m.Unplaced(number()),
-            m.Spell(number(), 1000 * number()),
+            m.Spell(number()),
             m.Alive(number()),
         ]
         return random.sample(facts, 2)
@@ -232,7 +225,7 @@ class Insider:
         words = [
             m.Beacon(
                 number(),
-                m.Flood(stamp_s, number(), number()),
+                m.Flood(stamp_s, self.flag(), number(), number()),
                 m.Version(stamp_s - number() % 200, number(), number()),
             ),
             m.Survey(random.choice([None, ((number(), 16),)])),
@@ -243,7 +236,16 @@ class Insider:
             m.Fetch(number() % 4_096, number()),
             m.Chunk(stamp_s, number() % 4_096, random.randbytes(number() % 37)),
             m.Wake(),
-            m.Solicit(),
+            m.Solicit(self.flag()),
+            m.FloodedRequest(
+                number() % m.NO_ROUTE,
+                m.Flood(stamp_s, self.flag()),
+                number() % 2,
+                self.end_ms(now_ms) - (2 + number() % 7) * 30_000,
+                self.end_ms(now_ms),
+                tuple(self.band() for _ in range(random.randrange(4))),
+                number(),
+            ),
         ]
         return random.choice(words)
 

@@ -121,6 +121,10 @@ class Base:
     def rejected_frames(self) -> int:
         return self._radio.rejected_frames + self._inbox.malformed
 
+    @property
+    def repeated_frames(self) -> int:
+        return self._radio.repeated_frames
+
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self._orders.submit(now_ms, sql, submitted_ms)
 

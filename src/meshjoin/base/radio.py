@@ -91,6 +91,10 @@ class Radio:
         return self._transport.rejected_frames
 
     @property
+    def repeated_frames(self) -> int:
+        return self._transport.repeated_frames
+
+    @property
     def is_soliciting(self) -> bool:
         return self._discovery.is_soliciting
 

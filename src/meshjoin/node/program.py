@@ -85,6 +85,10 @@ class Node:
     def rejected_frames(self) -> int:
         return self._transport.rejected_frames
 
+    @property
+    def repeated_frames(self) -> int:
+        return self._transport.repeated_frames
+
     def on_sample(self, now_ms: int, values: Values | None) -> None:
         if self._source:
             self._source.on_sample(now_ms, values)

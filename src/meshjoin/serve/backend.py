@@ -172,6 +172,7 @@ def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     return status | {
         "incomplete_windows": base.windows.incomplete_windows,
         "rejected_frames": base.rejected_frames,
+        "repeated_frames": base.repeated_frames,
         "warnings": [*stopped, *status["warnings"]],
         "notices": [notice._asdict() for notice in store.notices()],
     }

@@ -58,8 +58,13 @@ class Metrics(Collector):
         yield _family(GaugeMetricFamily, "sensors", "Sensors, as the base sees them.", ["health"], sensors)
         yield CounterMetricFamily(
             "meshjoin_rejected_frames",
-            "Forged, repeated or broken frames at the base.",
+            "Forged, stale or broken frames at the base.",
             status.rejected_frames,
+        )
+        yield CounterMetricFamily(
+            "meshjoin_repeated_frames",
+            "Fresh copies of frames that the base already had: retries, or prompt replays.",
+            status.repeated_frames,
         )
         if delay := status.delay:
             delays_s = {"0.5": delay.p50_ms / 1000, "0.99": delay.p99_ms / 1000, "1": delay.max_ms / 1000}

@@ -115,7 +115,8 @@ class Status(BaseModel):
     windows: int
     complete_at_first: int
     incomplete_windows: int = Field(description="Those that are still waiting for a source.")
-    rejected_frames: int
+    rejected_frames: int = Field(description="Forged, stale or broken frames that reached the base.")
+    repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
     delay: Delay | None
     nodes: list[Node]
 
