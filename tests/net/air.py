@@ -10,6 +10,7 @@ from meshjoin.emulator.flash import Chip
 from meshjoin.net.children import Children
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import Dissemination
+from meshjoin.net.flooding import Flooding
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Outbox
 from meshjoin.net.transport import Transport
@@ -39,23 +40,24 @@ class Root:
         self.outbox, flash_bytes = Outbox(), settings.hardware.flash_bytes
         self.transport = Transport(0, settings, KEY, self.outbox, Memory(1 << 20), Random(0))
         self.plans = Dissemination(self.transport, Chip.in_memory(flash_bytes), flash_bytes)
-        self.discovery = Discovery(self.transport, lambda: self.plans.held, now_ms)
+        self.flooding = Flooding(self.transport, lambda: self.plans.held)
+        self.discovery = Discovery(self.transport, self.flooding, now_ms)
         self.children, self.plan = Children(self.transport), None
         self.batches, self.facts, self.replies, self.given_up = [], [], [], []
 
     @property
     def wake_at_ms(self):
-        return min(part.wake_at_ms for part in (self.transport, self.discovery, self.children))
+        return min(part.wake_at_ms for part in (self.transport, self.flooding, self.discovery, self.children))
 
     def on_timer(self, now_ms, battery_mj):
-        for part in (self.transport, self.discovery, self.children):
+        for part in (self.transport, self.flooding, self.discovery, self.children):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)
 
     def on_sent(self, now_ms, dst, acked):
         for message, _ in self.transport.on_sent(now_ms, dst, acked):
             self.given_up.append((dst, type(message)))
-            if isinstance(message, m.Poll) and self.children.give_up(dst):
+            if isinstance(message, m.Poll) and self.children.give_up(now_ms, dst):
                 self.transport.broadcast(now_ms, m.Alert(dst))
         self.plans.serve(now_ms)
 
@@ -80,9 +82,13 @@ class Root:
             case m.Survey():
                 self.discovery.on_survey(src, message)
             case m.Solicit():
-                self.discovery.on_solicit(now_ms, src)
-            case m.Beacon() if frame.wants_ack and message.version != self.plans.held:
-                self.transport.deliver(now_ms, src, self.discovery.beacon(now_ms))
+                self.discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
+            case m.Beacon():
+                self.discovery.on_beacon(now_ms, src, message, frame.dst != BROADCAST)
+                if frame.wants_ack and message.version != self.plans.held:
+                    self.transport.deliver(now_ms, src, self.flooding.beacon(now_ms))
+            case m.FloodedRequest():
+                self.flooding.on_heard(now_ms, src, message.cost, message.flood)
             case m.Fetch():
                 self.plans.on_fetch(now_ms, message)
 
@@ -127,9 +133,11 @@ class Air:
 
     def surveyed(self):
         """With a gradient toward the base."""
-        self.run_to(SURVEYED_MS)
-        self.root.discovery.start_flood(self.now_ms, m.Flood(self.now_ms // 1000, 0))
-        return self.run_for(10_000)
+        return self.run_to(SURVEYED_MS).flood(roll_call=len(self.chips)).run_for(10_000)
+
+    def flood(self, **parts):
+        self.root.flooding.start(self.now_ms, m.Flood(self.now_ms // 1000, **parts))
+        return self
 
     def publish(self, log, plan=None):
         self.root.plan = plan

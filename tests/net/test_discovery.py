@@ -1,3 +1,4 @@
+from meshjoin.net.discovery import SOLICITS
 from meshjoin.wire import messages as m
 from tests.net.air import SURVEYED_MS, Air
 
@@ -44,4 +45,4 @@ def test_a_node_that_is_cut_off_calls_ever_more_rarely():
     air.run_to(100_000).boot(1)
     air.run_for(1_800_000)
     early, late = (sum(0 <= s.at_ms - from_ms < 120_000 for s in air.log) for from_ms in (100_000, 1_700_000))
-    assert 0 < late < early / 2 and late < 20
+    assert 0 < late <= early / 2 <= SOLICITS

@@ -42,7 +42,7 @@ def test_a_neighbour_that_has_failed_is_shunned_for_a_while_or_until_it_is_heard
     neighbours = knowing({GOOD: 1, OTHER: 4})
     neighbours.on_failure(0, GOOD)
     assert [neighbours.best(now_ms)[1] for now_ms in (1, SHUNNED_MS)] == [OTHER, GOOD]
-    assert neighbours.best(1, even_if_failed=True)[1] == GOOD
+    assert neighbours.last_resort(1, even_if_failed=False) == OTHER
     neighbours.on_heard(1, GOOD)
     assert neighbours.best(1)[1] == GOOD
 

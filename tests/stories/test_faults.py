@@ -150,6 +150,8 @@ def test_a_source_that_has_only_rebooted_is_called_late_and_not_unreachable(monk
     mesh.measure(**STORM)
     mesh.run_to(329).fault("crash", 3, for_s=0.5)
     mesh.run_to(330)
-    monkeypatch.setattr(mesh.node(3)._source, "answer", lambda *_: [])  # as if it were always just too slow
+    source = mesh.node(3)._source  # as if it were always just too slow:
+    monkeypatch.setattr(source, "end_round", lambda *_: (None, []))
+    monkeypatch.setattr(source, "answer", lambda *_: [])
     mesh.run_until(lambda: mesh.reports(330))
     assert mesh.story_of(330) == [(0, {3: "late"})]

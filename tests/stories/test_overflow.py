@@ -1,6 +1,6 @@
 """A storm makes the gauges' table twenty times larger, and the path that holds it overflows.
 
-Run with `pytest -s` to see where each tuple was held and joined. A round has two windows. In each, a source
+Run with `pytest -s` to see where each tuple was held and joined. A round is one window, in which a source
 takes 3 readings, and a gauge in a burst 63.
 """
 
@@ -76,7 +76,7 @@ def assert_joined_on_the_path(sent, readings_per_window):
     assert {src for src, _, batch in sent if batch.held} == {*GAUGES, FAR_PROBE}, (
         "none passes its last partner"
     )
-    assert (batch.held, pairs(batch)) == ([], 2 * len(GAUGES) * len(PROBES) * readings_per_window * 3)
+    assert (batch.held, pairs(batch)) == ([], len(GAUGES) * len(PROBES) * readings_per_window * 3)
 
 
 def test_with_room_to_spare_even_a_burst_is_joined_at_the_probes():
@@ -86,7 +86,7 @@ def test_with_room_to_spare_even_a_burst_is_joined_at_the_probes():
 
 
 def test_what_overflows_a_node_is_held_further_along_and_the_rest_is_joined_at_the_base():
-    rounds = through_a_burst(ram_bytes=12_000)
+    rounds = through_a_burst(ram_bytes=6_000)
     for end_s in CALM_S:
         assert_joined_on_the_path(rounds[end_s], readings_per_window=3)
     for sent in (rounds[end_s] for end_s in BURST_S):
@@ -95,6 +95,6 @@ def test_what_overflows_a_node_is_held_further_along_and_the_rest_is_joined_at_t
         assert any(gauge in overflowed for gauge, _ in met), "one that a full node passed on was joined later"
         assert 0 < len(met) < len(GAUGES) * len(PROBES) and all(at == probe for (_, probe), at in met.items())
         assert sorted(node for batch in arrived for node in batch.covered) == [*PROBES, *GAUGES]
-        assert sum(map(pairs, arrived)) == 2 * len(met) * 63 * 3, "each pair that met is counted once"
+        assert sum(map(pairs, arrived)) == len(met) * 63 * 3, "each pair that met is counted once"
         unjoined = {node for pair in product(GAUGES, PROBES) if pair not in met for node in pair}
         assert {node for batch in arrived for node in batch.held} == unjoined

@@ -63,10 +63,11 @@ def overflows(mesh):
 
 @pytest.mark.parametrize("strategy", ["path", "region"])
 def test_what_does_not_match_ends_on_the_path_even_in_a_burst(strategy):
+    """In its first round. After that the planner may spread the gauges over several paths."""
     mesh = cluster(strategy).run_to(389)
-    assert mesh.has_reached_base(WET_PROBE, 330, 360) and not mesh.has_reached_base(DRY_PROBE, 330, 360)
+    assert mesh.has_reached_base(WET_PROBE, 300, 330) and not mesh.has_reached_base(DRY_PROBE, 300, 330)
     mesh.keeps_every_promise()
-    assert mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
+    assert mesh.story_of(300) == mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
 
 
 @pytest.mark.parametrize("declared_burst", [1, 20])
@@ -79,18 +80,18 @@ def test_where_no_node_has_room_for_a_burst_both_operands_go_on_unjoined(strateg
 
 
 def test_a_sum_overflows_its_path_in_a_burst_and_after_the_storm_is_joined_in_the_mesh_again():
-    mesh = cluster("path", TOTAL, ram_bytes=8_192).run_to(359)
+    mesh = cluster("path", TOTAL, ram_bytes=8_192).run_to(329)
     went_on = overflows(mesh)
-    mesh.run_to(419)
+    mesh.run_to(359)
     held_further = set().union(*(sources for _, sources in went_on))
     assert held_further & set(GAUGES), "no node overflowed"
-    assert all(mesh.has_reached_base(node, 330, 360) for node in (*held_further & set(GAUGES), WET_PROBE))
+    assert all(mesh.has_reached_base(node, 300, 330) for node in (*held_further & set(GAUGES), WET_PROBE))
     mesh.run_to(539)
     went_on.clear()
     mesh.run_to(719)
     assert not went_on and not any(mesh.has_reached_base(node, 480, 660) for node in (*GAUGES, WET_PROBE))
     mesh.keeps_every_promise()
-    assert mesh.answers(330) == [total_of(pairs=3 * 63 * len(GAUGES))]
+    assert mesh.answers(300) == mesh.answers(330) == [total_of(pairs=3 * 63 * len(GAUGES))]
     assert mesh.answers(510) == [total_of(pairs=9 * len(GAUGES))]
 
 
@@ -261,8 +262,8 @@ def test_nor_when_partners_speak_under_different_query_plans(size_s, behind):
     """Some have their radios off while the new plan spreads, until just before the round ends."""
     mesh, _ = summing(ScheduledQuery("late", query("late", size_s=size_s), 545_000))
     old = mesh.run_to(544).base.controller.edition.plan.checksum
-    mesh.fault("sleep", *behind, for_s=55.9)
-    said = mesh.run_to(599.9).transcript()
+    mesh.fault("sleep", *behind, for_s=25.9)
+    said = mesh.run_to(569.9).transcript()
     assert mesh.base.controller.edition.plan.checksum != old
     check_sums(mesh)
     words = (getattr(message, "facts", [getattr(message, "packed", None)]) for _, message in said)

@@ -38,13 +38,16 @@ def test_one_dead_gauge_does_not_put_anothers_total_in_doubt():
 
 @pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
 @pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
-def test_a_gauge_that_has_only_crashed_is_named_for_its_hole_but_what_it_saved_counts(sql, outage_s):
-    """It had taken two of the window's three readings."""
-    mesh = gauges(sql, seconds=1_800)
+def test_a_gauge_that_has_only_crashed_is_excluded_from_just_the_windows_that_touch_its_gap(sql, outage_s):
+    """A rollback of that very stretch would leave the same flash, so its readings may not all be in."""
+    mesh, each = gauges(sql, seconds=1_800), 9 if sql == TOTAL else 3
     mesh.run_to(345).fault("crash", SECOND, for_s=outage_s)
     mesh.keeps_every_promise()
-    [row], excluded = mesh.answers(330)[-1]
-    assert (row[0], excluded) == (15 if sql == TOTAL else 5, ())
+    for start_s in range(240, 2_040, 30):
+        [row], excluded = mesh.answers(start_s)[-1]
+        touches_gap = 330 <= start_s < 345 + outage_s
+        expected = (each, True, (SECOND,)) if touches_gap else (2 * each, False, ())
+        assert (row[0], row[-1], excluded) == expected, start_s
     assert mesh.story_of(330)[-1][1] == {SECOND: "hole"}
 
 
@@ -60,14 +63,14 @@ def test_a_gauge_whose_flash_has_lost_readings_stays_excluded(sql, kind):
 
 
 @pytest.mark.parametrize("kind", ["crash", "rollback"])
-def test_an_hourly_total_tells_a_crash_from_a_rollback_across_a_restart_of_the_base(kind):
+def test_an_hourly_total_excludes_a_gauge_that_has_rebooted_across_a_restart_of_the_base(kind):
     hourly = summary("hourly", "SELECT count(*) AS readings FROM rain", "TUMBLING (SIZE 1 HOUR)")
     mesh = gauges(hourly, seconds=7_700)
     mesh.run_to(5_000).fault(kind, SECOND, for_s=100)
     mesh.run_to(7_200.3).fault("crash", 0, for_s=10)
     mesh.keeps_every_promise()
     [(readings, _)], excluded = mesh.answers(3_600)[-1]
-    assert (readings, excluded) == ((710, ()) if kind == "crash" else (360, (SECOND,)))
+    assert (readings, excluded) == (360, (SECOND,))
 
 
 @pytest.mark.parametrize(
@@ -89,8 +92,8 @@ def test_an_hourly_total_costs_one_small_message_for_each_pane(window, pane_s):
 
 
 @pytest.mark.parametrize("is_late_starter", [False, True], ids=["long crash", "switched on late"])
-def test_a_base_that_restarts_remembers_that_it_saw_a_gauge_go_away(is_late_starter):
-    """So long a hole could be lost flash, were it not that nothing was heard of the gauge all that time."""
+def test_a_base_that_restarts_never_takes_a_long_silence_for_proof_that_nothing_was_saved(is_late_starter):
+    """The gauge may have been running unheard, and have lost those readings from its flash."""
     mesh = columns_of("base", "relay", "rain rain soil", seconds=1_800)
     if is_late_starter:
         mesh.switched_on_late(SECOND, at_s=1_100).running(ALL_RAIN)
@@ -98,7 +101,8 @@ def test_a_base_that_restarts_remembers_that_it_saw_a_gauge_go_away(is_late_star
         mesh.running(ALL_RAIN).run_to(300).fault("crash", SECOND, for_s=800)
     mesh.run_to(700).fault("crash", 0, for_s=20)
     mesh.keeps_every_promise()
-    assert mesh.answers(600)[-1] == mesh.answers(900)[-1] == ([(3, False)], ())
+    assert mesh.answers(600)[-1] == mesh.answers(900)[-1] == ([(3, True)], (SECOND,))
+    assert mesh.answers(1_140)[-1] == ([(6, False)], ())
 
 
 @pytest.mark.parametrize("kind", ["rollback", "wipe"])

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from meshjoin.deployment import MAX_NODE_ID, VALUE_MAX, VALUE_MIN
 from meshjoin.wire import messages as m
 from meshjoin.wire import series
+from meshjoin.wire.codec import PAGE_BITS
 from meshjoin.wire.facts import BATTERY_STEP_MJ
 from meshjoin.wire.series import Shape
 
@@ -57,7 +58,7 @@ notes = st.one_of(
     st.builds(m.Degraded, nodes, nodes, qualities),
     st.builds(m.Battery, nodes, st.integers(0, 10**8).map(lambda steps: steps * BATTERY_STEP_MJ)),
     st.builds(m.Alive, nodes),
-    st.builds(m.Spell, nodes, st.integers(0, 600).map(lambda tenths: 100 * tenths)),
+    st.builds(m.Spell, nodes),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
 )
@@ -94,11 +95,11 @@ MESSAGES = {
     m.Alert: st.builds(m.Alert, nodes),
     m.Wake: st.just(m.Wake()),
     m.Survey: st.just(m.Survey(None)) | st.builds(m.Survey, heard, st.booleans()),
-    m.Solicit: st.just(m.Solicit()),
+    m.Solicit: st.builds(m.Solicit, st.booleans()),
     m.Beacon: st.builds(
         m.Beacon,
         small,
-        st.builds(m.Flood, stamps_s, small, small, st.booleans()),
+        st.builds(m.Flood, stamps_s, st.booleans(), small, small),
         versions,
         st.binary(max_size=30),
     ),
@@ -106,6 +107,15 @@ MESSAGES = {
     m.Chunk: st.builds(m.Chunk, st.integers(0, 63), small, st.binary(max_size=37)),
     m.Dispatch: st.builds(m.Dispatch, stamps_ms, st.integers(0, 15), st.booleans(), branches),
     m.Reply: st.builds(m.Reply, stamps_ms, st.booleans(), facts),
+    m.FloodedRequest: st.builds(
+        lambda cost, flood, number, span, *rest: m.FloodedRequest(cost, flood, number, *span, *rest),
+        small,
+        st.builds(m.Flood, stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.just(0), st.just(0)),
+        st.integers(0, (1 << PAGE_BITS) - 1),
+        spans,
+        st.lists(bands, max_size=3).map(tuple),
+        st.integers(0, 2**900 - 1),
+    ),
 }
 messages = st.one_of(*MESSAGES.values())
 
