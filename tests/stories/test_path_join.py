@@ -260,10 +260,10 @@ def test_a_sum_is_neither_dropped_nor_counted_twice_when_its_relay_fails(hops_fr
 @pytest.mark.parametrize("size_s", [30, 20], ids=["same round", "shorter round"])
 def test_nor_when_partners_speak_under_different_query_plans(size_s, behind):
     """Some have their radios off while the new plan spreads, until just before the round ends."""
-    mesh, _ = summing(ScheduledQuery("late", query("late", size_s=size_s), 545_000))
-    old = mesh.run_to(544).base.controller.edition.plan.checksum
+    mesh, _ = summing(ScheduledQuery("late", query("late", size_s=size_s), 575_000))
+    old = mesh.run_to(574).base.controller.edition.plan.checksum
     mesh.fault("sleep", *behind, for_s=25.9)
-    said = mesh.run_to(569.9).transcript()
+    said = mesh.run_to(599.9).transcript()
     assert mesh.base.controller.edition.plan.checksum != old
     check_sums(mesh)
     words = (getattr(message, "facts", [getattr(message, "packed", None)]) for _, message in said)

@@ -77,7 +77,9 @@ class Children:
             source = BitReader(*wave.relative[1:])
             is_in_turn = child.heard_end_ms + round_ms == end_ms  # or it may rest on a wave that was lost
             is_readable = bool(child.context) and child.checksum == checksum and is_in_turn
-        if child.heard_end_ms >= end_ms > 0:
+        its_checksum = wave.packed.checksum if wave.packed else child.checksum
+        # Under another plan, the number of a relative wave may count rounds of another length.
+        if child.heard_end_ms >= end_ms > 0 and (wave.packed or its_checksum == checksum):
             return None
         self._transport.forget_received(node)
         if wave.relative and not is_readable:
@@ -91,7 +93,8 @@ class Children:
         )
         later, child.later, child.is_given_up = child.later, None, False
         child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
-        child.heard_end_ms, child.checksum, child.end_ms, child.nack_at_ms = end_ms, checksum, NEVER, NEVER
+        child.heard_end_ms, child.checksum = end_ms, its_checksum
+        child.end_ms = child.nack_at_ms = NEVER
         child.relays = (
             batch is None or batch.covered.bit_count() > 1 or due_ms > self._transport.timing.exchange_ms * 4
         )
