@@ -106,14 +106,16 @@ class Offline:
 
     def standing(self, cut_off=()) -> Standing:
         is_cut_off = np.isin(np.arange(len(self.deployment.stations)), list(cut_off))
-        return Standing(~is_cut_off, is_cut_off, np.where(is_cut_off, self.now_ms, -1), ~is_cut_off)
+        since_ms = np.where(is_cut_off, self.now_ms, -1)
+        return Standing(~is_cut_off, is_cut_off, since_ms, since_ms, since_ms, ~is_cut_off)
 
     def step(self, cut_off=(), after_ms=200, end_ms=END_MS) -> dict:
         """Publishes and revises what it can. Returns what it lacks, for first reports and revisions alike."""
         self.now_ms += after_ms
         standing = self.standing(cut_off)
         self.windows.open_ended(self.now_ms, end_ms, standing)
-        return self.windows.settle(self.now_ms, standing) | self.windows.catch_up(self.now_ms, standing)
+        lacking = self.windows.settle(self.now_ms, standing)
+        return lacking.excused | lacking.urgent | self.windows.catch_up(self.now_ms, standing)
 
     def reports(self) -> list:
         return self.archive.reports(limit=1 << 30)

@@ -46,3 +46,14 @@ def test_a_node_that_is_cut_off_calls_ever_more_rarely():
     air.run_for(1_800_000)
     early, late = (sum(0 <= s.at_ms - from_ms < 120_000 for s in air.log) for from_ms in (100_000, 1_700_000))
     assert 0 < late <= early / 2 <= SOLICITS
+
+
+def test_a_node_without_a_route_does_not_answer_a_solicitation():
+    def answers(has_route):
+        air = Air((0, 1, 2))
+        air.lose = lambda sent: sent.frame.src == 0 and not has_route
+        air.surveyed().run_to(100_000).boot(2)
+        assert air.run_for(10_000).said(m.Solicit, src=2)
+        return air.said(m.Beacon, src=1, since_ms=100_000)
+
+    assert answers(has_route=True) and not answers(has_route=False)

@@ -124,3 +124,18 @@ def test_a_power_cut_while_a_version_is_written_cannot_leave_one_that_nobody_pub
             plans.on_version(0, 1, before._replace(stamp_s=60))
         chip.cut_power()
         assert booted(chip).held in (NO_PLAN, before, before._replace(stamp_s=60))
+
+
+def test_a_node_that_is_cut_off_in_mid_download_never_gives_up_though_nobody_advertises_again():
+    air = Air((0, 1)).surveyed().publish(PLAN)
+    air.run_to(100_000, lambda: len(air.said(m.Chunk)) == 5).lose = lambda sent: True
+    air.run_for(1_200_000).lose = lambda sent: isinstance(sent.message, m.Beacon)
+    assert held_by_all(air.run_for(60_000)) == PLAN
+
+
+def test_if_its_server_has_died_it_fetches_from_the_next_hop_toward_the_base():
+    air = Air((0, 1, 3), (0, 2, 3)).surveyed()
+    air.lose = lambda sent: sent.frame.src == 2 and isinstance(sent.message, m.Beacon)
+    air.publish(PLAN).run_to(100_000, lambda: air.said(m.Fetch, src=3, dst=1)).crash(1)
+    air.programs[3]._transport.neighbours.on_failure(air.now_ms, 1)
+    assert held_by_all(air.run_for(45_000)) == PLAN

@@ -5,12 +5,13 @@ from random import Random
 
 import pytest
 
-from meshjoin.net.link import MAX_FRAMES, PROBE_TRIES, TRIES
+from meshjoin.net.link import MAX_FRAMES, PACKETS_IN_FLIGHT, PROBE_TRIES, TRIES
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Outbox
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.seal import WINDOW_FRAMES
 from tests.node.basin import SETTINGS
 
 KEY, FRAME_MS, SENDER, RECEIVER = bytes(16), 30, 1, 2
@@ -201,3 +202,35 @@ def test_a_packet_that_is_never_finished_gives_its_memory_back_though_nothing_mo
     pair = Pair(lose=lambda number: number == 1)
     pair.links[SENDER].send_once(pair.now_ms, BROADCAST, LONG)
     assert (pair.settle(), pair.held_bytes()) == ([], 0)
+
+
+def arrived_before_any_acknowledgement(packets, **how):
+    pair = Pair(lose_ack=lambda number: True)
+    for data in packets:
+        pair.links[SENDER].send(pair.now_ms, RECEIVER, data, data, PROBE_TRIES, **how)
+    return pair.settle()
+
+
+def test_lost_acknowledgements_hold_up_none_of_the_first_few_packets_unless_they_must_keep_their_order():
+    packets = [bytes([number]) for number in range(2 * PACKETS_IN_FLIGHT)]
+    assert arrived_before_any_acknowledgement(packets) == packets[:PACKETS_IN_FLIGHT]
+    assert arrived_before_any_acknowledgement(packets, in_order=True) == packets[:1]
+
+
+def test_later_packets_never_push_a_lost_frame_out_of_the_replay_window():
+    """It would then be acknowledged by the radio, and dropped as a replay."""
+    pair, packets = Pair(), [bytes([number]) + bytes(40 * (PAYLOAD_BYTES - 1) - 1) for number in range(4)]
+    pair.lose = lambda number: pair.sent[number] == pair.sent[0] and number < 2 * WINDOW_FRAMES
+    pair.send(b"first", tries=WINDOW_FRAMES)
+    for data in packets:
+        pair.send(data, tries=WINDOW_FRAMES)
+    assert sorted(pair.settle()) == sorted([b"first", *packets]) and pair.given_up == []
+
+
+def test_frames_that_wait_for_the_radio_are_charged_to_ram_and_are_lost_when_it_is_full():
+    pair = Pair(ram_bytes=4_096)
+    for _ in range(200):
+        pair.links[SENDER].send_once(pair.now_ms, BROADCAST, bytes(PAYLOAD_BYTES))
+    assert 0 < PAYLOAD_BYTES * len(pair.outboxes[SENDER]) < pair.held_bytes() < 4_096
+    pair.settle()
+    assert pair.held_bytes() == 0

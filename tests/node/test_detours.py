@@ -1,5 +1,6 @@
 """A gauge that has no parent sends every round on a detour. The probes here are dormant, and only relay."""
 
+from meshjoin.node.detours import MOST_SETBACKS, TURN_BACK
 from meshjoin.wire import messages as m
 from tests.net.air import Air
 from tests.node.basin import ROUND_MS, compiled
@@ -47,3 +48,20 @@ def test_on_an_island_it_is_dropped_in_the_end_and_leaves_nothing_behind():
     air.run_to(END_MS + ROUND_MS - 1)
     assert covered(air) == [] and air.log[-1].at_ms < END_MS + 35_000
     assert [air.programs[node].memory.queue.used_bytes for node in (4, 5, 6)] == [0, 0, 0]
+
+
+def test_it_is_dropped_once_it_has_turned_back_a_few_times_long_before_it_expires():
+    air = without_parents((0, 2, 4, 5), (4, 6, 5))
+    air.crash(2)
+    hops = {sent.frame: sent.message for sent in air.run_to(END_MS + ROUND_MS - 1).said(m.Detour)}
+    batches = [detour for detour in hops.values() if any(type(fact) is m.Packed for fact in detour.facts)]
+    assert TURN_BACK <= max(detour.setbacks for detour in batches) <= MOST_SETBACKS and len(batches) < 10
+
+
+def test_a_fact_that_is_about_to_be_dropped_takes_no_other_with_it():
+    air = without_parents((0, 2, 4))
+    detours = air.programs[4]._detours
+    detours.post(air.now_ms, [m.Broken(4, 8)], MOST_SETBACKS)
+    detours.post(air.now_ms, [m.Broken(4, 10)])
+    sent = [(s.message.setbacks, s.message.facts) for s in air.run_for(2_000).said(m.Detour, src=4)]
+    assert sent == [(MOST_SETBACKS, [m.Broken(4, 8)]), (0, [m.Broken(4, 10)])]

@@ -7,7 +7,7 @@ import pytest
 from meshjoin.review import joules
 from meshjoin.review.page import TEMPLATE
 from meshjoin.review.played import as_played
-from meshjoin.review.wiretap import Wiretap, frame_log
+from meshjoin.review.wiretap import Wiretap, frame_log, kind_of
 from meshjoin.verify.verdict import verify
 from meshjoin.wire.messages import Message
 from tests.cli.test_scenario import meshjoin
@@ -40,4 +40,4 @@ def test_a_broken_promise_is_on_the_page_and_in_the_exit_code(run, tmp_path):
 
 def test_the_page_explains_the_kinds_of_message_that_there_are_and_no_others():
     explained = set(re.findall(r"<i>(.*?)</i>", TEMPLATE.read_text()))
-    assert explained == {kind.__name__.lower() for kind in get_args(Message)}
+    assert explained == {kind_of(tuple.__new__(kind)) for kind in get_args(Message)}

@@ -225,7 +225,7 @@ class Insider:
         words = [
             m.Beacon(
                 number(),
-                m.Flood(stamp_s, self.flag(), number(), number()),
+                m.Flood(stamp_s, self.flag(), self.flag(), number(), number()),
                 m.Version(stamp_s - number() % 200, number(), number()),
             ),
             m.Survey(random.choice([None, ((number(), 16),)])),
@@ -239,11 +239,11 @@ class Insider:
             m.Solicit(self.flag()),
             m.FloodedRequest(
                 number() % m.NO_ROUTE,
-                m.Flood(stamp_s, self.flag()),
+                m.Flood(stamp_s, self.flag(), self.flag()),
                 number() % 2,
                 self.end_ms(now_ms) - (2 + number() % 7) * 30_000,
                 self.end_ms(now_ms),
-                tuple(self.band() for _ in range(random.randrange(4))),
+                tuple(random.choice([None, self.band()]) for _ in range(random.randrange(4))),
                 number(),
             ),
         ]

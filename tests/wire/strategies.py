@@ -99,7 +99,7 @@ MESSAGES = {
     m.Beacon: st.builds(
         m.Beacon,
         small,
-        st.builds(m.Flood, stamps_s, st.booleans(), small, small),
+        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small),
         versions,
         st.binary(max_size=30),
     ),
@@ -110,10 +110,10 @@ MESSAGES = {
     m.FloodedRequest: st.builds(
         lambda cost, flood, number, span, *rest: m.FloodedRequest(cost, flood, number, *span, *rest),
         small,
-        st.builds(m.Flood, stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.just(0), st.just(0)),
+        st.tuples(stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.booleans()).map(lambda parts: m.Flood(*parts)),
         st.integers(0, (1 << PAGE_BITS) - 1),
         spans,
-        st.lists(bands, max_size=3).map(tuple),
+        st.lists(maybe | bands, max_size=3).map(tuple),
         st.integers(0, 2**900 - 1),
     ),
 }

@@ -5,6 +5,7 @@ that it has overheard. A `Wiretap` does the first for a run's frame log. They us
 and dissemination, so they cannot drift from the wire format.
 """
 
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import StrEnum
@@ -205,7 +206,8 @@ def frame_log(run: Path, to_us: int | None = None) -> pa.Table:
 
 
 def kind_of(message: Message) -> str:
-    return type(message).__name__.lower()
+    """The name of its type, as words."""
+    return re.sub("(?<=.)([A-Z])", r" \1", type(message).__name__).lower()
 
 
 def in_words(part: object) -> str:

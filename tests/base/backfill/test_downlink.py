@@ -4,11 +4,12 @@ from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
 from meshjoin.wire.band import NOTHING
-from meshjoin.wire.messages import Order, Request
+from meshjoin.wire.messages import Alive, Bounded, Order, Request
 from tests.base.health.road import DEPLOYMENT, GAUGE, PROBE, SIZE, monitor
 from tests.stories.mesh import deployment_of
 
 ASK = Order(request=Request(0, 3_600_000, NOTHING))
+ANSWER = Bounded(GAUGE, 0, 3_600_000, ((0, 80),))
 CROWD = deployment_of("base", "relay", "rain " * 20, "rain " * 20)
 
 
@@ -28,9 +29,9 @@ def hops_of(outgoing):
 def test_an_order_is_awaited_until_it_is_answered_or_its_time_is_up():
     downlink = Downlink(DEPLOYMENT)
     send(downlink, 0, {GAUGE: ASK, PROBE: ASK})
-    downlink.answered(500, GAUGE)
-    assert downlink.expire(1_000) == {} and downlink.awaited == {PROBE}
-    assert downlink.expire(20_000) == {PROBE: ASK} and not downlink.awaited
+    downlink.answered(500, GAUGE, ANSWER)
+    assert downlink.expire(1_000) == {} and downlink.awaited().keys() == {PROBE}
+    assert downlink.expire(20_000) == {PROBE: ASK} and not downlink.awaited()
 
 
 def test_a_broken_link_frees_at_once_what_was_routed_over_it_and_nothing_else():
@@ -38,7 +39,7 @@ def test_a_broken_link_frees_at_once_what_was_routed_over_it_and_nothing_else():
     [outgoing] = send(downlink, 0, {GAUGE: ASK})
     first, second, _ = hops_of(outgoing)
     assert downlink.broken(3 - first, second) == {}
-    assert downlink.broken(first, second) == {GAUGE: ASK} and not downlink.awaited
+    assert downlink.broken(first, second) == {GAUGE: ASK} and not downlink.awaited()
 
 
 def test_a_reply_shows_its_whole_route_to_be_alive():
@@ -56,14 +57,14 @@ def test_probes_go_apart_from_other_orders_and_no_two_dispatches_share_a_name():
 
 def asked_in_each_wave(is_answered):
     size = len(CROWD.stations)
-    downlink, reach, counts = Downlink(CROWD), Monitor(Topology(CROWD), size, 0).reach, []
+    downlink, reach, counts = Downlink(CROWD), Monitor(Topology(CROWD), size).reach, []
     for now_ms in range(0, 300_000, 60_000):
         downlink.expire(now_ms)
         sent = downlink.send(now_ms, dict.fromkeys(range(2, size), ASK), reach, np.ones(size), 0)
         assert not downlink.send(now_ms, dict.fromkeys(range(2, size), ASK), reach, np.ones(size), 0)
         counts.append(sum(len(each.orders) for each in sent))
-        for station in downlink.awaited if is_answered else ():
-            downlink.answered(now_ms + 1_000, station)
+        for station in downlink.awaited() if is_answered else ():
+            downlink.answered(now_ms + 1_000, station, ANSWER)
     return counts
 
 
@@ -79,7 +80,7 @@ def timeout_ms_after(round_trip_ms):
     for now_ms in range(0, 600_000, 20_000):
         [outgoing] = send(downlink, now_ms, {GAUGE: ASK})
         downlink.expire(now_ms + round_trip_ms)
-        downlink.answered(now_ms + round_trip_ms, GAUGE)
+        downlink.answered(now_ms + round_trip_ms, GAUGE, ANSWER)
         downlink.finished(now_ms + round_trip_ms, outgoing.dispatch.issued_ms)
         downlink.expire(now_ms + 19_000)
     send(downlink, 600_000, {GAUGE: ASK})
@@ -92,3 +93,12 @@ def test_the_timeout_follows_the_measured_round_trip():
 
 def test_even_where_every_reply_has_come_too_late():
     assert timeout_ms_after(12_000) > 12_000
+
+
+def test_a_request_is_answered_only_by_evidence_within_its_span():
+    downlink = Downlink(DEPLOYMENT)
+    send(downlink, 0, {GAUGE: ASK, PROBE: Order(ping=True)})
+    for fact in (Alive(GAUGE), ANSWER._replace(start_ms=3_600_000, end_ms=3_630_000)):
+        downlink.answered(500, GAUGE, fact)
+    downlink.answered(500, PROBE, Alive(PROBE))
+    assert downlink.awaited().keys() == {GAUGE}

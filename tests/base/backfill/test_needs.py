@@ -36,7 +36,7 @@ def test_a_suspect_that_is_not_in_the_way_is_left_alone():
 
 
 def tries_s(is_owing, is_missed=True):
-    rechecks, detector, times_s = Rechecks(2, 0), Detector(2, 0), []
+    rechecks, detector, times_s = Rechecks(2, 0), Detector(2), []
     detector.apply(0, [1], Event.MISSED if is_missed else Event.HEARD)
     for now_s in range(0, 6 * 3_600, 10):
         if rechecks.due(1000 * now_s, detector, np.array([False, is_owing]))[1]:

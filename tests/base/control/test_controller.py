@@ -82,13 +82,3 @@ def test_the_followers_of_a_wet_gauge_are_woken_and_those_of_a_dry_one_are_not(t
         controller.statistics.note_status(END_MS, GAUGE, (tenths,))
         controller.end_round(END_MS, np.ones(len(base.deployment.stations), bool))
         assert {station for station, order in controller.reconciler.owed.items() if order.awake} == woken
-
-
-def test_one_late_round_is_forgiven_and_two_in_a_row_make_the_rounds_shorter(tmp_path):
-    base, controller = running(tmp_path)
-    usual_ms, lengths_ms = controller.round_ms, []
-    for end_ms in (END_MS - usual_ms, END_MS):
-        controller.note_late(end_ms + 500, end_ms)
-        replanned(base, controller)
-        lengths_ms.append(controller.round_ms)
-    assert lengths_ms[0] == usual_ms > lengths_ms[1]

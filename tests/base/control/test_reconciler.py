@@ -27,14 +27,14 @@ def sent(reconciler, issued_ms=1_000):
 def settled():
     subscriptions = Subscriptions([everything(1)] * SIZE, is_first_life=True)
     reconciler = Reconciler(DEPLOYMENT, subscriptions, None)
-    reconciler.follow(plan(), 0, NOBODY)
+    reconciler.follow(0, plan(), 0, NOBODY)
     assert sent(reconciler) == {station: Order(parent=TREE[station]) for station in range(1, SIZE)}
     return reconciler, subscriptions
 
 
 def test_only_what_has_changed_is_owed_and_it_is_owed_again_if_it_was_lost():
     reconciler, _ = settled()
-    reconciler.follow(plan([*TREE[:PROBE], 4]), 0, NOBODY)
+    reconciler.follow(0, plan([*TREE[:PROBE], 4]), 0, NOBODY)
     orders = sent(reconciler)
     assert orders == {PROBE: Order(parent=4)} and not reconciler.owed
     reconciler.note_lost(orders)
@@ -43,14 +43,17 @@ def test_only_what_has_changed_is_owed_and_it_is_owed_again_if_it_was_lost():
     assert sent(reconciler) == orders, "it still tries the parent that it was told to leave"
 
 
-def test_a_base_that_has_restarted_tells_everyone_again():
-    _, subscriptions = settled()
-    assert Reconciler(DEPLOYMENT, subscriptions, TREE).owed.keys() == set(range(1, SIZE))
+def test_a_base_that_has_restarted_reminds_everyone_of_its_parent_but_nothing_is_pressing():
+    reconciler = Reconciler(DEPLOYMENT, settled()[1], TREE)
+    assert reconciler.reminders == {station: Order(parent=TREE[station]) for station in range(1, SIZE)}
+    assert not reconciler.owed
+    reconciler.note_sent(1_000, reconciler.reminders)
+    assert not reconciler.reminders
 
 
 def test_a_band_is_on_record_from_the_moment_that_it_is_sent():
     reconciler, subscriptions = settled()
-    reconciler.follow(plan(band=BAND), 0, NOBODY)
+    reconciler.follow(0, plan(band=BAND), 0, NOBODY)
     ask = Order(ping=True)
     orders = reconciler.added_to({GAUGE: ask, PROBE: ask})
     assert orders == {GAUGE: Order(band=BAND, ping=True), PROBE: ask}
@@ -61,12 +64,12 @@ def test_a_band_is_on_record_from_the_moment_that_it_is_sent():
 def test_a_new_band_is_repeated_until_the_source_confirms_it():
     reconciler, subscriptions = settled()
     for issued_ms, band in ((2_000, ((0, 500),)), (3_000, BAND)):
-        reconciler.follow(plan(band=band), 0, NOBODY)
+        reconciler.follow(0, plan(band=band), 0, NOBODY)
         sent(reconciler, issued_ms)
-    reconciler.follow(plan(band=BAND), 60_000, EVERYONE)
+    reconciler.follow(0, plan(band=BAND), 60_000, EVERYONE)
     assert sent(reconciler, 61_000) == {GAUGE: Order(band=BAND)}
     subscriptions.confirm(GAUGE, 61_000, 120_000)
-    reconciler.follow(plan(band=BAND), 120_000, EVERYONE)
+    reconciler.follow(0, plan(band=BAND), 120_000, EVERYONE)
     assert not reconciler.owed
 
 
@@ -78,12 +81,22 @@ def test_a_node_that_has_rebooted_gets_its_place_back_and_one_in_a_loop_its_whol
     assert sent(reconciler).keys() == {GAUGE, 3, 1}
 
 
+def end_round(reconciler, end_ms, needed, spoke):
+    reconciler.wake_and_sleep(needed, np.where(spoke, end_ms, -1), LEADS, end_ms, 30_000)
+
+
 def test_a_follower_is_woken_at_once_and_sent_to_sleep_only_after_some_idle_rounds():
     reconciler, _ = settled()
-    reconciler.wake_and_sleep(needed=FOLLOWERS, spoke=LEADS, leads=LEADS)
+    end_round(reconciler, 300_000, needed=FOLLOWERS, spoke=LEADS)
     assert sent(reconciler) == {PROBE: Order(awake=True)}
     orders = []
     while len(orders) < 20 and not any(orders):
-        reconciler.wake_and_sleep(needed=NOBODY, spoke=LEADS | FOLLOWERS, leads=LEADS)
+        end_round(reconciler, 330_000 + 30_000 * len(orders), needed=NOBODY, spoke=LEADS | FOLLOWERS)
         orders.append(sent(reconciler))
     assert len(orders) > 1 and orders[-1] == {PROBE: Order(awake=False)}
+
+
+def test_a_follower_that_spoke_in_the_round_before_is_only_late_and_is_not_woken():
+    reconciler, _ = settled()
+    reconciler.wake_and_sleep(FOLLOWERS, np.full(SIZE, 270_000), LEADS, 300_000, 30_000)
+    assert not reconciler.owed

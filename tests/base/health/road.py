@@ -26,7 +26,7 @@ def topology() -> Topology:
 
 def monitor(suspect=(), down=()) -> Monitor:
     """Each was given up by a neighbour nearer the base. Each that is `down` also failed a probe."""
-    watching = Monitor(topology(), SIZE, 0)
+    watching = Monitor(topology(), SIZE)
     watching.heard(1_000, list(range(SIZE)))
     for node in (*suspect, *down):
         watching.broken(61_000, max((node - 1) // 2 * 2 - 1, 0), node, probed=False)

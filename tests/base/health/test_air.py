@@ -1,25 +1,29 @@
 from meshjoin.base.health.air import Air
-from meshjoin.net.timing import SPELLS_MS
-
-LONG_MS = SPELLS_MS[-1]
+from meshjoin.net.timing import HARSH_MS
 
 
 def test_one_nodes_spells_are_chance_but_those_of_several_are_news_once():
     air = Air(nodes=20)
     for now_ms in (1_000, 2_000, 3_000):
-        air.note_spell(now_ms, 1, LONG_MS)
+        air.note_spell(now_ms, 1)
     assert not air.is_news(4_000)
     for station in range(2, 6):
-        air.note_spell(5_000, station, LONG_MS)
-    assert air.is_news(5_000) and air.tell(5_000) > 0 and not air.is_news(6_000)
+        air.note_spell(5_000, station)
+    assert air.is_news(5_000) and air.tell(5_000) and not air.is_news(6_000)
 
 
 def test_the_word_is_renewed_while_spells_go_on_and_is_withdrawn_when_they_cease():
     air, harshness = Air(nodes=20), []
     for now_ms in range(0, 8 * 3_600_000, 30_000):
         for station in range(1, 6) if now_ms < 4 * 3_600_000 else ():
-            air.note_spell(now_ms, station, LONG_MS)
+            air.note_spell(now_ms, station)
         if air.is_news(now_ms):
             air.tell(now_ms)
-        harshness.append(air.harshness)
+        harshness.append(air.is_harsh)
     assert all(harshness[: len(harshness) // 2]) and not harshness[-1]
+
+
+def test_a_base_that_starts_keeps_the_word_for_as_long_as_the_nodes_do():
+    for now_ms, is_harsh in ((100_000, True), (HARSH_MS + 1_000, False)):
+        (air := Air(nodes=20)).resume(now_ms, told_ms=1_000)
+        assert air.is_harsh == is_harsh and not air.is_news(now_ms)

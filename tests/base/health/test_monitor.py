@@ -43,7 +43,7 @@ def test_links_that_failed_cut_nobody_off_once_their_far_ends_are_heard():
 def test_missing_a_roll_call_is_never_enough_to_be_named():
     watching = monitor()
     watching.heard(61_000, [1, 2])
-    watching.end_roll_call(70_000, called_ms=60_000)
+    watching.end_roll_call(70_000, silent=np.arange(3, SIZE))
     assert (
         watching.detector.state.tolist() == [ALIVE] * 3 + [SUSPECT] * 4 and not watching.reach.cut_off.any()
     )
@@ -66,7 +66,7 @@ def test_a_failure_on_a_link_that_may_work_one_way_only_tells_against_the_link()
 
 @pytest.mark.parametrize(("was_heard", "state"), [(True, ALIVE), (False, SUSPECT)])
 def test_a_link_from_the_map_alone_tells_only_against_a_node_that_was_never_heard(was_heard, state):
-    watching = Monitor(Topology(DEPLOYMENT), SIZE, 0)
+    watching = Monitor(Topology(DEPLOYMENT), SIZE)
     watching.heard(60_000, [3] * was_heard)
     watching.broken(61_000, 1, 3, probed=False)
     assert watching.detector.state[3] == state

@@ -1,34 +1,124 @@
-from meshjoin.base.health.roll_call import RollCall
-from meshjoin.net.timing import Timing
+"""When the roll is called, for how long the base listens, and what it makes of silence."""
 
-TIMING = Timing(try_ms=80, survey_ms=16_000)
+import numpy as np
 
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roll_call import UNHEARD_CALLS, RollCall
+from meshjoin.base.health.topology import Topology
+from meshjoin.wire.messages import Flood
+from tests.base import crowd
+from tests.base.crowd import DEPLOYMENT, EVERYONE, GAUGES, SIZE
+from tests.base.health import road
 
-def called(nodes=100, hops=5, wants_hellos=False):
-    roll_call = RollCall(TIMING, nodes, first_at_ms=0)
-    roll_call.begin(0, hops, wants_hellos)
-    return roll_call
-
-
-def ends_ms(roll_call, last_frame_ms=lambda now_ms: 0):
-    return next(
-        ms for ms in range(0, 600_000, 100) if roll_call.end(ms, last_frame_ms(ms), False) is not None
-    )
+START_MS = 100_000
 
 
-def test_it_is_called_at_the_start_and_after_that_only_for_wide_damage():
-    roll_call = RollCall(TIMING, 900, first_at_ms=1_000)
-    assert roll_call.is_pending and not roll_call.is_due(999, 900) and roll_call.is_due(1_000, 0)
-    roll_call.begin(1_000, 5, False)
-    assert not roll_call.is_due(1_100, 900), "one at a time"
-    assert roll_call.end(1_200, 1_200, have_all_answered=True) == 1_000 and not roll_call.is_pending
-    assert not roll_call.is_due(60_000, 1) and roll_call.is_due(60_000, 90)
+class Caller:
+    def __init__(self, monitor=None, deployment=DEPLOYMENT):
+        self.monitor, self.now_ms = monitor or crowd.monitor(), START_MS
+        self.roll_call, self.heard_ms = RollCall(deployment, self.monitor, START_MS), 0
+
+    def is_due(self, lost_sources=0, is_air_free=True):
+        return self.roll_call.is_due(self.now_ms, lost_sources, is_air_free)
+
+    def wait_until_due(self, at_most_ms=3_600_000):
+        """Returns how long that took, or None."""
+        from_ms = self.now_ms
+        while not self.is_due() and self.now_ms < from_ms + at_most_ms:
+            self.now_ms += 200
+        return self.now_ms - from_ms if self.is_due() else None
+
+    def call(self, answering, keep_answering=False):
+        """They answer after a second. If there are any, the base's neighbours have passed the call on."""
+        self.flood = self.roll_call.begin(called_ms := self.now_ms, Flood(self.now_ms // 1000))
+        assert not self.is_due(lost_sources=SIZE), "one at a time"
+        outcome = None
+        while not outcome:
+            self.now_ms += 200
+            if answering and (self.now_ms == called_ms + 1_000 or keep_answering):
+                self.monitor.heard(self.now_ms, answering)
+                self.heard_ms = self.roll_call.answered_ms = self.now_ms
+            outcome = self.roll_call.end(self.now_ms, self.heard_ms, self.flood.stamp_s * bool(answering))
+        self.took_ms = self.now_ms - called_ms
+        return outcome
+
+    def lose(self, *gauges):
+        for gauge in gauges:
+            self.monitor.broken(self.now_ms, gauge + 8, gauge, probed=False)
+
+
+def settled():
+    (caller := Caller()).call(EVERYONE)
+    assert caller.wait_until_due(600_000) is None
+    return caller
+
+
+def test_it_is_called_at_the_start_and_ends_as_soon_as_everyone_has_answered():
+    caller = Caller()
+    assert not caller.roll_call.is_due(START_MS - 1, SIZE, True) and caller.is_due()
+    assert not len(caller.call(EVERYONE).silent) and caller.took_ms == 1_000
+
+
+def test_after_that_it_is_called_only_for_wide_damage_or_a_few_failures_that_hide_many_sources():
+    (caller := settled()).lose(GAUGES[0])
+    assert not caller.is_due(lost_sources=SIZE)
+    caller.lose(GAUGES[1])
+    assert not caller.is_due() and caller.is_due(lost_sources=SIZE)
+    caller.lose(GAUGES[2])
+    assert caller.is_due()
+
+
+def test_whoever_does_not_answer_is_suspected():
+    caller = Caller()
+    assert caller.call(EVERYONE[:-5]).silent.tolist() == EVERYONE[-5:]
+    assert np.flatnonzero(caller.monitor.detector.state != ALIVE).tolist() == EVERYONE[-5:]
 
 
 def test_a_deeper_mesh_and_hellos_are_given_longer():
-    assert ends_ms(called()) < ends_ms(called(hops=25)) < ends_ms(called(900, 25, wants_hellos=True))
+    shallow, deep = Caller(road.monitor(), road.DEPLOYMENT), Caller()
+    unknown = Caller(Monitor(Topology(DEPLOYMENT), SIZE))
+    shallow.call([*range(1, road.SIZE - 1)])
+    for caller in (deep, unknown):
+        caller.call(EVERYONE[:-1])
+    assert shallow.took_ms < deep.took_ms < unknown.took_ms
+    assert not deep.flood.hellos_over_s and unknown.flood.hellos_over_s
 
 
-def test_it_goes_on_while_answers_come_but_not_for_ever():
-    quiet_ms = ends_ms(called())
-    assert quiet_ms < ends_ms(called(), last_frame_ms=lambda now_ms: now_ms) <= 3 * quiet_ms
+def test_it_goes_on_while_answers_come_but_not_for_ever_and_then_nobody_is_said_to_have_ignored_it():
+    quiet, busy = Caller(), Caller()
+    quiet.call(EVERYONE[:-1])
+    assert not len(busy.call(EVERYONE[:-1], keep_answering=True).silent)
+    assert quiet.took_ms < busy.took_ms <= 3 * quiet.took_ms
+
+
+def test_a_call_that_nobody_heard_is_repeated_at_once_and_is_no_verdict_until_several_have_failed():
+    caller = Caller()
+    for _ in range(UNHEARD_CALLS - 1):
+        assert not caller.call([]).is_isolated and caller.monitor.reach.reachable.all() and caller.is_due()
+    assert caller.call([]).is_isolated and caller.monitor.reach.reachable.sum() == 1
+
+
+def test_a_base_that_is_cut_off_goes_on_calling_and_calls_at_once_when_it_hears_anything():
+    caller = Caller()
+    for _ in range(20):
+        assert caller.wait_until_due(10_000) is not None
+        caller.call([])
+    assert not caller.is_due()
+    caller.roll_call.on_heard(caller.now_ms)
+    assert caller.is_due()
+
+
+def test_while_much_of_the_mesh_has_never_been_heard_it_is_repeated_ever_more_rarely():
+    caller, gaps_ms = Caller(Monitor(Topology(DEPLOYMENT), SIZE)), []
+    for _ in range(6):
+        caller.call(EVERYONE[:10])
+        gaps_ms.append(caller.wait_until_due())
+    assert gaps_ms == sorted(gaps_ms) and gaps_ms[0] <= 30_000 and 600_000 < gaps_ms[-1] < 1_800_000
+
+
+def test_a_node_that_is_heard_where_the_base_knows_no_way_brings_a_call_when_the_air_is_free():
+    (caller := Caller()).call(EVERYONE[:-17])
+    assert caller.wait_until_due(200_000) is None
+    caller.monitor.heard(caller.now_ms, EVERYONE[-1:])
+    assert caller.is_due() and not caller.is_due(is_air_free=False)

@@ -1,0 +1,177 @@
+"""What the base sends, and when, while no answer comes unless a test gives one. Times are in seconds."""
+
+import numpy as np
+import pytest
+
+from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.flooded import FloodedRequests
+from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Rechecks
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.radio import Radio
+from meshjoin.base.round import HUSH_MS, Event, Round
+from meshjoin.base.scheduler import Scheduler
+from meshjoin.net.ports import Outbox
+from meshjoin.wire.messages import Bounded
+from meshjoin.wire.sets import members
+from tests.base.control.test_controller import controller_of, replanned
+from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, SIZE, WORKLOAD, monitor, needs
+from tests.base.offline import Offline
+from tests.stories.mesh import FLASH_FLOOD
+
+END_S, ROUND_S, WAVE_S = 330, 30, 4
+FEW, OTHERS = GAUGES[:3], GAUGES[3:]
+OLD = 0, 30_000
+
+
+class NotingRadio(Radio):
+    def __init__(self):
+        super().__init__(DEPLOYMENT.settings, bytes(16), Outbox(), 0, 1, b"", lambda: None)
+        self.orders, self.called = [], []
+
+    def send(self, now_ms, node, dispatch):
+        branches = [(node, dispatch.branch)]
+        for node, branch in branches:
+            branches += branch.onward.items()
+            self.orders += [(now_ms / 1000, node, branch.order)] * (branch.order is not None)
+
+    def flood(self, now_ms, flood, pages=()):
+        named = (WORKLOAD.station_of[members(page.sources)].tolist() for page in pages)
+        self.called += [(now_ms / 1000, station) for stations in named for station in stations]
+
+
+class Station:
+    """The scheduler among the base's real parts, as the round ends at END_S. The tree has been laid."""
+
+    def __init__(self, folder):
+        offline = Offline(folder, COLUMNS, FLASH_FLOOD)
+        self.controller, self.radio = controller_of(offline), NotingRadio()
+        replanned(offline, self.controller)
+        self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
+        self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
+        self.scheduler = Scheduler(
+            WORKLOAD, self.round, self.controller, monitor(), Batteries(DEPLOYMENT, None), self.downlink,
+            FloodedRequests(WORKLOAD), Rechecks(SIZE, 1000 * END_S), self.radio,
+        )  # fmt: skip
+        self.now_ms, self.lacking, self.backlog = 1000 * END_S, NOTHING_LACKING, {}
+        self.wave_s, self.due = WAVE_S, []
+        self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
+
+    def lack(self, stations, end_s=END_S, deadline_s=END_S + 60):
+        urgent = needs(stations, 1000 * (end_s - ROUND_S), 1000 * end_s)
+        self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
+
+    def run_to(self, until_s, each_step=lambda: None):
+        round_ = self.round
+        for self.now_ms in range(self.now_ms, round(1000 * until_s), 200):  # noqa: B020
+            if self.now_ms >= round_.next_end_ms:
+                round_.begin(self.now_ms, 1000 * ROUND_S, np.isin(np.arange(SIZE), self.due))
+                self.downlink.begin_round()
+            if self.now_ms >= round_.end_ms + 1000 * self.wave_s:
+                round_.apply(Event.WAVE_IS_IN)
+            if self.now_ms >= round_.next_end_ms - HUSH_MS:
+                round_.apply(Event.END_IS_NEAR)
+            self.downlink.expire(self.now_ms)
+            each_step()
+            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog, None)
+        self.now_ms = round(1000 * until_s)
+        return self
+
+    def requests(self, start_ms=None):
+        """When each was sent, and to whom."""
+        asked = ((at_s, node, order.request) for at_s, node, order in self.radio.orders if order.request)
+        return [(at_s, node) for at_s, node, request in asked if start_ms in (None, request.start_ms)]
+
+    def parents(self):
+        return [(at_s, node) for at_s, node, order in self.radio.orders if order.parent is not None]
+
+
+@pytest.fixture
+def base(tmp_path):
+    return Station(tmp_path)
+
+
+def test_with_nothing_lacking_nothing_is_sent(base):
+    base.run_to(END_S + 4 * ROUND_S)
+    assert base.radio.orders == base.radio.called == []
+
+
+def test_the_wave_has_the_air_from_just_before_its_round_ends_until_it_is_in(base):
+    base.lack(GAUGES[3:], END_S - ROUND_S, deadline_s=END_S + 600)
+    base.backlog = needs(FEW, *OLD)
+    base.run_to(END_S + 3 * ROUND_S, lambda: base.controller.reconciler.repeat_parent(1))
+    into_round_s = [at_s % ROUND_S for at_s, *_ in base.radio.orders + base.radio.called]
+    assert min(into_round_s) == WAVE_S and max(into_round_s) < ROUND_S - HUSH_MS / 1000
+
+
+def test_a_few_requests_do_not_wait_for_the_wave(base):
+    base.lack(FEW, END_S - ROUND_S)
+    assert sorted(base.run_to(END_S + 1).requests()) == [(END_S, gauge) for gauge in FEW]
+
+
+def test_a_source_whose_batch_is_only_slow_is_not_asked_until_the_wave_has_had_its_time(base):
+    base.due, base.wave_s = FEW, 15
+    base.lack(FEW)
+    assert sorted(base.run_to(END_S + 16).requests()) == [(END_S + 15, gauge) for gauge in FEW]
+
+
+def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(base):
+    base.due = GAUGES
+    base.lack(GAUGES, deadline_s=END_S + 40)
+    base.run_to(END_S + 28, lambda: base.round.note_batch(base.now_ms, base.round.end_ms, 1))
+    assert END_S + 15 < base.requests()[0][0] < END_S + 28
+
+
+def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_their_window(base):
+    base.lack(OTHERS)
+    base.run_to(END_S + WAVE_S + 1)
+    assert 0 < len(base.requests()) and base.downlink.spare_bytes(20_000, is_starved=False) <= 0
+    for gauge in FEW:
+        base.controller.reconciler.repeat_parent(gauge)
+    assert sorted(base.run_to(END_S + WAVE_S + 2).parents()) == [(END_S + WAVE_S + 1, gauge) for gauge in FEW]
+
+
+def test_many_such_orders_wait_for_the_start_of_a_round_but_not_for_ever(base):
+    base.wave_s, base.controller.reconciler.mending_since_ms = 22, base.now_ms
+    for gauge in GAUGES:
+        base.controller.reconciler.repeat_parent(gauge)
+    base.run_to(END_S + 21)
+    assert base.parents() and base.parents()[0][0] >= END_S + ROUND_S // 3
+
+
+def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):
+    first = needs(GAUGES[-5:], 0, 3_600_000)
+    base.lacking = Lacking(needs(GAUGES, 0, 3_600_000), first, 1000 * (END_S + 60), {})
+    base.run_to(END_S + WAVE_S + 0.2)
+    assert first.keys() <= {node for _, node in base.requests()} < set(GAUGES)
+
+
+def test_a_source_is_flooded_only_once_its_routed_request_has_stalled(base):
+    base.lack(FEW[:1])
+    base.run_to(END_S + 25)
+    (asked_s, _), (called_s, called) = base.requests()[0], base.radio.called[0]
+    assert called == FEW[0] and asked_s + 3 < called_s < asked_s + 15
+
+
+def test_one_that_answers_is_never_flooded(base):
+    base.lack(FEW[:1])
+    base.run_to(END_S + 2).downlink.answered(base.now_ms, FEW[0], Bounded(FEW[0], 0, base.now_ms, ()))
+    base.lacking = NOTHING_LACKING
+    assert len(base.run_to(END_S + 60).requests()) == 1 and base.radio.called == []
+
+
+def test_the_backlog_goes_as_soon_as_the_wave_is_in_if_no_live_window_needs_the_air(base):
+    base.backlog = needs(FEW, *OLD)
+    assert sorted(base.run_to(END_S + WAVE_S + 1).requests()) == [(END_S + WAVE_S, gauge) for gauge in FEW]
+
+
+def test_the_backlog_gives_way_to_live_windows_but_has_its_turn_in_every_round(base):
+    base.run_to(END_S + 10)
+    base.backlog = needs(FEW, *OLD)
+    base.run_to(END_S + 10 + 5 * ROUND_S, lambda: base.lack(OTHERS, base.now_ms // 1000, 1_000))
+    turns_s = sorted({END_S + 10, *(at_s for at_s, _ in base.requests(start_ms=OLD[0])), base.now_ms / 1000})
+    assert turns_s[1] > END_S + 20 and np.diff(turns_s).max() <= ROUND_S + WAVE_S + HUSH_MS / 1000
+
+
+def test_a_source_that_a_report_may_rightly_name_is_asked_with_the_backlog(base):
+    base.lacking = NOTHING_LACKING._replace(excused=needs(FEW, *OLD))
+    assert {at_s for at_s, _ in base.run_to(END_S + WAVE_S + 1).requests()} == {END_S + WAVE_S}
