@@ -82,8 +82,9 @@ def test_of_a_long_wave_only_the_frame_that_was_lost_is_repeated(lost):
 
 def test_a_child_that_has_died_is_given_up_within_seconds_and_then_costs_nothing():
     (air := in_step()).crash(1)
+    assert air.run_to(END_MS + 5_000, lambda: air.root.given_up).now_ms < END_MS + 5_000
     air.run_for(5 * ROUND_MS)
-    assert air.root.given_up == [(1, m.Poll)] and air.log[-1].at_ms < END_MS + 5_000
+    assert air.root.given_up == [(1, m.Poll)] * 2 and air.log[-1].at_ms < END_MS + 7_000
     assert air.root.transport.memory.contexts.used_bytes == 0
 
 
@@ -107,3 +108,8 @@ def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against
     write_batch(out := BitWriter(), latest, plan, lost, is_relative=True)
     wave = m.Wave(None, [], None, (3, out.bits, out.length))
     assert children.on_wave(latest.end_ms + 100, 1, wave, plan, plan.checksum) is None
+
+
+def test_a_child_that_was_given_up_in_a_bad_spell_is_polled_once_more_and_its_wave_arrives():
+    (air := in_step()).lose = lambda sent: not air.root.given_up
+    assert transcript(air)[-2:] == [(m.Poll, True), (m.Wave, True)] and air.root.given_up == [(1, m.Poll)]
