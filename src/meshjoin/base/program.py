@@ -260,12 +260,11 @@ class Base:
         is_air_free = self._round.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
         left_ms = self.windows.urgent_deadline_ms - now_ms
         if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(
-            now_ms, is_air_free
+            now_ms, is_air_free, self._scheduler.are_many_lacking
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
-            self._flooded.note_roll_call(now_ms)
-            radio.flood(now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms))))
+            self._scheduler.call_roll(now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms))))
         elif air.is_news(now_ms) and roll_call.has_ended_once and now_ms - (called_ms or 0) > HUSH_MS:
             radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
         self._downlink.is_harsh = air.is_harsh
@@ -342,4 +341,5 @@ class Base:
             self.topology.mesh.quality if is_surveyed else None,
             self.monitor.detector.state == ALIVE,
             self.batteries.spent_mj,
+            self.monitor.air.is_harsh,
         )

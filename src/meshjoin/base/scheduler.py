@@ -17,7 +17,7 @@ import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, Lacking, Needs, Rechecks, orders_for
+from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, NOTHING_LACKING, Lacking, Needs, Rechecks, orders_for
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
@@ -28,11 +28,12 @@ from meshjoin.deployment import BASE
 from meshjoin.net.timing import next_multiple
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.codec import PLAN_CHECK_BITS
-from meshjoin.wire.messages import Order
+from meshjoin.wire.messages import Flood, Order
 
 LAST_CHANCE_SHARE = 0.3  # of the deadline. With less left, nothing is waited for any longer
 HEDGE_TRIES = 30  # then a few sources are asked again by another route this often, without a timeout
 STALLED_TRIES = 40  # without an answer
+MOST_CALLED = 300  # sources whose readings a roll call may ask for
 BACKLOG_STEP_MS = 2_000
 UNHEARD_PRICE = 10
 STARVED_MS = 30_000
@@ -53,6 +54,7 @@ class Scheduler:
     radio: Radio
     _backlog_at_ms: int = field(default=0, init=False)
     _roll_call_ms: int | None = field(default=None, init=False)
+    _wanted: tuple[Needs, Lacking] = field(default=({}, NOTHING_LACKING), init=False)  # in the latest step
     _fed_ms: int = field(default=0, init=False)  # when the backlog last had its turn
     _owing_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when it could have been asked
     _asked_ms: dict[int, int] = field(
@@ -70,13 +72,14 @@ class Scheduler:
         detector = self.monitor.detector
         unanswered = self.flooded.unanswered(now_ms, detector.heard_ms, self.monitor.air.is_harsh)
         detector.apply(now_ms, unanswered, Event.PROBE_FAILED)
+        detector.apply(now_ms, unanswered, Event.MISSED)
         needs = self._not_merely_slow(now_ms, lacking)
         heard_ms = detector.heard_ms
         self._asked_ms = {s: max(ms, heard_ms[s]) for s, ms in self._asked_ms.items() if s in needs}
         within_reach = int(self.monitor.reach.reachable[list(needs)].sum())
         if within_reach > FEW_SOURCES and self.round.is_jammed:  # a window is given up, to save the rest
             needs = {}
-        self._roll_call_ms = roll_call_ms
+        self._roll_call_ms, self._wanted = roll_call_ms, (needs, lacking)
         district = self._lost_district(needs)
         if is_planless and self.flooded.sent_ms < self.round.end_ms:
             district = {station for station in needs if self.controller.leads[station]}
@@ -85,9 +88,9 @@ class Scheduler:
         )
         is_air_taken |= is_planless and not self.flooded.is_ready(now_ms)
         is_narrow = is_air_taken and not self._is_last_chance(now_ms, lacking)
-        self.downlink.is_narrow = is_narrow
         if needs:
-            self._request(now_ms, {s: need for s, need in needs.items() if s not in district}, lacking)
+            routed = {station: need for station, need in needs.items() if station not in district}
+            self._request(now_ms, routed, lacking, is_air_taken)
             if not is_narrow or within_reach <= MANY_SOURCES or is_planless:
                 self._flood(now_ms, needs, lacking, district)
         is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > BACKLOG_PATIENCE_MS
@@ -99,6 +102,19 @@ class Scheduler:
         if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
             self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
             self._use_spare_air(now_ms, backlog() | lacking.excused, is_starved)
+
+    @property
+    def are_many_lacking(self) -> bool:
+        return int(self.monitor.reach.reachable[list(self._wanted[0])].sum()) > MANY_SOURCES
+
+    def call_roll(self, now_ms: int, flood: Flood) -> None:
+        """The call asks for what is lacking too, because routes that are known to work would come too late."""
+        needs, lacking = self._wanted
+        if 0 < len(needs) <= MOST_CALLED:
+            self._send_flood(now_ms, flood, needs, lacking)
+        else:
+            self.flooded.note_roll_call(now_ms)
+            self.radio.flood(now_ms, flood)
 
     def is_air_free(self, now_ms: int) -> bool:
         return (
@@ -172,17 +188,20 @@ class Scheduler:
         if not controller.is_planning and (is_pressing or (has_time and not self._is_wave_near(now_ms))):
             self._send(now_ms, mending, self.downlink.mending_bytes())
 
-    def _request(self, now_ms: int, needs: Needs, lacking: Lacking) -> None:
-        is_hedged = self._is_last_chance(now_ms, lacking) and len(needs) <= FEW_SOURCES
+    def _request(self, now_ms: int, needs: Needs, lacking: Lacking, is_air_taken: bool) -> None:
+        """While the air is taken, only a window that has its last chance gets more than a trickle."""
+        is_last_chance = self._is_last_chance(now_ms, lacking)
+        is_hedged = is_last_chance and len(needs) <= FEW_SOURCES
         since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
         is_plentiful = self.monitor.reach.reachable[list(needs)].sum() <= 2 * MANY_SOURCES
-        is_few = self.monitor.reach.reachable[list(needs)].sum() <= FEW_SOURCES
-        awaited = {
-            station
-            for station, until_ms in self.downlink.awaited(is_urgent=True, since_ms=since_ms).items()
-            if not (is_few and station in needs and until_ms < needs[station].end_ms)
-        }
-        for each in (needs,) if is_plentiful else (lacking.earliest, needs):
+        asked_ms = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
+        if is_plentiful:  # what has fallen due since does not wait for the answer
+            later = {s: ms for s, ms in asked_ms.items() if s in needs and ms < needs[s].end_ms}
+            needs = needs | {s: needs[s].after(ms) for s, ms in later.items()}
+            asked_ms = {station: ms for station, ms in asked_ms.items() if station not in later}
+        awaited = set(asked_ms)
+        for turn, each in enumerate((needs,) if is_plentiful else (lacking.earliest, needs)):
+            self.downlink.is_narrow = is_air_taken and not (is_last_chance and turn == 0)
             orders = orders_for({s: each[s] for s in each if s in needs}, self.monitor.reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
         reach = self.monitor.reach
@@ -193,10 +212,12 @@ class Scheduler:
         """For a lost district, for those that source routes should have settled by now, and to confirm a verdict."""
         flooded, reach, timing = self.flooded, self.monitor.reach, self.radio.timing
         detector = self.monitor.detector
+        if flooded.is_being_answered(now_ms, detector.heard_ms):
+            return
         if not flooded.is_ready(now_ms) or self.round.is_backed_up(now_ms) or self.round.is_jammed:
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, self._is_last_chance(now_ms, lacking)
-        stalled_ms = STALLED_TRIES * timing.crowded_ms
+        is_late, stalled_ms = self._is_late(now_ms, lacking), STALLED_TRIES * timing.crowded_ms
         patience_ms = stalled_ms + timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
         overdue = [s for s, ms in self._asked_ms.items() if s in needs and now_ms - ms > patience_ms]
         called = [station for station in needs if not reach.reachable[station]]
@@ -206,9 +227,11 @@ class Scheduler:
         in_reach = [station for station in overdue if reach.reachable[station]]
         is_silent = now_ms - self.downlink.answered_ms > stalled_ms * (2 + 2 * is_harsh)
         if len(in_reach) > FEW_SOURCES and not is_silent:  # the others are probably only queued
-            in_reach = [station for station in in_reach if station in self.downlink.rerouted]
-        called += in_reach[:MANY_SOURCES]
-        is_late = self._is_late(now_ms, lacking)
+            first = {station for station in lacking.earliest if reach.reachable[station]}
+            pressed = first if len(first) <= (MANY_SOURCES if is_last_chance else FEW_SOURCES * is_late) else ()
+            is_known = self.monitor.topology.is_known
+            in_reach = [s for s in in_reach if s in self.downlink.rerouted or s in pressed or not is_known[s]]
+        called += sorted(in_reach, key=lambda station: station not in lacking.earliest)[:MANY_SOURCES]
         causes = [*district, *(s for s in called if reach.cut_off[s] and is_stalled)]
         was_down = (
             (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms) & (not is_last_chance)
@@ -219,13 +242,16 @@ class Scheduler:
         called += district.difference(called)
         is_worth = flooded.is_worth_calling(now_ms, self.monitor.detector.heard_ms, self.round.end_ms)
         if is_worth[causes].any():
-            self.rechecks.note_try(now_ms, called)
-            self._asked_ms |= {station: now_ms for station in called if reach.reachable[station]}
             flood = self.radio.next_flood(now_ms, is_harsh, flooded.needs_care(causes, detector.returned_ms))
-            end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in called)
-            end_ms = end_ms or max(needs[station].end_ms for station in called)
-            pages = flooded.pages(now_ms, flood, {s: needs[s] for s in called}, reach, end_ms)
-            self.radio.flood(now_ms, flood, pages)
+            self._send_flood(now_ms, flood, {station: needs[station] for station in called}, lacking)
+
+    def _send_flood(self, now_ms: int, flood: Flood, needs: Needs, lacking: Lacking) -> None:
+        reach = self.monitor.reach
+        self.rechecks.note_try(now_ms, list(needs))
+        self._asked_ms |= {station: now_ms for station in needs if reach.reachable[station]}
+        end_ms = max(lacking.earliest[s].end_ms if s in lacking.earliest else 0 for s in needs)
+        end_ms = end_ms or max(need.end_ms for need in needs.values())
+        self.radio.flood(now_ms, flood, self.flooded.pages(now_ms, flood, needs, reach, end_ms))
 
     def _use_spare_air(self, now_ms: int, backlog: Needs, is_starved: bool) -> None:
         controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector

@@ -5,8 +5,7 @@ routes tend to be heard first. Its neighbours' copies are its acknowledgements: 
 many are lacking, so that a flood does not die in a bottleneck. In a crowd most copies are needless, so
 unless the flood is thorough, a node that has heard enough keeps quiet at first, as in Trickle.
 
-A flood is either a beacon, or one or two
-pages of a request, each in one frame.
+A flood is either a beacon, or one or two pages of a request, each in one frame.
 """
 
 from collections.abc import Callable, Sequence
@@ -59,8 +58,7 @@ class Flooding:
         return is_new
 
     def on_page(self, now_ms: int, src: int, page: FloodedRequest) -> bool:
-        """Returns whether the page is new."""
-        self.on_heard(now_ms, src, page.cost, page.flood)
+        """After `on_heard`. Returns whether the page is new."""
         if page.flood.stamp_s != self.flood.stamp_s or self._pages_seen >> page.number & 1:
             return False
         self._hold(page)

@@ -238,8 +238,8 @@ class Node:
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
         is_new = self._discovery.on_beacon(now_ms, frame.src, beacon, frame.dst != BROADCAST)
-        if is_new and beacon.flood.roll_call and now_ms - 1000 * beacon.flood.stamp_s < PACKET_LIFE_MS:
-            self._on_roll_call(now_ms, beacon.flood)
+        if is_new:
+            self._on_flood(now_ms, beacon.flood)
         self._detours.on_route(now_ms)
         if self._plans.on_version(now_ms, frame.src, beacon.version, beacon.tail):
             self._discovery.pass_on(now_ms, self._plans.tail)
@@ -247,8 +247,10 @@ class Node:
             self._compare_plans(now_ms, frame.src)
         self._follow_plan(now_ms)
 
-    def _on_roll_call(self, now_ms: int, flood: m.Flood) -> None:
-        """The farthest answer first, so that each node sends one packet for all that lie behind it."""
+    def _on_flood(self, now_ms: int, flood: m.Flood) -> None:
+        """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
+        if not flood.roll_call or now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
+            return
         transport, collection = self._transport, self.collection
         wait_ms = transport.timing.turn_ms(
             flood.roll_call - transport.neighbours.best(now_ms)[0] // m.COST_STEPS
@@ -261,6 +263,8 @@ class Node:
         collection.check_parent(now_ms)
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
+        if self._flooding.on_heard(now_ms, src, page.cost, page.flood):
+            self._on_flood(now_ms, page.flood)
         if self._flooding.on_page(now_ms, src, page) and self._source:
             wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
             self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)

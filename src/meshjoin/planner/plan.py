@@ -41,6 +41,7 @@ MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 ANNEALING_PASSES = 24
 WAVE_SHARE = 0.26  # of the time to the deadline, that the deepest path may take
 TRIES_PER_LEVEL = 5  # that a wave is given for each hop
+SPELL_PER_LEVEL_MS = 700  # on top of that, in harsh air
 
 
 class Effort(Enum):
@@ -81,6 +82,7 @@ class Snapshot:
     log: bytes  # these three are what the mesh has been told so far
     parent: list[int] | None
     bands: Bands
+    is_harsh: bool = False  # links fail in spells, so that every hop is slow
 
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
@@ -136,9 +138,8 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     )
     burden_mj = snapshot.spent_mj / HORIZON_ROUNDS + settings.hardware.idle_mw * round_ms / 1000
     left_ms = rounds.time_left_ms(settings, list(snapshot.queries.values()), round_ms)
-    affordable = int(
-        WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / (TRIES_PER_LEVEL * Timing.of(settings).try_ms)
-    )
+    level_ms = TRIES_PER_LEVEL * Timing.of(settings).try_ms + SPELL_PER_LEVEL_MS * snapshot.is_harsh
+    affordable = int(WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / level_ms)
     deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
 
     def tree_of(parent: list[int]) -> Tree:

@@ -179,6 +179,9 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     out.put(page.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
     out.flag(page.flood.is_harsh)
     out.flag(page.flood.is_thorough)
+    if out.flag(page.flood.roll_call > 0):
+        out.golomb(page.flood.roll_call, 4)
+        out.golomb(page.flood.hellos_over_s, 0)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
@@ -191,11 +194,10 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
 def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost = source.take(COST_BITS)
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
-    flood, number, span = (
-        m.Flood(stamp_s, source.flag(), source.flag()),
-        source.take(PAGE_BITS),
-        read_span(source, 1000 * stamp_s),
-    )
+    flood = m.Flood(stamp_s, source.flag(), source.flag())
+    if source.flag():
+        flood = flood._replace(roll_call=source.golomb(4), hellos_over_s=source.golomb(0))
+    number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1))
 

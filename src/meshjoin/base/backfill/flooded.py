@@ -11,9 +11,9 @@ from itertools import pairwise
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import MANY_SOURCES, Needs
+from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, Needs
 from meshjoin.base.health.monitor import Reach
-from meshjoin.net.timing import Timing
+from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
@@ -21,6 +21,7 @@ from meshjoin.wire.sets import members
 
 HOP_TRIES, PAGE_TRIES = 4, 30  # for a flood to cross the mesh and its answers to come back
 LEAST_HOPS = 12
+ANSWERING_TRIES = 60
 INSISTENT_FLOODS = 3
 MOST_PAGES = 1 << codec.PAGE_BITS
 LONGEST_SPAN_MS = 90_000
@@ -39,12 +40,18 @@ class FloodedRequests:
         self._gap_ms = PAGE_TRIES * self._try_ms
         self._number_of = {station: number for number, station in enumerate(workload.station_of.tolist())}
         self.sent_ms, self._named = -self._gap_ms, np.zeros(0, int)
-        self._compact = 0, True
+        self._crowd, self._compact = self._named, (0, True)
         self._called_ms = np.full(len(deployment.stations), -1)
         self._calls = np.zeros(len(deployment.stations), int)  # since it was last heard
 
     def is_ready(self, now_ms: int) -> bool:
         return now_ms - self.sent_ms >= self._gap_ms
+
+    def is_being_answered(self, now_ms: int, heard_ms: np.ndarray) -> bool:
+        """Many that the latest flood named have spoken a moment ago, so more of their answers are queued."""
+        since_ms = max(self.sent_ms, now_ms - ANSWERING_TRIES * self._try_ms)
+        is_fresh = now_ms - self.sent_ms < PACKET_LIFE_MS and len(self._crowd) > 2 * MANY_SOURCES
+        return is_fresh and bool((heard_ms[self._crowd] > since_ms).sum() > FEW_SOURCES)
 
     def ignored(self, now_ms: int, heard_ms: np.ndarray) -> np.ndarray:
         """How many floods have had time to reach each station since it was last heard."""
@@ -100,6 +107,7 @@ class FloodedRequests:
             (HOP_TRIES * max(reach.mesh.deepest, LEAST_HOPS) + PAGE_TRIES * len(pages)) * self._try_ms,
         )
         self._named = workload.station_of[members(wanted & sum(page.sources for page in pages))]
+        self._crowd = self._named[~reach.reachable[self._named]]
         self.note_call(now_ms, self._named)
         return pages
 

@@ -27,6 +27,9 @@ class Need(NamedTuple):
     end_ms: int
     joins: frozenset[Join]
 
+    def after(self, asked_until_ms: int) -> "Need":
+        return self._replace(start_ms=max(self.start_ms, asked_until_ms))
+
     def along_with(self, other: "Need | None") -> "Need":
         if other is None:
             return self

@@ -32,6 +32,7 @@ class MeshState(NamedTuple):
     quality: np.ndarray | None
     is_alive: np.ndarray
     spent_mj: np.ndarray
+    is_harsh: bool = False
 
 
 class Controller:
@@ -139,6 +140,7 @@ class Controller:
             log=self.log,
             parent=self.reconciler.parent,
             bands=list(self.reconciler.bands),
+            is_harsh=mesh.is_harsh,
         )
 
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> bool:

@@ -18,7 +18,7 @@ from meshjoin.planner.mesh import Mesh
 TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the node
 FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
 FALSE_ALARM_MS = 20_000
-FAILURES_KEPT_MS = 100_000
+FAILURES_KEPT_MS, RECENT_MS = 100_000, 30_000
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
 HEALED_SHARE, COHORTS_KEPT, STRAGGLING_MS = 0.2, 8, 5_000
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
@@ -47,7 +47,7 @@ class Monitor:
     def __init__(self, topology: Topology, stations: int) -> None:
         self.topology, self.detector = topology, Detector(stations)
         self.air = Air(stations)
-        self._counted_from_ms = 0
+        self._counted_from_ms = self._called_ms = 0
         self._cohorts: list[tuple[int, np.ndarray]] = []  # the many that missed one roll call, and when
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
@@ -69,6 +69,11 @@ class Monitor:
             is_new = (detector.state != ALIVE) & (detector.suspected_ms > self._counted_from_ms)
             self._counted = version, int(is_new.sum())
         return self._counted[1]
+
+    def recent_failures(self, now_ms: int) -> int:
+        """The same, but of the last half minute, in whichever round."""
+        since_ms = max(now_ms - RECENT_MS, self._called_ms)
+        return int(((self.detector.state != ALIVE) & (self.detector.suspected_ms > since_ms)).sum())
 
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
         suspected_ms = self.detector.suspected_ms
@@ -140,7 +145,7 @@ class Monitor:
         if len(newly) >= WIDE_NODES:
             self._cohorts = [*self._cohorts[1 - COHORTS_KEPT :], (now_ms, newly)]
         self.detector.apply(now_ms, silent, Event.MISSED)
-        self._counted_from_ms = now_ms
+        self._counted_from_ms = self._called_ms = now_ms
 
     @property
     def reach(self) -> Reach:

@@ -51,11 +51,15 @@ class RollCall:
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
 
-    def is_due(self, now_ms: int, is_air_free: bool) -> bool:
-        if self.called_ms is not None or now_ms < min(self._rested_ms, self._next_at_ms):
+    def is_due(self, now_ms: int, is_air_free: bool, are_many_lacking: bool = False) -> bool:
+        """Twice the damage cuts a long rest short, and half is enough while many sources are lacking."""
+        if self.called_ms is not None:
             return False
+        damage = self._monitor.recent_failures(now_ms) * (1 + are_many_lacking) / self._wide
+        if now_ms < min(self._rested_ms, self._next_at_ms):
+            return damage >= 2 and now_ms - self._ended_ms >= REST_MS and not self._unheard_ms
         is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
-        is_damaged = self._monitor.new_failures >= self._wide
+        is_damaged = damage >= 1
         return self._next_at_ms <= now_ms or is_isolated or is_damaged or (is_air_free and self._has_healed())
 
     def on_heard(self, now_ms: int) -> None:
