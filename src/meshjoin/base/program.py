@@ -197,6 +197,7 @@ class Base:
         self._plan(now_ms)
         if now_ms // controller.round_ms * controller.round_ms > round_.end_ms:
             self._begin_round(now_ms)
+        round_.note_part_of_batch(self._radio.batch_frame_ms)
         if round_.is_collecting and self._has_collected(now_ms):
             round_.apply(Event.WAVE_IS_IN)
             controller.end_round(round_.end_ms, self.monitor.detector.state == ALIVE)

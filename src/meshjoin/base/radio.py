@@ -13,6 +13,7 @@ from meshjoin.net.link import PROBE_TRIES, TRIES
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Mac
 from meshjoin.net.transport import Transport
+from meshjoin.node.detours import PACKET_FRAMES
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
@@ -75,6 +76,8 @@ class Radio:
         self._plan: Fragments | None = None
         self._on_later_life = on_later_life
         self._started_ms, self.timing = now_ms, transport.timing
+        self.batch_frame_ms = 0
+        """When a frame last came of a packet so long that it can only hold a batch."""
         self.heard_flood = m.Flood(0)
         """The latest that the neighbours know of."""
         self.last_frame_ms = self.last_heard_ms = now_ms
@@ -156,6 +159,8 @@ class Radio:
         self.last_heard_ms = now_ms
         if frame.dst != BROADCAST:
             self.last_frame_ms = now_ms
+            if not data and self._transport.latest_part > PACKET_FRAMES:
+                self.batch_frame_ms = now_ms
         try:
             if data:
                 return self._on_message(

@@ -80,6 +80,10 @@ class Round:
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
 
+    def note_part_of_batch(self, came_ms: int) -> None:
+        """A large batch takes seconds to arrive."""
+        self._batch_ms = max(self._batch_ms, came_ms)
+
     def note_unrouted(self, now_ms: int, answers: int) -> None:
         """Answers that came by detours, which no window controls."""
         self._unrouted += [now_ms] * answers

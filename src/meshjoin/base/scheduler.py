@@ -17,7 +17,15 @@ import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, NOTHING_LACKING, Lacking, Needs, Rechecks, orders_for
+from meshjoin.base.backfill.needs import (
+    FEW_SOURCES,
+    MANY_SOURCES,
+    NOTHING_LACKING,
+    Lacking,
+    Needs,
+    Rechecks,
+    orders_for,
+)
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
