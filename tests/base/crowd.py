@@ -6,7 +6,7 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 from tests.base.offline import workload_of
 
-COLUMNS = "relay relay relay", *["rain " * 8] * 10, "soil"
+COLUMNS = "relay relay relay", *["rain " * 8] * 14, "soil"
 WORKLOAD = workload_of(*COLUMNS)
 DEPLOYMENT = WORKLOAD.deployment
 SIZE = len(DEPLOYMENT.stations)

@@ -47,6 +47,7 @@ class Station:
         self.controller, self.radio = controller_of(offline), NotingRadio()
         replanned(offline, self.controller)
         self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
+        self.controller.statistics.spoke_ms[GAUGES] = 30_000  # so they have had the query plan
         self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
         self.scheduler = Scheduler(
             WORKLOAD, self.round, self.controller, monitor(), Batteries(DEPLOYMENT, None), self.downlink,
@@ -56,8 +57,8 @@ class Station:
         self.wave_s, self.due = WAVE_S, []
         self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
 
-    def lack(self, stations, end_s=END_S, deadline_s=END_S + 60):
-        urgent = needs(stations, 1000 * (end_s - ROUND_S), 1000 * end_s)
+    def lack(self, stations, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
+        urgent = needs(stations, 1000 * (end_s - span_s), 1000 * end_s)
         self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
 
     def run_to(self, until_s, each_step=lambda: None):
@@ -95,12 +96,18 @@ def test_with_nothing_lacking_nothing_is_sent(base):
     assert base.radio.orders == base.radio.called == []
 
 
-def test_the_wave_has_the_air_from_just_before_its_round_ends_until_it_is_in(base):
-    base.lack(GAUGES[3:], END_S - ROUND_S, deadline_s=END_S + 600)
+def test_whatever_can_wait_leaves_the_air_to_the_wave_from_just_before_its_round_ends_until_it_is_in(base):
     base.backlog = needs(FEW, *OLD)
     base.run_to(END_S + 3 * ROUND_S, lambda: base.controller.reconciler.repeat_parent(1))
-    into_round_s = [at_s % ROUND_S for at_s, *_ in base.radio.orders + base.radio.called]
+    into_round_s = [at_s % ROUND_S for at_s, *_ in base.radio.orders]
     assert min(into_round_s) == WAVE_S and max(into_round_s) < ROUND_S - HUSH_MS / 1000
+    assert base.requests() and base.parents()
+
+
+def test_so_do_most_requests_when_there_are_many(base):
+    base.lack(GAUGES, END_S - ROUND_S, span_s=290)
+    during = len(base.run_to(END_S + WAVE_S).requests())
+    assert 2 * during < len(base.run_to(END_S + WAVE_S + 0.2).requests())
 
 
 def test_a_few_requests_do_not_wait_for_the_wave(base):
@@ -122,9 +129,8 @@ def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(b
 
 
 def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_their_window(base):
-    base.lack(OTHERS)
-    base.run_to(END_S + WAVE_S + 1)
-    assert 0 < len(base.requests()) and base.downlink.spare_bytes(20_000, is_starved=False) <= 0
+    base.lacking = Lacking(needs(OTHERS, 0, 3_600_000), {}, 1000 * (END_S + 60), {})
+    assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(OTHERS)
     for gauge in FEW:
         base.controller.reconciler.repeat_parent(gauge)
     assert sorted(base.run_to(END_S + WAVE_S + 2).parents()) == [(END_S + WAVE_S + 1, gauge) for gauge in FEW]

@@ -219,8 +219,8 @@ def test_lost_acknowledgements_hold_up_none_of_the_first_few_packets_unless_they
 
 def test_later_packets_never_push_a_lost_frame_out_of_the_replay_window():
     """It would then be acknowledged by the radio, and dropped as a replay."""
-    pair, packets = Pair(), [bytes([number]) + bytes(40 * (PAYLOAD_BYTES - 1) - 1) for number in range(4)]
-    pair.lose = lambda number: pair.sent[number] == pair.sent[0] and number < 2 * WINDOW_FRAMES
+    pair, packets = Pair(), [bytes([number]) + bytes(30 * (PAYLOAD_BYTES - 1) - 1) for number in range(4)]
+    pair.lose = lambda number: pair.sent[number] == pair.sent[0] and pair.sent.count(pair.sent[0]) < 14
     pair.send(b"first", tries=WINDOW_FRAMES)
     for data in packets:
         pair.send(data, tries=WINDOW_FRAMES)

@@ -63,5 +63,6 @@ def test_a_fact_that_is_about_to_be_dropped_takes_no_other_with_it():
     detours = air.programs[4]._detours
     detours.post(air.now_ms, [m.Broken(4, 8)], MOST_SETBACKS)
     detours.post(air.now_ms, [m.Broken(4, 10)])
+    air.programs[4].wake_at_ms = air.now_ms
     sent = [(s.message.setbacks, s.message.facts) for s in air.run_for(2_000).said(m.Detour, src=4)]
     assert sent == [(MOST_SETBACKS, [m.Broken(4, 8)]), (0, [m.Broken(4, 10)])]

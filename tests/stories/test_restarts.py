@@ -14,8 +14,8 @@ GAUGE, PROBE = 5, 6
 def test_a_restarted_base_reads_the_first_wave_and_asks_for_nothing():
     mesh = columns_of(*FIELD, radio=Radio(loss=0)).running(FLASH_FLOOD)
     mesh.measure(**STORM)
-    said = mesh.run_to(415).transcript()
-    mesh.fault("crash", 0, for_s=4.9)
+    said = mesh.run_to(405).transcript()
+    mesh.fault("crash", 0, for_s=5)
     mesh.run_to(440)
     assert mesh.story_of(390) == [complete(rows=9)]
     assert not any(isinstance(message, Dispatch) and message.branch.wants_reply for _, message in said)

@@ -38,8 +38,8 @@ def test_a_broken_link_frees_at_once_what_was_routed_over_it_and_nothing_else():
     downlink = Downlink(DEPLOYMENT)
     [outgoing] = send(downlink, 0, {GAUGE: ASK})
     first, second, _ = hops_of(outgoing)
-    assert downlink.broken(3 - first, second) == {}
-    assert downlink.broken(first, second) == {GAUGE: ASK} and not downlink.awaited()
+    assert downlink.broken(100, 3 - first, second) == {}
+    assert downlink.broken(100, first, second) == {GAUGE: ASK} and not downlink.awaited()
 
 
 def test_a_reply_shows_its_whole_route_to_be_alive():

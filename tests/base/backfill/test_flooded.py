@@ -10,16 +10,18 @@ from meshjoin.base.backfill.flooded import INSISTENT_FLOODS, MOST_BYSTANDERS, MO
 from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood
 from meshjoin.wire.sets import members
-from tests.base.crowd import GAUGES, SIZE, WORKLOAD, needs
+from tests.base.crowd import GAUGES, SIZE, WORKLOAD, monitor, needs
 from tests.base.offline import workload_of
 
 END_MS, GAUGE = 300_000, GAUGES[0]
 NEVER_HEARD, NOBODY = np.full(SIZE, -1), np.zeros(SIZE, bool)
+REACH = monitor().reach
 LARGE = workload_of(*["rain " * 30] * 30)
 
 
 def call(flooded, now_ms, stations, reachable=NOBODY, start_ms=END_MS - 30_000):
-    return flooded.pages(now_ms, Flood(now_ms // 1000), needs(stations, start_ms, END_MS), reachable, END_MS)
+    reach = REACH._replace(reachable=reachable)
+    return flooded.pages(now_ms, Flood(now_ms // 1000), needs(stations, start_ms, END_MS), reach, END_MS)
 
 
 def named(pages, workload=WORKLOAD):

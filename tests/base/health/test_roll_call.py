@@ -19,8 +19,8 @@ class Caller:
         self.monitor, self.now_ms = monitor or crowd.monitor(), START_MS
         self.roll_call, self.heard_ms = RollCall(deployment, self.monitor, START_MS), 0
 
-    def is_due(self, lost_sources=0, is_air_free=True):
-        return self.roll_call.is_due(self.now_ms, lost_sources, is_air_free)
+    def is_due(self, is_air_free=True):
+        return self.roll_call.is_due(self.now_ms, is_air_free)
 
     def wait_until_due(self, at_most_ms=3_600_000):
         """Returns how long that took, or None."""
@@ -32,7 +32,7 @@ class Caller:
     def call(self, answering, keep_answering=False):
         """They answer after a second. If there are any, the base's neighbours have passed the call on."""
         self.flood = self.roll_call.begin(called_ms := self.now_ms, Flood(self.now_ms // 1000))
-        assert not self.is_due(lost_sources=SIZE), "one at a time"
+        assert not self.is_due(), "one at a time"
         outcome = None
         while not outcome:
             self.now_ms += 200
@@ -56,15 +56,13 @@ def settled():
 
 def test_it_is_called_at_the_start_and_ends_as_soon_as_everyone_has_answered():
     caller = Caller()
-    assert not caller.roll_call.is_due(START_MS - 1, SIZE, True) and caller.is_due()
+    assert not caller.roll_call.is_due(START_MS - 1, True) and caller.is_due()
     assert not len(caller.call(EVERYONE).silent) and caller.took_ms == 1_000
 
 
-def test_after_that_it_is_called_only_for_wide_damage_or_a_few_failures_that_hide_many_sources():
-    (caller := settled()).lose(GAUGES[0])
-    assert not caller.is_due(lost_sources=SIZE)
-    caller.lose(GAUGES[1])
-    assert not caller.is_due() and caller.is_due(lost_sources=SIZE)
+def test_after_that_it_is_called_only_for_wide_damage():
+    (caller := settled()).lose(*GAUGES[:2])
+    assert not caller.is_due()
     caller.lose(GAUGES[2])
     assert caller.is_due()
 

@@ -135,12 +135,12 @@ def test_a_question_carries_on_after_the_base_crashes_in_the_middle(mesh, client
 
 
 def test_nothing_is_fetched_for_the_past_while_a_live_window_waits(mesh, client):
-    mesh.advance(50)  # too near the round's end
+    mesh.advance(20)  # too near the round's end
     question = client.ask(asking(PROBES, 0, 1800))
     [latest] = client.latest()
     while client.question(question.id).state == "waiting":
         mesh.advance(1)
-    assert client.latest()[0].window_end_ms == latest.window_end_ms + 60_000
+    assert client.latest()[0].window_end_ms == latest.window_end_ms + 30_000
 
 
 def test_a_source_that_is_cut_off_is_waited_for_and_then_named(mesh, client):
@@ -188,7 +188,7 @@ def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
     assert [row["below"] for row in client.answer(question.id)] == [10 * len(mesh.gauges)]
 
 
-def test_a_time_in_which_a_gauge_was_down_is_named_but_its_other_readings_count(tmp_path):
+def test_a_gauge_that_rebooted_in_the_time_asked_about_is_named_and_excluded(tmp_path):
     with closing(StormyMesh(tmp_path)) as mesh, mesh.client() as client:
         gauge = mesh.gauges[0]
         mesh._simulation.inject(Fault(300_000, 400_000, "crash", (gauge,)))
@@ -196,7 +196,7 @@ def test_a_time_in_which_a_gauge_was_down_is_named_but_its_other_readings_count(
         question = mesh.answered(client, client.ask(asking(TOTALS, 200, 500)))
         assert [(each.node, each.cause) for each in question.missing] == [(gauge, "hole")]
         counts = {row["node"]: row["readings"] for row in client.answer(question.id)}
-        assert question.excluded == [] and counts == dict.fromkeys(mesh.gauges, 30) | {gauge: 20}
+        assert question.excluded == [gauge] and counts == dict.fromkeys(mesh.gauges[1:], 30)
 
 
 @pytest.mark.parametrize(
