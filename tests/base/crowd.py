@@ -17,7 +17,9 @@ def monitor() -> Monitor:
     topology = Topology(DEPLOYMENT)
     for station in DEPLOYMENT.stations:
         near = (s for s in DEPLOYMENT.stations if s is not station and abs(s.x - station.x) < 200)
-        topology.add_hello(station.node, Hello(station.node, True, tuple((s.node, QUALITY_STEPS) for s in near)))
+        topology.add_hello(
+            station.node, Hello(station.node, True, tuple((s.node, QUALITY_STEPS) for s in near))
+        )
     watching = Monitor(topology, SIZE)
     watching.heard(1_000, EVERYONE)
     return watching

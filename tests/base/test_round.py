@@ -51,21 +51,22 @@ def test_a_slow_wave_is_given_longer_but_never_half_of_the_time_to_the_deadline(
     assert quick_ms < slow_ms == 16_000 + SPARE_MS < endless_ms < DEADLINE_MS / 2
 
 
-def test_a_slow_wave_is_forgotten_after_two_quick_ones():
-    assert patience_ms(after_waves(16_000, 2_000)) > patience_ms(after_waves(16_000, 2_000, 2_000))
+def test_one_slow_wave_is_taken_for_damage_and_not_for_the_load():
+    assert patience_ms(after_waves(2_000, 16_000)) == patience_ms(after_waves(2_000, 2_000))
 
 
 def test_a_wave_is_flowing_for_as_long_as_its_batches_keep_coming():
-    round_ = after_waves(2_000)
-    assert first_ms(round_, lambda now_ms: not round_.is_wave_flowing(now_ms)) == 2_000 + SPARE_MS
-    round_.note_batch(round_.end_ms + 20_000, round_.end_ms - ROUND_MS, sources=5)
-    assert not round_.is_wave_flowing(round_.end_ms + 21_000), "that batch is of the round before"
-    round_.note_batch(round_.end_ms + 20_000, round_.end_ms, sources=5)
-    assert round_.is_wave_flowing(round_.end_ms + 21_000)
+    round_ = after_waves(2_000, 2_000)
+    end_ms = round_.end_ms
+    assert first_ms(round_, lambda now_ms: not round_.is_wave_flowing(now_ms, end_ms)) == 2_000 + SPARE_MS
+    round_.note_batch(end_ms + 20_000, end_ms - ROUND_MS, sources=5)
+    assert not round_.is_wave_flowing(end_ms + 21_000, end_ms), "that batch is of the round before"
+    round_.note_batch(end_ms + 20_000, end_ms, sources=5)
+    assert round_.is_wave_flowing(end_ms + 21_000, end_ms)
 
 
 def test_windows_are_opened_once_and_do_not_wait_for_a_slow_wave():
-    round_ = after_waves(20_000)
+    round_ = after_waves(20_000, 20_000)
     opened_ms = first_ms(round_, lambda now_ms: round_.is_time_to_open(now_ms, DEADLINE_MS))
     assert 0 < opened_ms < patience_ms(round_)
     round_.apply(Event.WAVE_IS_IN)

@@ -47,7 +47,7 @@ class Station:
         self.controller, self.radio = controller_of(offline), NotingRadio()
         replanned(offline, self.controller)
         self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
-        self.controller.statistics.spoke_ms[GAUGES] = 30_000  # so they have had the query plan
+        self.controller.statistics.spoke_ms[:] = 30_000  # so the mesh has had the query plan
         self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
         self.scheduler = Scheduler(
             WORKLOAD, self.round, self.controller, monitor(), Batteries(DEPLOYMENT, None), self.downlink,
@@ -115,10 +115,10 @@ def test_a_few_requests_do_not_wait_for_the_wave(base):
     assert sorted(base.run_to(END_S + 1).requests()) == [(END_S, gauge) for gauge in FEW]
 
 
-def test_a_source_whose_batch_is_only_slow_is_not_asked_until_the_wave_has_had_its_time(base):
-    base.due, base.wave_s = FEW, 15
+def test_a_source_whose_batch_is_only_slow_is_not_asked_until_the_wave_is_in(base):
+    base.due = FEW
     base.lack(FEW)
-    assert sorted(base.run_to(END_S + 16).requests()) == [(END_S + 15, gauge) for gauge in FEW]
+    assert sorted(base.run_to(END_S + WAVE_S + 1).requests()) == [(END_S + WAVE_S, gauge) for gauge in FEW]
 
 
 def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(base):
@@ -136,12 +136,11 @@ def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_thei
     assert sorted(base.run_to(END_S + WAVE_S + 2).parents()) == [(END_S + WAVE_S + 1, gauge) for gauge in FEW]
 
 
-def test_many_such_orders_wait_for_the_start_of_a_round_but_not_for_ever(base):
-    base.wave_s, base.controller.reconciler.mending_since_ms = 22, base.now_ms
+def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):
+    base.run_to(END_S + 22).controller.reconciler.mending_since_ms = base.now_ms
     for gauge in GAUGES:
         base.controller.reconciler.repeat_parent(gauge)
-    base.run_to(END_S + 21)
-    assert base.parents() and base.parents()[0][0] >= END_S + ROUND_S // 3
+    assert base.run_to(END_S + ROUND_S + WAVE_S + 1).parents()[0][0] == END_S + ROUND_S + WAVE_S
 
 
 def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):

@@ -88,5 +88,7 @@ def test_a_flooded_request_is_answered_once_by_each_source_that_it_names_whichev
     air.root.flooding.start(air.now_ms, flood, [page])
     answers = [fact for fact in air.run_for(15_000).root.facts if isinstance(fact, m.Logged)]
     assert sorted(fact[:3] for fact in answers) == [(4, 60_000, 90_000), (10, 60_000, 90_000)]
-    assert not air.said(m.Detour, dst=2, since_ms=1000 * FLOOD_S), "the request itself has renewed the gradient"
+    assert not air.said(m.Detour, dst=2, since_ms=1000 * FLOOD_S), (
+        "the request itself has renewed the gradient"
+    )
     assert [air.programs[node].memory.queue.used_bytes for node in (4, 6, 8, 10)] == [0] * 4

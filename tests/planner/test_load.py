@@ -5,8 +5,8 @@ import pytest
 from meshjoin.planner.load import Observed, leads_of, load_of
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
-from meshjoin.wire.sets import members
 from meshjoin.wire.messages import Dispatch
+from meshjoin.wire.sets import members
 from tests.planner.snapshots import GAUGES, PROBES, RELAYS, SIZE, SOURCES, WORKLOAD, queries_of, storm
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of, query
 

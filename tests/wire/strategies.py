@@ -110,7 +110,9 @@ MESSAGES = {
     m.FloodedRequest: st.builds(
         lambda cost, flood, number, span, *rest: m.FloodedRequest(cost, flood, number, *span, *rest),
         small,
-        st.tuples(stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.booleans()).map(lambda parts: m.Flood(*parts)),
+        st.tuples(stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.booleans()).map(
+            lambda parts: m.Flood(*parts)
+        ),
         st.integers(0, (1 << PAGE_BITS) - 1),
         spans,
         st.lists(maybe | bands, max_size=3).map(tuple),

@@ -58,21 +58,24 @@ def test_floods_are_spaced_and_a_roll_call_counts_as_one():
     assert not flooded.is_ready(END_MS + 12_000)
 
 
-def test_one_unanswered_flood_is_no_verdict_and_the_next_is_thorough():
-    call(flooded := FloodedRequests(WORKLOAD), END_MS, [GAUGE])
-    assert flooded.unanswered(END_MS + 10_000, NEVER_HEARD, is_harsh=False).tolist() == []
-    assert flooded.needs_care([GAUGE], NEVER_HEARD) and not flooded.needs_care([GAUGE + 1], NEVER_HEARD)
-    call(flooded, END_MS + 10_000, [GAUGE])
-    assert flooded.unanswered(END_MS + 11_000, NEVER_HEARD, is_harsh=False).tolist() == [], "it is too soon"
-    assert flooded.unanswered(END_MS + 20_000, NEVER_HEARD, is_harsh=False).tolist() == [GAUGE]
-
-
-def test_nor_are_two_while_others_are_answering():
+def verdicts(*answering):
+    """After each of several floods for two gauges, of which these answer every one."""
     flooded, heard_ms = FloodedRequests(WORKLOAD), NEVER_HEARD.copy()
-    for now_ms in (END_MS, END_MS + 10_000):
+    for now_ms in range(END_MS, END_MS + 15_000 * INSISTENT_FLOODS, 15_000):
         call(flooded, now_ms, GAUGES[:2])
-    heard_ms[GAUGES[1]] = END_MS + 12_000
-    assert flooded.unanswered(END_MS + 20_000, heard_ms, is_harsh=False).tolist() == []
+        heard_ms[list(answering)] = now_ms + 500
+        assert not len(flooded.unanswered(now_ms + 1_000, heard_ms, is_harsh=False)), "it is too soon"
+        yield flooded.unanswered(now_ms + 15_000, heard_ms, is_harsh=False).tolist()
+
+
+def test_one_unanswered_flood_is_no_verdict_and_three_are_unless_others_are_answering():
+    assert list(verdicts()) == [[], [], GAUGES[:2]]
+    assert list(verdicts(GAUGES[1])) == [[], [], []]
+
+
+def test_the_second_flood_for_a_source_is_thorough():
+    call(flooded := FloodedRequests(WORKLOAD), END_MS, [GAUGE])
+    assert flooded.needs_care([GAUGE], NEVER_HEARD) and not flooded.needs_care([GAUGE + 1], NEVER_HEARD)
 
 
 def test_a_source_that_has_ignored_several_is_called_once_in_a_round_until_it_is_heard():

@@ -262,8 +262,8 @@ class Windows:
         self._index(window, is_waiting=window in self._open)
 
     def _partners_needs(self, window: Window, awaited: set[int]) -> Needs:
-        """What would be needed next, if these few sources turned out to pass their predicates. Late in the day,
-        there is no time to find that out first."""
+        """What would be needed next, if these few sources turned out to pass their predicates. Late in the
+        day, there is no time to find that out first."""
         needs = []
         for (join, view), gaps in (
             zip(self._joins(window), window.gaps, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
