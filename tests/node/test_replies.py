@@ -42,8 +42,8 @@ def test_a_branch_that_cannot_be_reached_is_reported_in_its_place():
 def test_a_branch_that_dies_with_the_order_is_waited_for_only_so_long_and_its_child_takes_a_detour():
     air = forked((4, 3)).dispatch(1, TREE)
     air.run_to(110_000, lambda: air.said(m.Dispatch, src=2)).crash(2)
-    (reply,) = air.run_for(10_000).root.replies
-    assert (reply.last, reply.facts, air.root.facts) == (True, [m.Alive(3)], [m.Alive(4)])
+    replies = [(reply.last, reply.facts) for reply in air.run_for(10_000).root.replies]
+    assert (replies, air.root.facts) == ([(False, [m.Alive(3)]), (True, [])], [m.Alive(4)])
 
 
 def test_a_source_sends_the_readings_of_the_span_or_says_that_they_lie_within_the_band():

@@ -58,10 +58,12 @@ def test_a_base_that_hears_no_hello_in_its_first_minutes_finds_the_mesh_later_an
     assert all(mesh.story_of(start_s) == [complete(rows=9)] for start_s in range(1_560, 2_640, 30))
 
 
-@pytest.mark.parametrize("sleepers", [(GAUGE,), (PROBE,), (3, 4)], ids=["gauge", "probe", "bridge"])
+@pytest.mark.parametrize(
+    "sleepers", [(GAUGE,), (PROBE,), (3, 4), (1, 2)], ids=["gauge", "probe", "bridge", "gate"]
+)
 def test_a_node_that_sleeps_through_the_survey_and_the_roll_call_is_found_and_given_a_parent(sleepers):
     mesh = columns_of(*FIELD, seconds=1_200).running(FLASH_FLOOD, until_s=0)
-    mesh.fault("sleep", *sleepers, for_s=400)
+    mesh.fault("sleep", *sleepers, for_s=605)
     mesh.measure(**STORM)
     mesh.keeps_every_promise()
     assert {mesh.reports(start_s)[-1].total_rows for start_s in range(240, 1_440, 30)} == {9}
