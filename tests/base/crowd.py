@@ -6,7 +6,7 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 from tests.base.offline import workload_of
 
-COLUMNS = "relay relay relay", *["rain " * 8] * 10, "soil"
+COLUMNS = "relay relay relay", *["rain " * 8] * 14, "soil"
 WORKLOAD = workload_of(*COLUMNS)
 DEPLOYMENT = WORKLOAD.deployment
 SIZE = len(DEPLOYMENT.stations)
@@ -17,7 +17,9 @@ def monitor() -> Monitor:
     topology = Topology(DEPLOYMENT)
     for station in DEPLOYMENT.stations:
         near = (s for s in DEPLOYMENT.stations if s is not station and abs(s.x - station.x) < 200)
-        topology.add_hello(station.node, Hello(station.node, True, tuple((s.node, QUALITY_STEPS) for s in near)))
+        topology.add_hello(
+            station.node, Hello(station.node, True, tuple((s.node, QUALITY_STEPS) for s in near))
+        )
     watching = Monitor(topology, SIZE)
     watching.heard(1_000, EVERYONE)
     return watching
