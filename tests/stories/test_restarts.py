@@ -68,3 +68,14 @@ def test_a_node_that_sleeps_through_the_survey_and_the_roll_call_is_found_and_gi
     mesh.keeps_every_promise()
     assert {mesh.reports(start_s)[-1].total_rows for start_s in range(240, 1_440, 30)} == {9}
     assert all(mesh.node(node).collection.parent is not None for node in (*sleepers, GAUGE, PROBE))
+
+
+@pytest.mark.parametrize("wakes_s", [391, 400, 409, 418])
+def test_a_sleeper_whose_only_link_is_not_on_the_map_makes_itself_known_before_it_is_named(wakes_s):
+    unlike_the_map = {(GAUGE, 3): 0.0, (GAUGE, 4): 0.0, (GAUGE, PROBE): 0.0, (GAUGE, 1): 0.85}
+    mesh = columns_of(*FIELD).with_links(
+        unlike_the_map | {(b, a): pdr for (a, b), pdr in unlike_the_map.items()}
+    )
+    mesh.running(FLASH_FLOOD, until_s=0).fault("sleep", GAUGE, for_s=wakes_s)
+    mesh.measure(**STORM)
+    mesh.keeps_every_promise()

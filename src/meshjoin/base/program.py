@@ -265,7 +265,9 @@ class Base:
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
-            self._scheduler.call_roll(now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms))))
+            self._scheduler.call_roll(
+                now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
+            )
         elif air.is_news(now_ms) and roll_call.has_ended_once and now_ms - (called_ms or 0) > HUSH_MS:
             radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
         self._downlink.is_harsh = air.is_harsh
@@ -323,7 +325,10 @@ class Base:
         reach = self.monitor.reach
         self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
         self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
-        self._given_up_ms[self._scheduler.confirmed_cut_off(now_ms)] = self._round.end_ms
+        # A node whose links are unknown is given a round, in which it would have made itself known.
+        until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
+        is_confirmed = self._scheduler.confirmed_cut_off(now_ms)
+        self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
         return Standing(reach.reachable, reach.cut_off, *known, due)
 
     def _backlog(self, now_ms: int) -> Needs:

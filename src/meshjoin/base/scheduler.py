@@ -202,12 +202,11 @@ class Scheduler:
         is_hedged = is_last_chance and len(needs) <= FEW_SOURCES
         since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
         is_plentiful = self.monitor.reach.reachable[list(needs)].sum() <= 2 * MANY_SOURCES
-        asked_ms = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
-        if is_plentiful:  # what has fallen due since does not wait for the answer
-            later = {s: ms for s, ms in asked_ms.items() if s in needs and ms < needs[s].end_ms}
-            needs = needs | {s: needs[s].after(ms) for s, ms in later.items()}
-            asked_ms = {station: ms for station, ms in asked_ms.items() if station not in later}
-        awaited = set(asked_ms)
+        asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
+        awaited = set(asked)
+        if is_plentiful:  # what has been found lacking since does not wait for the answer
+            rest = {s: need for s in awaited & needs.keys() if (need := needs[s].outside(*asked[s]))}
+            needs, awaited = needs | rest, awaited - rest.keys()
         for turn, each in enumerate((needs,) if is_plentiful else (lacking.earliest, needs)):
             self.downlink.is_narrow = is_air_taken and not (is_last_chance and turn == 0)
             orders = orders_for({s: each[s] for s in each if s in needs}, self.monitor.reach, self.workload)
@@ -228,7 +227,8 @@ class Scheduler:
         is_late, stalled_ms = self._is_late(now_ms, lacking), STALLED_TRIES * timing.crowded_ms
         patience_ms = stalled_ms + timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
         overdue = [s for s, ms in self._asked_ms.items() if s in needs and now_ms - ms > patience_ms]
-        called = [station for station in needs if not reach.reachable[station]]
+        is_settled = self.confirmed_cut_off(now_ms) & ~self.monitor.topology.is_known
+        called = [station for station in needs if not (reach.reachable[station] or is_settled[station])]
         if not district and reach.border[called].sum() > FEW_SOURCES:  # scattered: they are left to probes
             called = [s for s in called if not reach.border[s] and self.monitor.detector.state[s] < DOWN]
         is_stalled = now_ms - self.downlink.progress_ms > stalled_ms
@@ -236,7 +236,9 @@ class Scheduler:
         is_silent = now_ms - self.downlink.answered_ms > stalled_ms * (2 + 2 * is_harsh)
         if len(in_reach) > FEW_SOURCES and not is_silent:  # the others are probably only queued
             first = {station for station in lacking.earliest if reach.reachable[station]}
-            pressed = first if len(first) <= (MANY_SOURCES if is_last_chance else FEW_SOURCES * is_late) else ()
+            pressed = (
+                first if len(first) <= (MANY_SOURCES if is_last_chance else FEW_SOURCES * is_late) else ()
+            )
             is_known = self.monitor.topology.is_known
             in_reach = [s for s in in_reach if s in self.downlink.rerouted or s in pressed or not is_known[s]]
         called += sorted(in_reach, key=lambda station: station not in lacking.earliest)[:MANY_SOURCES]

@@ -19,6 +19,7 @@ MOST_LISTED = 26
 SOLICITS = 4
 SOLICIT_GAP_TRIES = 6
 SOLICIT_REST_MS = 60_000  # a neighbour that finds a route meanwhile will advertise it
+LOOKING_MS = 12_000  # between the single solicits of a node that has never had a route
 SECOND_LOOK_TRIES = 40  # after the first route, by when the other neighbours will have one too
 PROOF_WAIT_TRIES = 50  # for a flood to come over a proven link, before an unproven one is tried
 MOST_PROOFS = 3
@@ -38,6 +39,7 @@ class Discovery:
         self._unproven, self._prove_at_ms = 0, NEVER
         self._beacon_at_ms, self._copies, self._repeats = NEVER, 0, 0
         self._tail, self._tail_at_ms, self._tail_copies = b"", NEVER, 0
+        self._look_at_ms = max(now_ms, transport.timing.surveyed_ms) + 3 * LOOKING_MS
         self.wake_at_ms = self._survey_at_ms
         if not self._surveyed:
             self.solicit(now_ms)
@@ -105,6 +107,11 @@ class Discovery:
             if self._solicits_left and not transport.is_busy(BROADCAST):
                 self._solicits_left -= 1
                 transport.broadcast(now_ms, Solicit(self._neighbours.best(now_ms)[0] < NO_ROUTE))
+        if self._look_at_ms <= now_ms:  # it cannot tell when its sleep, or a partition, has ended
+            self._look_at_ms = NEVER
+            if self._neighbours.best(now_ms)[0] == NO_ROUTE:
+                self._look_at_ms = now_ms + LOOKING_MS - transport.random.randrange(LOOKING_MS // 4)
+                transport.broadcast(now_ms, Solicit(has_route=False))
         if self._prove_at_ms <= now_ms:
             self._prove_at_ms = NEVER
             if self._needs_proof(now_ms, self._unproven):
@@ -205,5 +212,6 @@ class Discovery:
 
     def _rearm(self) -> None:
         self.wake_at_ms = min(
-            self._survey_at_ms, self._solicit_at_ms, self._prove_at_ms, self._beacon_at_ms, self._tail_at_ms
-        )
+            self._survey_at_ms, self._solicit_at_ms, self._look_at_ms, self._prove_at_ms, self._beacon_at_ms,
+            self._tail_at_ms,
+        )  # fmt: skip

@@ -36,6 +36,7 @@ BATTERY_NEWS_MJ = 0.8
 freshest near the base, where it is cheap, and where the first battery dies."""
 SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
+FIRST_PLEA_TRIES = 20  # after a late start, or after a first route has been found
 COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
 
 
@@ -66,7 +67,9 @@ class Node:
         self._ordered_ms = dict.fromkeys(("parent", "awake", "band"), now_ms)
         timing = transport.timing
         is_late = self._discovery.is_soliciting
-        self._plead_at_ms = now_ms + 20 * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
+        self._plead_at_ms = (
+            now_ms + FIRST_PLEA_TRIES * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
+        )
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms = NEVER
@@ -237,7 +240,13 @@ class Node:
             self.collection.check_parent(now_ms)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
-        is_new = self._discovery.on_beacon(now_ms, frame.src, beacon, frame.dst != BROADCAST)
+        is_answer, best = frame.dst != BROADCAST, self._transport.neighbours.best
+        is_lost = is_answer and self.collection.parent is None and best(now_ms)[0] == m.NO_ROUTE
+        is_new = self._discovery.on_beacon(now_ms, frame.src, beacon, is_answer)
+        if is_lost:
+            self._plead_at_ms = min(
+                self._plead_at_ms, now_ms + FIRST_PLEA_TRIES * self._transport.timing.try_ms
+            )
         if is_new:
             self._on_flood(now_ms, beacon.flood)
         self._detours.on_route(now_ms)

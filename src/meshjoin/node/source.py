@@ -22,6 +22,9 @@ from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
 ANSWER_BYTES = 400
+ON_ITS_WAY_TRIES = (
+    80  # besides the time to give a neighbour up, for which an answer is taken to be on its way
+)
 SHORT_SPAN_MS = 60_000
 PIECE_VALUES = 256  # so that any series fits a packet
 WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
@@ -40,6 +43,7 @@ class Source:
         self._plan: Fragments | None = None
         self._number = 0
         self._awake_until_ms = self._woken_ms = 0
+        self._sent = 0, 0, 0  # the span of the readings in its latest answer, and when that went
         self._band: band.Band | None = None
         self._unconfirmed_ms: int | None = None  # when the band was issued, until the base has been told
         self._woken = self._needed = (
@@ -124,6 +128,13 @@ class Source:
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
+        facts = self._evidence(now_ms, request)
+        logged = [fact for fact in facts if isinstance(fact, Logged)]
+        if logged and len(logged) == len(facts):
+            self._sent = logged[-1].start_ms, logged[0].end_ms, now_ms
+        return facts
+
+    def _evidence(self, now_ms: int, request: Request) -> list[Fact]:
         facts: list[Fact] = []
         room_bytes, until_ms = self._answer_bytes, min(request.end_ms, now_ms)
         stretches = self.log.read(request.start_ms, until_ms, now_ms)
@@ -148,13 +159,21 @@ class Source:
         return facts
 
     def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
-        """A source with no plan cannot tell whether it is meant, so it answers once for each span."""
+        """A source with no plan cannot tell whether it is meant, so it answers once for each span.
+        Readings that are probably still on their way to the base are not sent again."""
         is_meant = page.sources >> self._number & 1 if self._plan else page.end_ms > self._volunteered_ms
         own_band = page.bands[self._table] if self._table < len(page.bands) else None
         if not is_meant or own_band is None:
             return []
         self._volunteered_ms = page.end_ms
-        return self.answer(now_ms, Request(page.start_ms, page.end_ms, own_band))
+        start_ms, end_ms, sent_ms = self._sent
+        spans = [(page.start_ms, page.end_ms)]
+        if now_ms - sent_ms < ON_ITS_WAY_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(
+            now_ms
+        ):
+            spans = [(page.start_ms, min(page.end_ms, start_ms)), (max(page.start_ms, end_ms), page.end_ms)]
+        requests = (Request(*span, own_band) for span in spans if span[0] < span[1])
+        return [fact for request in requests for fact in self.answer(now_ms, request)]
 
     def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:
         """When the followers that it needs have changed: a reading from which the base can work them out."""

@@ -95,16 +95,17 @@ class Downlink:
     def is_loaded(self) -> bool:
         return 4 * self._awaited_bytes() > self._first_window_bytes
 
-    def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, int]:
+    def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, tuple[int, int]]:
         """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.
-        For each, the end of the latest span that was asked for."""
-        awaited: dict[int, int] = {}
+        For each, the span that covers all that was asked for."""
+        awaited: dict[int, tuple[int, int]] = {}
         for flight in self._flights.values():
             if flight.sent_ms >= since_ms and flight.is_urgent >= is_urgent:
                 for station in flight.routes:
                     if (order := flight.orders[station]).wants_reply:
-                        end_ms = order.request.end_ms if order.request and not flight.is_probe else NEVER
-                        awaited[station] = max(awaited.get(station, 0), end_ms)
+                        span = order.request[:2] if order.request and not flight.is_probe else (0, NEVER)
+                        before = awaited.get(station, span)
+                        awaited[station] = min(before[0], span[0]), max(before[1], span[1])
         return awaited
 
     def mending_bytes(self) -> float:

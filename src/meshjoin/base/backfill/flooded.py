@@ -107,6 +107,7 @@ class FloodedRequests:
             (HOP_TRIES * max(reach.mesh.deepest, LEAST_HOPS) + PAGE_TRIES * len(pages)) * self._try_ms,
         )
         self._named = workload.station_of[members(wanted & sum(page.sources for page in pages))]
+        self._gap_ms *= 1 + (flood.is_harsh and len(self._named) > FEW_SOURCES)
         self._crowd = self._named[~reach.reachable[self._named]]
         self.note_call(now_ms, self._named)
         return pages

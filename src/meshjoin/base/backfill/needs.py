@@ -27,8 +27,11 @@ class Need(NamedTuple):
     end_ms: int
     joins: frozenset[Join]
 
-    def after(self, asked_until_ms: int) -> "Need":
-        return self._replace(start_ms=max(self.start_ms, asked_until_ms))
+    def outside(self, start_ms: int, end_ms: int) -> "Need | None":
+        """Its part before that span, or else its part after it."""
+        if self.start_ms < start_ms:
+            return self._replace(end_ms=min(self.end_ms, start_ms))
+        return self._replace(start_ms=max(self.start_ms, end_ms)) if end_ms < self.end_ms else None
 
     def along_with(self, other: "Need | None") -> "Need":
         if other is None:
