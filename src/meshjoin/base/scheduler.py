@@ -107,7 +107,8 @@ class Scheduler:
             is_overdue and not is_pressed and roll_call_ms is None
         )
         is_starved &= not self._is_wave_near(now_ms) and not self.round.is_jammed
-        if now_ms >= self._backlog_at_ms and (is_starved or (is_open and within_reach <= FEW_SOURCES)):
+        is_open &= self.monitor.reach.reachable[list(lacking.urgent)].sum() <= FEW_SOURCES
+        if now_ms >= self._backlog_at_ms and (is_starved or is_open):
             self._backlog_at_ms, self._fed_ms = now_ms + BACKLOG_STEP_MS, now_ms
             self._use_spare_air(now_ms, backlog() | lacking.excused, is_starved)
 
