@@ -109,8 +109,8 @@ class Base:
             self._round, self.batteries, self._downlink,
         )  # fmt: skip
         self._scheduler = Scheduler(
-            workload, self._round, self.controller, self.monitor, self.batteries, self._downlink, self._flooded,
-            Rechecks(size, now_ms), radio,
+            workload, self._round, self.controller, self.monitor, self.batteries, self._downlink,
+            self._flooded, Rechecks(size, now_ms), radio,
         )  # fmt: skip
         self._is_commissioning = now_ms < self._timing.surveyed_ms
         self._step_at_ms = self.wake_at_ms = now_ms
@@ -327,7 +327,7 @@ class Base:
         self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
         # A node whose links are unknown is given a round, in which it would have made itself known.
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
-        is_confirmed = self._scheduler.confirmed_cut_off(now_ms)
+        is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
         return Standing(reach.reachable, reach.cut_off, *known, due)
 

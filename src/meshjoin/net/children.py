@@ -3,8 +3,8 @@
 For a short frame, an acknowledgement and the repeats that its loss causes cost more than the frame. So a
 child promises when its next wave will come, and sends it once. If it is overdue, the parent sends a NACK.
 After a few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or
-shows that the child is gone. A child that was only in a bad spell would never learn that its wave was lost, so
-it is polled once more, without being waited for.
+shows that the child is gone. A child that was only in a bad spell would never learn that its wave was lost,
+so it is polled once more, without being waited for.
 """
 
 from dataclasses import dataclass

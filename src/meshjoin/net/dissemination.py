@@ -172,8 +172,8 @@ class Dissemination:
     def serve(self, now_ms: int) -> None:
         """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved.
 
-        If the air held the last ones back, a node rests in proportion. That leaves air for the rounds, and gives
-        other servers' chunks time to make its own needless. The base never rests, as all chunks come from it."""
+        If the air held the last ones back, a node rests in proportion. That leaves air for the rounds, and
+        gives other servers' chunks time to make its own needless. The base, their source, never rests."""
         transport, self.serve_at_ms = self._transport, NEVER
         if transport.is_busy(BROADCAST):
             return

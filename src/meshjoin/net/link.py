@@ -36,7 +36,7 @@ _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and fra
 _FRAME_BYTES = 4  # kept with a frame that belongs to no such packet: its counter
 
 _Key = tuple[int, int]
-"""Of a partial packet: its sender and first counter. A sender has only one of each of these kinds at a time:"""
+"""Of a partial packet: its sender and first counter. A sender has one at most of each of these kinds:"""
 _ONCE, _TO_ALL = -1, -2
 
 

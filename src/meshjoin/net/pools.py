@@ -48,7 +48,7 @@ class Pool:
         self.used_bytes = 0
 
     def take(self, size_bytes: int, may_borrow: bool = False) -> bool:
-        """It can borrow only what the other pools are not using, and at most half as much again as the queue holds."""
+        """It can borrow only what the other pools are not using, and grow to 1.5 times the queue at most."""
         memory = self._memory
         most_bytes = memory.queue.capacity_bytes * 3 // 2 if may_borrow else self.capacity_bytes
         if size_bytes > min(most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):

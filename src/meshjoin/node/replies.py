@@ -1,8 +1,8 @@
 """Passes a dispatch down its source route, and gathers the replies on their way back (an echo).
 
-A node waits a little for the branches that owe a reply, and sends all that they said in one packet. A branch that
-cannot be reached is reported in its place. Whatever comes late, or cannot go back the way it came, takes a
-detour.
+A node waits a little for the branches that owe a reply, and sends all that they said in one packet. A branch
+that cannot be reached is reported in its place. Whatever comes late, or cannot go back the way it came, takes
+a detour.
 """
 
 from dataclasses import dataclass, field

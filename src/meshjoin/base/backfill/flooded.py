@@ -63,8 +63,8 @@ class FloodedRequests:
         return is_hopeful | (self._called_ms < round_end_ms)
 
     def needs_care(self, stations: list[int], returned_ms: np.ndarray) -> bool:
-        """A flood that is not thorough may miss a pocket with only one way in. So the second for any source is
-        thorough, and so is the first since a node has come back."""
+        """A flood that is not thorough may miss a pocket with only one way in. So the second for any source
+        is thorough, and so is the first since a node has come back."""
         return bool(
             (self._calls[stations] == 1).any()
             or (returned_ms.max() > self.sent_ms and self._calls[stations].any())
@@ -82,8 +82,8 @@ class FloodedRequests:
     def pages(
         self, now_ms: int, flood: Flood, needs: Needs, reach: Reach, first_end_ms: int
     ) -> list[FloodedRequest]:
-        """They ask for a short span around the end of the earliest window. A source that answers can be asked for the rest.
-        If the pages cannot name everyone, those that were called longest ago come first."""
+        """They ask for a short span around the end of the earliest window. A source that answers can be asked
+        for the rest. If the pages cannot name everyone, those that were called longest ago come first."""
         workload = self._workload
         span_ms = LONGEST_SPAN_MS * (4 if len(needs) <= MANY_SOURCES else 1)
         start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - span_ms)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Order, Request
 
 FEW_SOURCES, MANY_SOURCES = 12, 50  # that can be asked for in about one second of air, and in two or three
+LAST_CHANCE_SHARE = 0.3  # of the deadline
 BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
 LONGEST_SILENCE_MS = HEALTH_MS + 120_000
 
@@ -44,6 +46,14 @@ class Need(NamedTuple):
 Needs = dict[int, Need]
 
 
+class Urgency(IntEnum):
+    """Of the earliest window that is still waiting."""
+
+    EARLY = 0
+    LATE = 1  # half of its time has gone
+    LAST_CHANCE = 2  # nothing is waited for any longer
+
+
 class Lacking(NamedTuple):
     """What the windows that have no report yet are waiting for."""
 
@@ -51,6 +61,10 @@ class Lacking(NamedTuple):
     earliest: Needs  # those of the urgent whose deadline comes first
     deadline_ms: int  # that deadline
     excused: Needs  # that a report may rightly name: they were cut off, or the base was down
+
+    def urgency(self, now_ms: int, allowed_ms: int) -> Urgency:
+        left_ms = self.deadline_ms - now_ms
+        return Urgency((2 * left_ms < allowed_ms) + (left_ms < LAST_CHANCE_SHARE * allowed_ms))
 
 
 NOTHING_LACKING = Lacking({}, {}, NEVER, {})

@@ -122,7 +122,7 @@ class Monitor:
 
     def note_healing(self, now_ms: int) -> None:
         """Nodes that fell silent together tend to come back together, and the dormant ones do not say so. To
-        call the roll would fill the air just when the others' readings need it, so they are taken on trust."""
+        call the roll would fill the air just when readings need it, so they are taken on trust."""
         detector = self.detector
         for cohort in list(self._cohorts):
             missed_ms, stations = cohort

@@ -1,0 +1,57 @@
+"""What can wait: the readings for late windows, orders that mend nothing, and checks on silent nodes.
+
+It gets the air that is left over. As there may never be any, it also has a turn in every half minute, and a
+share of its own once a source has waited for long.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshjoin.base.backfill.needs import Needs, Rechecks, orders_for
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.deployment import BASE
+from meshjoin.planner.workload import Workload
+from meshjoin.wire.messages import Order
+
+STEP_MS, STARVED_MS = 2_000, 30_000  # between its turns, at least and at most
+PATIENCE_MS = 120_000
+
+
+@dataclass
+class Backlog:
+    workload: Workload
+    controller: Controller
+    monitor: Monitor
+    rechecks: Rechecks
+    _fed_ms: int = field(default=0, init=False)  # when it last had its turn
+    _owing_ms: dict[int, int] = field(
+        default_factory=dict, init=False
+    )  # since when each could have been asked
+
+    def is_ready(self, now_ms: int) -> bool:
+        return now_ms - self._fed_ms >= STEP_MS
+
+    def is_starved(self, now_ms: int, is_pressed: bool) -> bool:
+        """`is_pressed` if a live window needs all the air just now."""
+        is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
+        return now_ms - self._fed_ms >= STARVED_MS or (is_overdue and not is_pressed)
+
+    def take_turn(self, now_ms: int, needs: Needs) -> dict[int, Order]:
+        controller, reach = self.controller, self.monitor.reach
+        self._fed_ms = now_ms
+        self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
+        is_owing = np.isin(np.arange(reach.mesh.size), list(needs))
+        is_due = self.rechecks.due(now_ms, self.monitor.detector, is_owing) & ~reach.cut_off
+        is_due[BASE] = False
+        pinged = np.flatnonzero(is_due & (reach.reachable | reach.border)).tolist()
+        strangers = set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}
+        owed = {} if controller.is_planning else controller.reconciler.owed
+        asked = {s: need for s, need in needs.items() if reach.reachable[s] or is_due[s]}
+        return (
+            {s: order for s, order in owed.items() if reach.reachable[s] and order.parent is None}
+            | dict.fromkeys(pinged, Order(ping=True))
+            | dict.fromkeys(sorted(strangers), Order(introduce=True))
+            | orders_for(asked, reach, self.workload)
+        )
