@@ -15,9 +15,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshjoin.base.backfill.backlog import Backlog
 from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.escalation import Escalation
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import (
     FEW_SOURCES,
@@ -29,7 +27,9 @@ from meshjoin.base.backfill.needs import (
     Urgency,
     orders_for,
 )
+from meshjoin.base.backlog import Backlog
 from meshjoin.base.control.controller import Controller
+from meshjoin.base.escalation import Escalation
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
