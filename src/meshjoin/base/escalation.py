@@ -35,7 +35,7 @@ class Escalation:
     def suspect_the_deaf(self, now_ms: int) -> None:
         """Several floods that nobody has answered count as a failed probe."""
         detector = self.monitor.detector
-        unanswered = self.flooded.unanswered(now_ms, detector.heard_ms, self.monitor.air.is_harsh)
+        unanswered = self.flooded.unanswered(now_ms, detector.heard_ms)
         detector.apply(now_ms, unanswered, Event.PROBE_FAILED)
         detector.apply(now_ms, unanswered, Event.MISSED)
 

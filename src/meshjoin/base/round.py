@@ -56,7 +56,7 @@ class Round:
         """By station: it should speak in this round without being asked."""
         self._timing = timing
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
-        self._usual_delay_ms = self._batch_ms = self._opened_ms = 0
+        self._usual_delay_ms = self._batch_ms = self._opened_ms = self._held_up_ms = 0
         self._unrouted: deque[int] = deque(maxlen=BACKED_UP_ANSWERS)  # when the latest came
 
     @property
@@ -83,6 +83,10 @@ class Round:
     def note_part_of_batch(self, came_ms: int) -> None:
         """A large batch takes seconds to arrive."""
         self._batch_ms = max(self._batch_ms, came_ms)
+
+    def note_held_up(self, now_ms: int) -> None:
+        """The wave stands in the queues behind answers that the base has asked for."""
+        self._held_up_ms = now_ms
 
     def note_unrouted(self, now_ms: int, answers: int) -> None:
         """Answers that came by detours, which no window controls."""
@@ -112,6 +116,6 @@ class Round:
 
     def is_wave_flowing(self, now_ms: int, end_ms: int) -> bool:
         """Whether batches of the round that ended then may well be on their way still."""
-        is_early = now_ms - end_ms < self._usual_delay_ms + SPARE_MS
+        is_early = now_ms < max(end_ms + self._usual_delay_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
         is_coming_in = now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
         return is_early or (is_coming_in and end_ms == self.end_ms)

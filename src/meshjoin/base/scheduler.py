@@ -41,7 +41,7 @@ from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.messages import Flood, Order
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
-MOST_CALLED = 300  # sources whose readings a roll call may ask for
+MOST_CALLED = 450  # sources whose readings a roll call may ask for
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
@@ -77,6 +77,8 @@ class Scheduler:
             self._mend(now_ms)
         self._roll_call_ms = roll_call_ms
         self.escalation.suspect_the_deaf(now_ms)
+        if self.downlink.is_draining(now_ms, self.round.end_ms):
+            self.round.note_held_up(now_ms)
         needs = self._not_merely_slow(now_ms, lacking, urgency)
         self.escalation.keep_to(needs)
         within_reach = self._within_reach(needs)

@@ -26,7 +26,7 @@ from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole,
 
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
-LARGE_MESH = 500  # nodes. A small one often has a single way to the base
+FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
 ORDER_BYTES = 4
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
@@ -74,7 +74,7 @@ class Downlink:
         self._swell = dict.fromkeys(
             settings.tables, 1.0
         )  # how much larger answers are than at the usual rate
-        self._spare_window_bytes = self._window_bytes * (0.3 + 0.7 * min(len(self._node_of) / LARGE_MESH, 1))
+        self._spare_window_bytes = self._window_bytes * FIRST_SPARE_SHARE
         self.rerouted: set[int] = set()
         """The stations whose urgent orders have met a broken link in this round or the last."""
         self._rerouted_now: set[int] = set()
@@ -94,6 +94,13 @@ class Downlink:
     @property
     def is_loaded(self) -> bool:
         return 4 * self._awaited_bytes() > self._first_window_bytes
+
+    def is_draining(self, now_ms: int, sent_before_ms: int) -> bool:
+        """Whether the answers to earlier orders are still coming in, with many more to come."""
+        flights = (flight for flight in self._flights.values() if flight.sent_ms < sent_before_ms)
+        queued_bytes = sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
+        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
+        return is_flowing and 4 * queued_bytes > self._first_window_bytes
 
     def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, tuple[int, int]]:
         """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.

@@ -123,9 +123,9 @@ class FloodedRequests:
             )
         return self._compact[1]
 
-    def unanswered(self, now_ms: int, heard_ms: np.ndarray, is_harsh: bool) -> np.ndarray:
+    def unanswered(self, now_ms: int, heard_ms: np.ndarray) -> np.ndarray:
         """Once, when the latest flood has had its time: those that it named, if none of them has answered."""
-        if now_ms - self.sent_ms < self._gap_ms * (1 + is_harsh):
+        if not self.is_ready(now_ms):
             return self._named[:0]
         named, self._named = self._named, self._named[:0]
         is_met_with_silence = (heard_ms[named] < self.sent_ms).all()

@@ -76,6 +76,7 @@ class RollCall:
         known = np.isfinite(costs) & (wants_hellos | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
         spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
+        spread_s *= 1 + (now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms)  # windows need air too
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
