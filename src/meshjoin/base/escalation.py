@@ -11,7 +11,7 @@ import numpy as np
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, Lacking, Needs, Rechecks, Urgency
-from meshjoin.base.health.detector import ALIVE, DOWN, Event
+from meshjoin.base.health.detector import DOWN, Event
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import Round
@@ -33,9 +33,12 @@ class Escalation:
     _silent_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when each owes an answer
 
     def suspect_the_deaf(self, now_ms: int) -> None:
-        """Several floods that nobody has answered count as a failed probe."""
+        """Several floods that nobody has answered count as a failed probe, unless the way may just have
+        opened: some node has come back since the last was sent."""
         detector = self.monitor.detector
         unanswered = self.flooded.unanswered(now_ms, detector.heard_ms)
+        if detector.returned_ms.max() > self.flooded.sent_ms:
+            return
         detector.apply(now_ms, unanswered, Event.PROBE_FAILED)
         detector.apply(now_ms, unanswered, Event.MISSED)
 
@@ -75,7 +78,7 @@ class Escalation:
         is_stalled = now_ms - self.downlink.progress_ms > self._stalled_ms
         causes = [*district, *(station for station in called if reach.cut_off[station] and is_stalled)]
         if is_stalled or urgency >= Urgency.LATE:
-            was_down = (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms)
+            was_down = detector.found_down_since()
             causes += [s for s in set(overdue).intersection(called) if is_last_chance or not was_down[s]]
         if flooded.is_worth_calling(now_ms, detector.heard_ms, self.round.end_ms)[causes].any():
             flood = self.radio.next_flood(now_ms, is_harsh, flooded.needs_care(causes, detector.returned_ms))

@@ -249,7 +249,6 @@ class Base:
             if radio.heard_flood.is_harsh:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
-        called_ms = roll_call.called_ms
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
             self._flooded.note_call(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
@@ -261,14 +260,14 @@ class Base:
         is_air_free = self._round.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
         left_ms = self.windows.urgent_deadline_ms - now_ms
         if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(
-            now_ms, is_air_free, self._scheduler.are_many_lacking
+            now_ms, is_air_free, self._scheduler.is_stuck(now_ms)
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
             self._scheduler.call_roll(
                 now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
             )
-        elif air.is_news(now_ms) and roll_call.has_ended_once and now_ms - (called_ms or 0) > HUSH_MS:
+        elif air.is_news(now_ms) and roll_call.has_ended_once and self._flooded.is_ready(now_ms):
             radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
         self._downlink.is_harsh = air.is_harsh
 
@@ -335,7 +334,11 @@ class Base:
         """What incomplete windows, unread batches and questions about the past lack."""
         windows, round_ = self.windows, self._round
         anchors = self._inbox.intake.lacking_anchors(round_.end_ms)
-        backlog = windows.catch_up(now_ms, self._standing(now_ms)) if windows.incomplete_windows else {}
+        backlog = {}
+        if windows.incomplete_windows:  # a verdict that came at the very end of a round has lapsed unseen
+            standing, since_ms = self._standing(now_ms), now_ms - 2 * self.controller.round_ms
+            cut_off = standing.cut_off | self.monitor.detector.found_down_since(since_ms)
+            backlog = windows.catch_up(now_ms, standing._replace(cut_off=cut_off))
         has_time = round_.next_end_ms - now_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
         is_free = windows.next_deadline_ms is None and has_time
         past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}

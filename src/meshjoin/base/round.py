@@ -116,6 +116,8 @@ class Round:
 
     def is_wave_flowing(self, now_ms: int, end_ms: int) -> bool:
         """Whether batches of the round that ended then may well be on their way still."""
-        is_early = now_ms < max(end_ms + self._usual_delay_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
+        is_early = (
+            now_ms < max(end_ms + self._usual_delay_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
+        )
         is_coming_in = now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
         return is_early or (is_coming_in and end_ms == self.end_ms)

@@ -41,7 +41,7 @@ from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.messages import Flood, Order
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
-MOST_CALLED = 450  # sources whose readings a roll call may ask for
+MOST_CALLED = 300  # sources whose readings a roll call may ask for
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
@@ -103,9 +103,9 @@ class Scheduler:
             self.round.is_backed_up(now_ms) or self.downlink.is_loaded
         )
 
-    @property
-    def are_many_lacking(self) -> bool:
-        return self._within_reach(self._wanted[0]) > MANY_SOURCES
+    def is_stuck(self, now_ms: int) -> bool:
+        """Many sources are lacking, and not because their answers are queued."""
+        return self._within_reach(self._wanted[0]) > MANY_SOURCES and not self.downlink.is_flowing(now_ms)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -152,16 +152,17 @@ class Scheduler:
     def _request(
         self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool, is_air_taken: bool
     ) -> None:
-        """While the air is taken, only a window that has its last chance gets more than a trickle."""
+        """A window that has its last chance gets all the air. While that is taken, others get a trickle."""
         reach, is_hedged = self.monitor.reach, is_last_chance and len(needs) <= FEW_SOURCES
         since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
         asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
+        is_saving = is_last_chance and self._within_reach(lacking.earliest) > 0
         awaited, turns = set(asked), [lacking.earliest, needs]
         if self._within_reach(needs) <= 2 * MANY_SOURCES:  # then what has fallen due since need not wait
             rest = {s: need for s in awaited & needs.keys() if (need := needs[s].outside(*asked[s]))}
             awaited, turns = awaited - rest.keys(), [needs | rest]
         for turn, each in enumerate(turns):
-            self.downlink.is_narrow = is_air_taken and not (is_last_chance and turn == 0)
+            self.downlink.is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn == 0)
             orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
         sought = [s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s])]
@@ -207,8 +208,6 @@ class Scheduler:
     def _not_merely_slow(self, now_ms: int, lacking: Lacking, urgency: Urgency) -> Needs:
         """Without the many whose batches are probably still on their way."""
         round_, needs, spoke_ms = self.round, lacking.urgent, self.controller.statistics.spoke_ms
-        if urgency == Urgency.LAST_CHANCE:
-            return needs
         round_ms = round_.next_end_ms - round_.end_ms
         speaks = (
             round_.due | (spoke_ms > max(round_.end_ms - 3 * round_ms, 0))
@@ -220,6 +219,8 @@ class Scheduler:
         if len(slow) <= MANY_SOURCES:  # then asking costs little
             is_undamaged = round_.is_collecting and not self.monitor.new_failures
             slow = {station for station in slow if is_undamaged and ends_ms[station] == round_.end_ms}
+        if urgency == Urgency.LAST_CHANCE:
+            slow -= lacking.earliest.keys()
         return {station: need for station, need in needs.items() if station not in slow}
 
     def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:

@@ -95,12 +95,14 @@ class Downlink:
     def is_loaded(self) -> bool:
         return 4 * self._awaited_bytes() > self._first_window_bytes
 
+    def is_flowing(self, now_ms: int) -> bool:
+        return now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
+
     def is_draining(self, now_ms: int, sent_before_ms: int) -> bool:
         """Whether the answers to earlier orders are still coming in, with many more to come."""
         flights = (flight for flight in self._flights.values() if flight.sent_ms < sent_before_ms)
         queued_bytes = sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
-        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
-        return is_flowing and 4 * queued_bytes > self._first_window_bytes
+        return self.is_flowing(now_ms) and 4 * queued_bytes > self._first_window_bytes
 
     def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, tuple[int, int]]:
         """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.
@@ -247,7 +249,7 @@ class Downlink:
         """Returns the orders whose replies have not come in time, by station."""
         unanswered: dict[int, Order] = {}
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
-        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
+        is_flowing = self.is_flowing(now_ms)
         for issued_ms, flight in list(self._flights.items()):
             if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
                 del self._flights[issued_ms]

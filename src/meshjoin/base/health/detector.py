@@ -58,6 +58,10 @@ class Detector:
         self.returned_ms = np.full(stations, -1)  # when it last became ALIVE again
         self.down_ms = np.full(stations, -1)  # when it was last found DOWN
 
+    def found_down_since(self, since_ms: int = 0) -> np.ndarray:
+        """A mask of the stations that have failed a probe since then, and since they were last heard."""
+        return (self.state != ALIVE) & (self.down_ms >= np.maximum(self.suspected_ms, since_ms))
+
     def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
         stations = np.asarray(stations, int)
         stations = stations[stations != BASE]

@@ -57,7 +57,7 @@ class Monitor:
 
     def presence(self) -> Presence:
         detector, reach = self.detector, self.reach
-        has_failed = (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms)
+        has_failed = detector.found_down_since()
         is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
         return Presence(detector.heard_ms.copy(), ~reach.reachable & is_behind, ~reach.reachable)
 

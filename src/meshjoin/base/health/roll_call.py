@@ -51,11 +51,11 @@ class RollCall:
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
 
-    def is_due(self, now_ms: int, is_air_free: bool, are_many_lacking: bool = False) -> bool:
-        """Twice the damage cuts a long rest short, and half is enough while many sources are lacking."""
+    def is_due(self, now_ms: int, is_air_free: bool, is_stuck: bool = False) -> bool:
+        """Twice the damage cuts a long rest short, and half is enough while many requests are stuck."""
         if self.called_ms is not None:
             return False
-        damage = self._monitor.recent_failures(now_ms) * (1 + are_many_lacking) / self._wide
+        damage = self._monitor.recent_failures(now_ms) * (1 + is_stuck) / self._wide
         if now_ms < min(self._rested_ms, self._next_at_ms):
             return damage >= 2 and now_ms - self._ended_ms >= REST_MS and not self._unheard_ms
         is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
@@ -76,7 +76,9 @@ class RollCall:
         known = np.isfinite(costs) & (wants_hellos | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
         spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
-        spread_s *= 1 + (now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms)  # windows need air too
+        spread_s *= 1 + (
+            now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms
+        )  # windows need air too
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
