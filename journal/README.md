@@ -15,7 +15,12 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [due-joins.md](due-joins.md) | joins that outlast a round, and series that outlast a lost one |
 | [tree-search.md](tree-search.md) | choosing the tree |
 | [dissemination.md](dissemination.md) | the query plan in every node's flash |
-| [self-repair.md](self-repair.md) | routing round failures, and where that is still too slow |
+| [redesign.md](redesign.md) | the second engine, and why it was at first held back |
+| [self-repair.md](self-repair.md) | routing round failures, and where that was too slow |
+| [fixed-round.md](fixed-round.md) | one round length, which trouble never changes |
+| [scheduler.md](scheduler.md) | one scheduler for the air near the base |
+| [floods.md](floods.md) | flooded requests, and roll calls that carry one |
+| [lateness.md](lateness.md) | why windows were late, and what fails without each mechanism |
 | [bands.md](bands.md) | what keeps readings at home, and what proves a window complete |
 | [placement.md](placement.md) | when a path, a region or a centroid beats the base |
 | [admission.md](admission.md) | refusing what would not fit, and only that |
@@ -30,7 +35,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [repair.md](repair.md) | finding a way round damage in time |
 | [calls.md](calls.md) | fetching readings with no route down |
 | [bursts.md](bursts.md) | links that fail for a second at a time |
-| [necks.md](necks.md) | when damage leaves one way through, and where repair still fails |
+| [necks.md](necks.md) | when damage leaves one way through, and where repair then failed |
 
 | around it | |
 |---|---|
@@ -39,7 +44,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [pushdown.md](pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox.md](sandbox.md), [answers.md](answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
 | [beside-the-loop.md](beside-the-loop.md) | a slow query must stop neither the radio nor another query |
-| [absences.md](absences.md) | telling a long crash from lost flash, and where nobody can |
+| [absences.md](absences.md) | why a long crash cannot be told from lost flash |
 | [scheduled-mac.md](scheduled-mac.md), [mesh-time.md](mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |

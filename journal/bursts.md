@@ -1,6 +1,6 @@
 # Links that fail for a second at a time
 
-> Replaced: no program is told the length of a burst any more. Nodes measure it. See [docs/protocol.md](../docs/protocol.md#harsh-air).
+> Replaced: no program is told the length of a burst any more, and rounds are [never shortened](fixed-round.md) for it. Nodes measure it. See [docs/protocol.md](../docs/protocol.md#harsh-air).
 
 **Problem.** Most small swarm seeds that named a reachable source had long bad spells on a road. They were too rare to
 learn from, so we took the first 150 seeds from 100,000 on with spells of 300 ms or more, patchy links or 25% loss or

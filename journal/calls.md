@@ -1,6 +1,6 @@
 # A rally that fetches
 
-> Replaced: a flood now only calls the roll, and batches come round a failure by detours. See [docs/protocol.md](../docs/protocol.md#when-a-node-fails).
+> Replaced: batches come round a failure by detours, and [flooded requests](floods.md) fetch what source routes cannot. See [docs/protocol.md](../docs/protocol.md#floods).
 
 **Problem.** Of 60 fresh swarm seeds with 900 nodes, 14 named reachable sources at `ac75456`. Their timelines all
 looked alike. After a restart or a partition the base asked hundreds of sources one by one, for long spans, along routes

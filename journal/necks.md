@@ -1,6 +1,6 @@
 # When damage leaves one way through
 
-> Replaced: these rules went with the old repair logic. For the present one, and where it can fail, see [docs/protocol.md](../docs/protocol.md#the-deadline).
+> Replaced: these rules gave way to [one scheduler](scheduler.md) for the air near the base. For where repair can still fail, see [docs/protocol.md](../docs/protocol.md#the-deadline).
 
 **Problem.** At `4e263c0` about one full-size swarm seed in twenty named a reachable source, most of them with patchy links.
 A trace of each, with the frames within two hops of the base counted by kind, showed that the base was seldom short of

@@ -1,5 +1,7 @@
 # The second engine, and why it is not yet the engine
 
+> Overtaken: the second engine is now the engine, and the first is gone. [lateness.md](lateness.md) says what put it on time, and a gap that ends in a reboot is no longer guessed at.
+
 **The problem.** The first engine never joins in the mesh on the user's queries, cannot run a sum, and breaks the deadline
 after wide damage. The network, the node, the planner and the base were designed again: the query plan is in every node's
 flash, one join operator runs along the collection tree, and nodes route round failures themselves.

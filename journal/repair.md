@@ -1,6 +1,6 @@
 # Finding a way round damage in time
 
-> Replaced by alerts, detours, roll calls and a failure detector with one table. See [docs/protocol.md](../docs/protocol.md#when-a-node-fails).
+> Replaced by alerts, detours and a failure detector with one table, by [flooded requests](floods.md), and by [one fixed round](fixed-round.md) that trouble never shortens. See [docs/protocol.md](../docs/protocol.md#when-a-node-fails).
 
 **Problem.** A reachable source must never be named, and a long round leaves 30 s. The first engine named
 reachable nodes 63 times on chaos, and `e1fb024` failed 6 of the first 120 swarm seeds. No failure was a wrong row: the

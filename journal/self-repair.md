@@ -1,5 +1,7 @@
 # A mesh that repairs itself, and where it is still too slow
 
+> Partly replaced: alerts and detours stand, but shortened rounds gave way to [one fixed round](fixed-round.md), and what was still open to [the scheduler](scheduler.md) and [flooded requests](floods.md).
+
 **The problem.** In the first engine the base found every failure and ordered every repair. After wide damage its requests
 could not finish in time, and `scatter` named reachable sources in three seeds of five.
 

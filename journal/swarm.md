@@ -1,5 +1,7 @@
 # Aiming the swarm's faults
 
+> Partly replaced: in the last table, absences are no longer saved, since a gap that ends in a reboot is never guessed at, and the mast is mended, since a link now counts only once it has worked both ways.
+
 **The problem.** A relay holds an acknowledged frame for a fraction of a second in each minute, so a
 fault at a random time almost never finds it doing so.
 

@@ -1,6 +1,6 @@
 # Gathering a round into full frames
 
-> Replaced: children still enrol, but each now promises when it is due, and a wave is one joined batch. See [docs/protocol.md](../docs/protocol.md#waves-and-nacks).
+> Replaced: children still enrol, but each now promises when it is due, a wave is one joined batch, and the round has [one fixed length](fixed-round.md). See [docs/protocol.md](../docs/protocol.md#waves-and-nacks).
 
 **Problem.** A frame costs 2.3 mJ a hop when nearly empty and 4.1 mJ when full, so each relay should send once
 a round, after all its children. The tree changes every round in a storm, and nobody tells a relay who its
