@@ -1,5 +1,7 @@
 # A base that loses its disk
 
+> Partly replaced: the backups stand, but slots and watches went with the first engine. A batch now names its query plan by [a checksum](dissemination.md).
+
 **The problem.** The emulator treated a `wipe` or a `rollback` of the base as a crash, and so hid two faults in the
 engine. An empty base numbered the slots anew while sleeping nodes kept theirs: on `creek-empty-disk`, seed 1, it
 published 487 false rows. An old store believed in bands that the sources had since given up, and called windows
