@@ -29,13 +29,13 @@ CHARGED_TO = {
     "Seal._windows": "neighbours",
     "Children._children": "neighbours",
     "_Child.context": "contexts",
-    "Collection._context": "contexts",
-    "Collection._batch": "tuples",
+    "Context.batch": "contexts",
+    "Round.batch": "tuples",
     "Transport._assemblies": "reassembly",
     "_Flow.packets": "queue",
     "Transport._flows": "neighbours",
-    "Collection._notes": "queue",
-    "Collection._sent": "queue",
+    "Notes._facts": "queue",
+    "Round.sent": "queue",
     "Detours._evidence": "queue",
     "Detours._news": "queue",
     "Flooding._pages": "queue",
@@ -77,7 +77,7 @@ def weigh(node) -> Counter[str]:
                     unqueued = (frame for frame in part if not frame.wants_ack)
                     with_radio += [(frame, "queue") for frame in unqueued]
                 elif name not in SAME_BYTES:
-                    is_vacant = part is None or (name == "Collection._batch" and not part.covered)
+                    is_vacant = part is None or (name == "Round.batch" and not part.covered)
                     waiting.append((part, account if is_vacant else CHARGED_TO.get(name, account)))
     return held
 

@@ -18,9 +18,10 @@ from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
-from meshjoin.node.collection import NOTES_WAIT_MS, Collection
+from meshjoin.node.collection import Collection
 from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
+from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
 from meshjoin.wire import codec
