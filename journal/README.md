@@ -13,6 +13,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [first-end-to-end.md](first-end-to-end.md) | the version that later ones are measured against |
 | [path-join.md](path-join.md) | one join operator, on the collection path |
 | [due-joins.md](due-joins.md) | joins that outlast a round, and series that outlast a lost one |
+| [node-states.md](node-states.md) | one table for the states of a round at a node |
 | [tree-search.md](tree-search.md) | choosing the tree |
 | [dissemination.md](dissemination.md) | the query plan in every node's flash |
 | [self-repair.md](self-repair.md) | routing round failures, and where that is still too slow |
