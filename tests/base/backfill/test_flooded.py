@@ -64,8 +64,8 @@ def verdicts(*answering):
     for now_ms in range(END_MS, END_MS + 15_000 * INSISTENT_FLOODS, 15_000):
         call(flooded, now_ms, GAUGES[:2])
         heard_ms[list(answering)] = now_ms + 500
-        assert not len(flooded.unanswered(now_ms + 1_000, heard_ms, is_harsh=False)), "it is too soon"
-        yield flooded.unanswered(now_ms + 15_000, heard_ms, is_harsh=False).tolist()
+        assert not len(flooded.unanswered(now_ms + 1_000, heard_ms)), "it is too soon"
+        yield flooded.unanswered(now_ms + 15_000, heard_ms).tolist()
 
 
 def test_one_unanswered_flood_is_no_verdict_and_three_are_unless_others_are_answering():

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.evidence.ledger import Ledger, Span
-from meshjoin.base.evidence.proof import find_gaps, missed_by_being_down
+from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.wire import band
 from tests.stories.mesh import deployment_of, join_of, query
@@ -101,3 +101,14 @@ def test_a_source_that_was_down_is_named_only_where_it_could_have_matched():
     assert not missed_by_being_down(join, view_of(ledger, vouched=[1, 2, 4])).any()
     ledger.add_readings(1, [(0, (90,))])
     assert missed_by_being_down(join, view_of(ledger, vouched=[1, 2, 4])).nonzero()[0].tolist() == [3]
+
+
+def test_a_source_that_stood_in_for_its_partner_is_not_named_once_that_partner_is():
+    def names(*stations):
+        waits = np.ones(3, bool)
+        gaps = Gaps(np.array([1, 1, 2]), np.array([3, 4, 4]), waits, ~waits)
+        return np.flatnonzero(without_stand_ins([gaps], np.isin(np.arange(5), stations))).tolist()
+
+    assert names(1, 2, 3) == [1, 2]
+    assert names(1, 3, 4) == [1, 4], "the pair that waits on 2 still needs its stand-in"
+    assert names(3, 4) == [3, 4]

@@ -38,8 +38,6 @@ class Ledger:
         self.version = 0
         self._changes = array("q")  # the station, start and end of each of the latest versions
         self._ever_down: set[int] = set()
-        self.last_reading_ms = [-1] * len(self.columns)  # by station: the newest that the base has seen
-        self.exact_span_ms = [(0, 0)] * len(self.columns)  # by station: the latest span that lacks no reading
         self._width = deployment.width
         self._spans: list[list[Span]] = [[] for _ in self.columns]
         self._times = [array("q") for _ in self.columns]

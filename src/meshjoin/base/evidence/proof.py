@@ -66,6 +66,19 @@ def find_gaps(join: Join, view: View, reluctance: np.ndarray) -> Gaps | None:
     return Gaps(left[waits], right[waits], on_left[waits], on_right[waits]) if waits.any() else None
 
 
+def without_stand_ins(all_gaps: list[Gaps], named: np.ndarray) -> np.ndarray:
+    """A source may have been named in place of its partner, and the partner later for another pair. Nothing
+    more is awaited from the first, so no revision would ever clear it."""
+    fewer = np.zeros_like(named)
+    for gaps in all_gaps:
+        fewer[gaps.wanted] |= named[gaps.wanted]
+    for gaps in all_gaps:
+        is_open = ~fewer[gaps.left] & ~fewer[gaps.right]
+        for stations in (gaps.left[is_open], gaps.right[is_open]):
+            fewer[stations] |= named[stations]
+    return fewer
+
+
 def missed_by_being_down(join: Join, view: View) -> np.ndarray:
     """A mask of the sources that were down for part of the span, and might otherwise have had a match."""
     missed = np.zeros(len(view.was_down), bool)

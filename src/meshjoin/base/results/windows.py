@@ -26,7 +26,7 @@ from meshjoin.base.backfill.needs import (
 )
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
-from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
+from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import View
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.store import Report, Store, StoreError
@@ -318,6 +318,7 @@ class Windows:
                 if (chosen := gaps.name(choice & may_name for choice in choices)) is None:
                     return None
                 named |= chosen
+        named = without_stand_ins([gaps for gaps in window.gaps if gaps], named)
         excluded = np.flatnonzero(named).tolist() if query.is_summary else []
         causes = np.where(
             is_lost | ~named, "hole", np.where(standing.failed_ms >= window.start_ms, "unreachable", "late")
