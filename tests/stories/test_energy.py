@@ -40,7 +40,8 @@ def test_load_moves_off_a_weak_relay_and_the_first_empty_battery_is_forecast_wit
     forecast_s = first_empty_s(mesh)
     mesh.run_until(lambda: mesh.simulation.world.outages, within_s=9_000)
     spent_mj = {relay: mesh.radio_mj(relay) - before_mj[relay] for relay in RELAYS}
-    assert spent_mj.pop(weak) < min(spent_mj.values()) / 2
+    # The weak one dies of idling, long before either other would. So nothing is gained by sharing their load.
+    assert spent_mj.pop(weak) < sum(spent_mj.values()) / 20
     assert forecast_s == pytest.approx(mesh.now_s, rel=0.2)
     mesh.keeps_every_promise()
 
