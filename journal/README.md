@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem and how it showed, what was tried, what failed, and why one
-option was chosen. Figures belong to the commits that the entries name; docs/benchmarks.md has the present ones.
+option was chosen. Figures belong to the commits that the entries name; the README has the present ones.
 An entry whose design has since been replaced says so in its first line.
 
 Some figures are from scenarios that came with the Flood Authority's requirements, and are not in this repository.
