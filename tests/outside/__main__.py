@@ -9,11 +9,8 @@ from pathlib import Path
 
 import typer
 
-from tests.outside.checker import Check, Promise
-from tests.outside.record import EVENTS_NAME, Record
-from tests.outside.recorder import Trial, record
-
-MOST_SHOWN = 8
+from tests.outside.recorder import Trial
+from tests.outside.verdict import judge
 
 
 def main(
@@ -25,18 +22,9 @@ def main(
     weather: str = "storm",
 ) -> None:
     """Record clients while real node processes fail in a storm. Exits 1 if a promise is broken."""
-    if not (folder / EVENTS_NAME).exists():
-        folder.mkdir(parents=True, exist_ok=True)
-        record(Trial(seed, nodes, speed, strategy=strategy, weather=weather), folder)
-    check = Check(Record.load(folder))
-    for what, count in sorted(check.counts.items()):
-        print(f"{count:>10,}  {what}")
-    for promise in Promise:
-        breaches = check.breaches.get(promise, [])
-        print(f"BROKEN {promise}: {len(breaches)}" if breaches else f"kept   {promise}")
-        for breach in breaches[:MOST_SHOWN]:
-            print(f"           {breach}")
-    raise typer.Exit(1 if check.breaches else 0)
+    verdict = judge(Trial(seed, nodes, speed, strategy=strategy, weather=weather), folder)
+    print(verdict.text)
+    raise typer.Exit(0 if verdict.ok else 1)
 
 
 if __name__ == "__main__":

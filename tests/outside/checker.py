@@ -8,13 +8,15 @@ pass for a good one.
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from enum import StrEnum
+from itertools import pairwise, takewhile
 
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.question import Question
+from meshjoin.verify.values import beyond
 from tests.outside.outages import SLACK_MS, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
-from tests.outside.truth import Fate, Match, Matches
+from tests.outside.truth import Answers, Fate, Match, Matches
 
 CATCH_UP_MS = 600_000
 
@@ -27,6 +29,7 @@ class Promise(StrEnum):
     NAMES_FAIRLY = "names only who is away"
     CAUSES = "a cause means what it says"
     NOT_LOST = "delayed, not lost"
+    SAVED = "saved"
     QUERIES_KEPT = "confirmed changes are kept"
     REPORTS_KEPT = "published reports are kept"
     STREAM = "a stream misses and repeats nothing"
@@ -42,13 +45,17 @@ class Check:
         self.counts: Counter[str] = Counter()
         self._record, self._outages = record, Outages(record)
         scenario = read_scenario(record.scenario)
-        self._truth, terms = Matches(scenario, self._outages), Terms(record, scenario)
-        for breach in terms.breaches:
+        self._truth, self._answers = Matches(scenario, self._outages), Answers(scenario, record.saved)
+        self._terms, self._lost = Terms(record, scenario, self._outages.store_losses), record.lost_reports
+        for breach in self._terms.breaches:
             self._demand(False, Promise.QUERIES_KEPT, breach)
-        for query_id in {report["query_id"] for report in record.reports} - terms.by_id.keys():
-            self._demand(False, Promise.IN_ORDER, f"query {query_id} reports, and nobody submitted it")
-        for query_id, term in terms.by_id.items():
-            self._check_term(term, [report for report in record.reports if report["query_id"] == query_id])
+        unsaved = self._truth.wrongly_saved(record.saved)
+        self._demand(not unsaved, Promise.SAVED, f"{len(unsaved)} readings, such as {unsaved[:3]}")
+        for history in record.lost_histories():
+            self._outages = Outages(record, as_of_ms=history[-1]["reported_at_ms"])
+            self._check_history(history, is_final=False)
+        self._outages = Outages(record)
+        self._check_history(record.reports, is_final=True)
         self._check_the_archive()
         self._check_streams()
         self._check_sheets()
@@ -59,21 +66,44 @@ class Check:
         if not kept:
             self.breaches[promise].append(otherwise)
 
-    def _check_term(self, term: Term, reports: list[Event]) -> None:
+    def _check_history(self, reports: list[Event], is_final: bool) -> None:
+        """What a store held before it was lost must have been right, but need not have been finished."""
+        by_term = defaultdict(list)
+        for report in reports:
+            by_term[self._terms.of(report)].append(report)
+        for query_id in {report["query_id"] for report in by_term[None]}:
+            self._demand(False, Promise.IN_ORDER, f"query {query_id} reports, and nobody submitted it")
+        for term in self._terms.all:
+            self._check_term(term, by_term[term], is_final)
+
+    def _check_term(self, term: Term, reports: list[Event], is_final: bool) -> None:
         question, owed = term.question, term.owed_starts_ms
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
+        if not is_final:
+            owed = owed[: len(firsts)]
+        elif term.is_wiped:
+            owed = []
         unlike = sorted(set(firsts) ^ set(owed))
         self._demand(firsts == owed, Promise.IN_ORDER, f"{question.name}: not the owed windows: {unlike}")
         windows = defaultdict(list)
         for report in reports:
             windows[report["window_start_ms"]].append(report)
-        matches, sources = self._truth.by_window(question, list(windows)), self._truth.sources(question)
-        for start_ms, revisions in windows.items():
+        starts_ms = [ms for ms, each in windows.items() if is_final or each[-1]["report"] in self._lost]
+        meaning, sources = self._truth.meaning_of(question), self._truth.sources(question)
+        matches = self._truth.by_window(question, starts_ms) if starts_ms and not meaning.is_summary else {}
+        for start_ms in starts_ms:
+            revisions = windows[start_ms]
+            fetched = list(takewhile(lambda r: is_final or r["report"] in self._record.rows, revisions))
             self._check_order(term, revisions)
-            self._check_rows(self._truth.meaning_of(question).distinct, revisions, matches[start_ms])
+            if meaning.is_summary:
+                self._check_answers(question, fetched)
+            elif fetched:
+                self._check_rows(meaning.distinct, fetched, matches[start_ms], is_final)
             self._check_naming(revisions, sources)
             self._check_causes(question, revisions)
-            self.counts.update(windows=1, revisions=len(revisions) - 1)
+            if is_final:
+                self._check_catching_up(revisions)
+                self.counts.update(windows=1, revisions=len(revisions) - 1)
 
     def _check_order(self, term: Term, revisions: list[Event]) -> None:
         first = revisions[0]
@@ -86,7 +116,25 @@ class Check:
         final = all(report["status"] != "complete" for report in revisions[:-1])
         self._demand(final, Promise.NOT_LOST, f"{where}: something follows complete")
 
-    def _check_rows(self, distinct: bool, revisions: list[Event], matches: list[Match]) -> None:
+    def _check_answers(self, question: Question, revisions: list[Event]) -> None:
+        for report in revisions:
+            rows, named, where = self._record.rows.get(report["report"], []), _named(report), _where(report)
+            stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
+            whole = self._answers.without(question, report["window_start_ms"])
+            exact = self._answers.without(question, report["window_start_ms"], *report["excluded"])
+            self._demand_none(Counter(beyond(stated, exact)), Promise.EXACT, f"{where}: has false")
+            self._demand_none(Counter(beyond(exact, stated)), Promise.NEVER_PARTIAL, f"{where}: lacks")
+            self._demand_none(Counter(beyond(firm, whole)), Promise.EXACT, f"{where}: vouches for false")
+            counted = (report["rows"], report["provisional_rows"]) == (len(rows), len(rows) - len(firm))
+            self._demand(counted, Promise.EXACT, f"{where}: miscounts its rows")
+            honest = (report["status"] == "complete") == (not named) and named >= set(report["excluded"])
+            self._demand(honest and (named or firm == stated), Promise.NEVER_PARTIAL, f"{where}: hides doubt")
+            self.counts["reports of summaries"] += 1
+            self.counts["reports of summaries that exclude a node"] += bool(report["excluded"])
+
+    def _check_rows(
+        self, distinct: bool, revisions: list[Event], matches: list[Match], is_final: bool
+    ) -> None:
         def bag(chosen: Iterable[Match]) -> Counter[Row]:
             rows = [match.row for match in chosen]
             return Counter(set(rows) if distinct else rows)
@@ -102,6 +150,8 @@ class Check:
             owed = bag(m for m in matches if m.fate >= Fate.SAVED and named.isdisjoint((m.left, m.right)))
             self._demand_none(owed - delivered, Promise.NEVER_PARTIAL, f"{where}: lacks")
         self._demand_none(delivered - true, Promise.EXACT, f"{where}: has false or repeated")
+        if not is_final:
+            return
         surviving = bag(match for match in matches if match.fate == Fate.SURVIVING)
         self._demand_none(surviving - delivered, Promise.NOT_LOST, f"{where}: never got")
         self.counts["rows"] += delivered.total()
@@ -124,14 +174,21 @@ class Check:
             self._demand(not wronged, Promise.NAMES_FAIRLY, f"{where}: names {wronged}")
             wronged = sorted(_named_as(report, "hole") - holed)
             self._demand(not wronged, Promise.NAMES_FAIRLY, f"{where}: finds a hole in {wronged}")
-        quiet_ms = max((outage.latest_ms for outage in outages.all if outage.nodes != {0}), default=0)
+        self.counts["windows whose naming no outage of the base excuses"] += 0 not in away
+
+    def _check_catching_up(self, revisions: list[Event]) -> None:
+        outages, first = self._outages, revisions[0]
+        start_ms, end_ms = first["window_start_ms"], first["window_end_ms"]
+        harms = [*outages.store_losses, *(outage for outage in outages.all if outage.nodes != {0})]
+        quiet_ms = max((outage.latest_ms for outage in harms), default=0)
         settled_ms = max(quiet_ms + CATCH_UP_MS, first["reported_at_ms"])
         for report in (revisions[-1], [r for r in revisions if r["reported_at_ms"] <= settled_ms][-1]):
             wronged = sorted(_named(report) - outages.holed(start_ms, end_ms, settled_ms))
             self._demand(not wronged, Promise.NOT_LOST, f"{_where(report)}: goes on naming {wronged}")
+            wronged = [node for node in report["excluded"] if not outages.in_doubt(node, start_ms, end_ms)]
+            self._demand(not wronged, Promise.NOT_LOST, f"{_where(report)}: goes on excluding {wronged}")
         self.counts["windows incomplete at first"] += bool(first["missing"])
         self.counts["windows incomplete at last"] += bool(revisions[-1]["missing"])
-        self.counts["windows whose naming no outage of the base excuses"] += 0 not in away
 
     def _check_causes(self, question: Question, revisions: list[Event]) -> None:
         """`unreachable` takes a failure since the window began. A `hole` that could hide a match stays
@@ -141,7 +198,7 @@ class Check:
             away, where = self._outages.cut_off(start_ms, report["reported_at_ms"]), _where(report)
             wronged = sorted(_named_as(report, "unreachable") - away)
             self._demand(not wronged, Promise.CAUSES, f"{where}: calls {wronged} unreachable")
-            for node in sorted(holed - _named(report)):
+            for node in sorted(holed - _named(report)) if report["kind"] == "listing" else ():
                 hidden = sorted(self._truth.could_have_matched(question, start_ms, node) - _named(report))
                 self._demand(
                     not hidden, Promise.CAUSES, f"{where}: drops a hole in {node}, paired with {hidden}"
@@ -159,10 +216,21 @@ class Check:
         for event in events["rows"]:
             digests[event["report"]].append(event["digest"])
         for number, seen in digests.items():
-            self._demand(seen == seen[:1] * 2, Promise.REPORTS_KEPT, f"report {number}'s rows have changed")
+            same = seen == seen[:1] * 2 or number in self._lost
+            self._demand(same, Promise.REPORTS_KEPT, f"report {number}'s rows have changed")
+        losses, kept = self._outages.store_losses, set(before)
+        for report in self._lost.values():
+            fair = any(o.lost_from_ms <= report["reported_at_ms"] <= o.surely_from_ms for o in losses)
+            self._demand(fair, Promise.REPORTS_KEPT, f"{_where(report)}: is gone, and no fault took it")
+        for number in (event["report"] for event in events["gone"]):
+            self._demand(
+                losses and number not in kept, Promise.REPORTS_KEPT, f"report {number} was not found"
+            )
+        self.counts["reports that were checked, and then lost with the store"] = len(self._lost)
         newest = 0
         for head in events["head"]:
-            self._demand(head["report"] >= newest, Promise.REPORTS_KEPT, f"report {newest} went away")
+            rises = head["report"] >= newest or (losses and newest not in kept)
+            self._demand(rises, Promise.REPORTS_KEPT, f"report {newest} went away")
             newest = head["report"]
             for report in [report for report in reports if report["report"] > newest][:1]:
                 readable = report["reported_at_ms"] >= head["now_ms"] - SLACK_MS
@@ -174,14 +242,22 @@ class Check:
             streams[event["client"], event["only"]].append(event["report"])
         for (client, only), got in streams.items():
             expected = [report for report in self._record.reports if only in ("", report["query"])]
+            rises = all(earlier["report"] < later["report"] for earlier, later in pairwise(got))
+            self._demand(rises, Promise.STREAM, f"{client}'s numbers do not rise")
+            kept = [report for report in got if report != self._lost.get(report["report"])]
             self._demand(
-                got == expected, Promise.STREAM, f"{client}'s {len(got)} are not the {len(expected)}"
+                kept == expected, Promise.STREAM, f"{client}'s {len(kept)} are not the {len(expected)}"
             )
+            seen = {0, *(report["report"] for report in got)}
+            skipped = [report["follows"] for report in got if not only and report["follows"] not in seen]
+            self._demand(not skipped, Promise.STREAM, f"{client} never got {skipped}")
         self.counts.update({"streams": len(streams), "streamed reports": sum(map(len, streams.values()))})
 
     def _check_sheets(self) -> None:
-        reports = {report["report"]: report for report in self._record.reports}
+        reports = {report["report"]: report for report in self._record.reports} | self._lost
         for sheet in self._record.events["sheet"]:
+            if sheet["report"] not in reports and self._outages.store_losses:
+                continue  # it was lost before any watcher had it
             report = reports.get(sheet["report"], {"status": "gone", "total_rows": None})
             said = f"-{report['status']}." in sheet["name"] and set(sheet["statuses"]) <= {report["status"]}
             self._demand(said and sheet["rows"] == report["total_rows"], Promise.FILES, str(sheet))
@@ -191,7 +267,8 @@ class Check:
         events = self._record.events
         for plan in events["plan"]:
             proper = plan["status"] == 409 if plan["path"] == f"/queries/{MISTAKEN}/plan" else plan["planned"]
-            self._demand(proper, Promise.PLANS, str(plan))
+            struck = any(loss.touches(*plan["span_ms"]) for loss in self._outages.store_losses)
+            self._demand(proper or (struck and plan["status"] == 404), Promise.PLANS, str(plan))
             self.counts["plans and previews"] += 1
         first, last = ({query["name"] for query in listing["queries"]} for listing in events["listing"])
         unasked = sorted(last - first - {MISTAKEN, *(order["name"] for order in events["order"])})

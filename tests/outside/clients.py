@@ -6,6 +6,7 @@ import re
 import threading
 import time
 from collections.abc import Callable
+from http import HTTPStatus
 from itertools import islice
 from random import Random
 
@@ -90,8 +91,11 @@ class Watcher:
                 return
 
 
-def download(api: Api, pen: Pen, report: int) -> bytes:
+def download(api: Api, pen: Pen, report: int) -> bytes | None:
     answer = api.send("GET", f"/reports/{report}/download?format=parquet&scope=report", "viewer")
+    if answer.status_code == HTTPStatus.NOT_FOUND:
+        pen.note("gone", report=report)
+        return None
     pen.note("rows", report=report, digest=hashlib.sha256(answer.raise_for_status().content).hexdigest())
     return answer.content
 
@@ -102,7 +106,8 @@ def collect_rows(api: Api, pen: Pen, over: threading.Event) -> None:
     while True:
         was_over, fresh = over.is_set(), api.get("/reports", after=last)
         for last in (report["report"] for report in fresh):
-            pen.keep_rows(last, download(api, pen, last))
+            if parquet := download(api, pen, last):
+                pen.keep_rows(last, parquet)
         if not fresh:
             if was_over:
                 return
@@ -119,7 +124,10 @@ def watch_the_head(api: Api, pen: Pen, over: threading.Event) -> None:
 def ponder(api: Api, pen: Pen, texts: list[str], random: Random, over: threading.Event) -> None:
     """Asks for previews and plans, which the base works out while its loop goes on."""
     while not over.wait(PONDER_EVERY_S):
-        name = random.choice(api.get("/queries"))["name"]
+        asked_ms = api.now_ms()
+        if not (queries := api.get("/queries")):
+            continue
+        name = random.choice(queries)["name"]
         for query, method, path, body in (
             (DRAFT, "POST", "/preview", {"sql": _renamed(random.choice(texts), DRAFT)}),
             (name, "GET", f"/queries/{name}/plan", None),
@@ -127,7 +135,14 @@ def ponder(api: Api, pen: Pen, texts: list[str], random: Random, over: threading
             answer = api.send(method, path, json=body)
             told = answer.json() if answer.is_success else {}
             planned = told.get("query") == query and bool(told["plan"])
-            pen.note("plan", path=path, planned=planned, status=answer.status_code, answer=answer.text[:300])
+            pen.note(
+                "plan",
+                path=path,
+                planned=planned,
+                status=answer.status_code,
+                answer=answer.text[:300],
+                span_ms=[asked_ms, api.now_ms()],
+            )
 
 
 def browse(api: Api, pen: Pen, random: Random, over: threading.Event) -> None:
@@ -135,8 +150,11 @@ def browse(api: Api, pen: Pen, random: Random, over: threading.Event) -> None:
     while not over.wait(LOOK_EVERY_S):
         if newest := api.get("/latest"):
             number = random.choice(newest)["report"]
-            answer = api.send("GET", f"/reports/{number}/download?format=csv", "viewer").raise_for_status()
-            rows = list(csv.DictReader(answer.text.splitlines()))
+            answer = api.send("GET", f"/reports/{number}/download?format=csv", "viewer")
+            if answer.status_code == HTTPStatus.NOT_FOUND:
+                pen.note("gone", report=number)
+                continue
+            rows = list(csv.DictReader(answer.raise_for_status().text.splitlines()))
             pen.note(
                 "sheet", report=number, name=answer.headers["content-disposition"], rows=len(rows),
                 statuses=sorted({row["window_status"] for row in rows}),

@@ -16,6 +16,7 @@ from tests.outside.record import Record
 BASE = 0
 SLACK_MS = 2_000
 NOT_SAMPLING = ("crash", "pause", "wipe", "rollback")
+LOSES_LOG = ("wipe", "rollback")
 NOT_HEARD = (*NOT_SAMPLING, "sleep")
 
 
@@ -38,7 +39,8 @@ class Outage(NamedTuple):
 
 
 class Outages:
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, as_of_ms: float = math.inf) -> None:
+        """A rollback of the base counts as an outage of all that it forgot, once it has happened."""
         self.settings = tomllib.loads((record.scenario / "scenario.toml").read_text())
         self.deadline_ms = self.settings["deadline_s"] * 1000
         self.all = [
@@ -46,6 +48,12 @@ class Outages:
                    e["start_ms"][1] + SLACK_MS, e["end_ms"][0] - SLACK_MS, e.get("back_ms", 0))
             for e in record.events["outage"]
         ]  # fmt: skip
+        self.store_losses = [o for o in self.all if BASE in o.nodes and o.kind in LOSES_LOG]
+        self.all += [
+            o._replace(kind="crash", earliest_ms=o.earliest_ms - o.back_ms)
+            for o in self.store_losses
+            if o.kind == "rollback" and o.surely_from_ms <= as_of_ms
+        ]
         with (record.scenario / "nodes.csv").open() as file:
             places = {int(row["node"]): (int(row["x"]), int(row["y"])) for row in csv.DictReader(file)}
         range_m = self.settings["radio"]["range_m"]
@@ -73,6 +81,22 @@ class Outages:
             or (o.lost_from_ms <= until_ms and o.touches(from_ms, as_of_ms))
             for node in o.nodes
         }
+
+    def in_doubt(self, node: int, start_ms: int, end_ms: int) -> bool:
+        """Whether this window touches a gap in the node's log that ends in a reboot."""
+        stops = [o for o in self.all if node in o.nodes and o.kind in NOT_SAMPLING]
+        gaps = [(min(o.earliest_ms, o.lost_from_ms), o.latest_ms) for o in stops]
+        for cut in (o for o in stops if o.kind != "pause"):
+            from_ms, until_ms = min(cut.earliest_ms, cut.lost_from_ms), cut.latest_ms
+            for other in sorted(stops, key=lambda o: o.earliest_ms):  # one may hold back the reboot
+                if other.earliest_ms <= until_ms:
+                    until_ms = max(until_ms, other.latest_ms)
+            for gap_from_ms, gap_until_ms in sorted(gaps, key=lambda gap: -gap[1]):
+                if gap_until_ms + self._period_ms >= from_ms:  # nothing need have been logged in between
+                    from_ms = min(from_ms, gap_from_ms)
+            if start_ms - self._period_ms <= until_ms and from_ms <= end_ms + self._period_ms:
+                return True
+        return False
 
     def _cut_off(self, start_ms: int, end_ms: int) -> set[int]:
         return {n for start, end, nodes in self._spells if start <= end_ms and start_ms <= end for n in nodes}

@@ -1,12 +1,14 @@
 """What the clients sent and got back, and what was done to the mesh meanwhile.
 
 A record is a folder: `scenario/`, `record.jsonl` with one event to a line, and `rows/N.parquet`, which
-holds report N's rows exactly as they were first downloaded. The checker reads nothing else.
+holds report N's rows exactly as they were first downloaded. Beside these, the checker reads only the
+emulator's `run/saved.parquet`: a client cannot tell which readings a sum should hold at a fault's edge.
 
     outage   a fault. It began between `start_ms[0]` and `start_ms[1]`, and ended within `end_ms`
     order    a change to a query: when it was sent and answered, the answer, and the query afterwards
     report   an event of the stream, and which `client` got it
     rows     a digest of a report's rows, each time that they were downloaded
+    gone     a report that had been listed, and was not there when its rows were asked for
     head     the newest report's number, asked for once the clock had shown `now_ms`
     plan     whether a preview, or the plan of a query, came when it was asked for
     sheet    a report's whole window as CSV: the file's name, how many rows it had, and their status
@@ -67,6 +69,28 @@ class Record:
     @property
     def reports(self) -> list[Event]:
         return self.end["reports"]
+
+    @property
+    def saved(self) -> pyarrow.Table:
+        return pyarrow.parquet.read_table(self.scenario.parent / "run" / "saved.parquet")
+
+    @property
+    def lost_reports(self) -> dict[int, Event]:
+        """By number: those that a watcher got, and that the store did not hold at the end."""
+        kept = {report["report"] for report in self.reports}
+        streamed = (event["report"] for event in self.events["report"])
+        return {report["report"]: report for report in streamed if report["report"] not in kept}
+
+    def lost_histories(self) -> list[list[Event]]:
+        """Each time that the store lost reports: all that it had held, as far as any watcher got."""
+        lost, histories = self.lost_reports, []
+        known = {report["report"]: report for report in self.reports} | lost
+        for last in sorted(lost.keys() - {report["follows"] for report in lost.values()}):
+            history = [known[last]]
+            while (follows := history[-1]["follows"]) in known and follows < history[-1]["report"]:
+                history.append(known[follows])
+            histories.append(history[::-1])
+        return histories
 
 
 def _read_rows(path: Path) -> list[Row]:

@@ -28,6 +28,16 @@ SETTLE_MS = 610_000  # after the last fault: a little more than the 600 s in whi
 DRAIN_MS = 90_000
 SPARE_QUERIES = 18
 WATCHED = "flash_flood"
+PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)"
+# Each with its window, in seconds. A count or a sum shows any reading that is lost or taken twice.
+SUMMARIES = (
+    (f"SELECT count(*) AS pairs, sum(r.mm * s.saturation) AS wetness {PAIRS} WHERE r.mm > 1", 30),
+    ("SELECT node, count(*) AS readings, sum(mm) AS total FROM rain GROUP BY node", 60),
+    (f"SELECT r.node, count(*) AS pairs, max(s.saturation) AS wettest {PAIRS} WHERE r.mm > 4 GROUP BY 1", 60),
+    ("SELECT count(*) AS readings, avg(saturation) AS mean FROM soil", 120),
+    (f"SELECT count(DISTINCT s.node) AS probes {PAIRS} WHERE r.mm > 8 AND s.saturation >= 90", 45),
+    ("SELECT node, max(mm) AS peak FROM rain GROUP BY node ORDER BY peak DESC, node LIMIT 3", 30),
+)
 
 
 @dataclass(frozen=True)
@@ -40,6 +50,9 @@ class Trial:
     strategy: str = "auto"
     weather: str = "storm"
     long_stop: bool = True  # a SIGSTOP that outlasts the clock's patience, which takes 20 real seconds
+    summaries: bool = False  # as standing queries, and among the operators' texts
+    wipe_base: bool = False
+    base_back_s: tuple[int, ...] = ()  # a rollback of the base's store for each
 
 
 def record(trial: Trial, folder: Path) -> None:
@@ -72,7 +85,14 @@ def _generate(trial: Trial, folder: Path) -> list[str]:
         )
     manifest = folder / "scenario" / "scenario.toml"
     manifest.write_text(re.sub(r"drain_s = \d+", "drain_s = 36000", manifest.read_text()))
-    return [text.strip() for text in (folder / "spare" / "queries.sql").read_text().split(";")[:-1]]
+    summaries = [
+        f"CREATE QUERY summary_{number} AS {select} WINDOW TUMBLING (SIZE {size_s} SECONDS)"
+        for number, (select, size_s) in enumerate(SUMMARIES * trial.summaries)
+    ]
+    with (folder / "scenario" / "queries.sql").open("a") as file:
+        file.writelines(f"\n{text};\n" for text in summaries)
+    listings = [text.strip() for text in (folder / "spare" / "queries.sql").read_text().split(";")[:-1]]
+    return listings + summaries
 
 
 @contextmanager
@@ -101,7 +121,9 @@ def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[
     over = threading.Event()
 
     def harm_then_heal() -> None:
-        saboteur.work(WARMUP_S * 1000, LAST_FAULT_S * 1000, trial.long_stop)
+        saboteur.work(
+            WARMUP_S * 1000, LAST_FAULT_S * 1000, trial.long_stop, trial.wipe_base, trial.base_back_s
+        )
         ends_ms = [api.later_ms(), *(fault["end_ms"] or 0 for fault in api.get("/emulator")["faults"])]
         api.wait_until(max(max(ends_ms) + SETTLE_MS, DURATION_S * 1000 + DRAIN_MS))
         saboteur.kill_the_base()  # so that all is read back from its disk

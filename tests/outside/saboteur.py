@@ -10,7 +10,7 @@ import os
 import signal
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -43,19 +43,23 @@ class Saboteur:
         self._stopped_until_ms: Counter[int] = Counter()
         self._count = max(2, round(VICTIM_SHARE * len(self._nodes)))
 
-    def work(self, from_ms: int, until_ms: int, long_stop: bool) -> None:
+    def work(
+        self, from_ms: int, until_ms: int, long_stop: bool, wipe_base: bool, base_back_s: Sequence[int]
+    ) -> None:
         """Every kind of harm, in a random order, spread evenly over that span."""
         random = self._random
         random.randrange(3)  # so that each seed harms the same nodes as in the runs of docs/checks.md
         deeds: list[Callable[[], object]] = [
             *(partial(self._strike, kind, pick) for kind in KINDS for pick in (self._area, self._relays)),
             *(partial(self._lose_what_was_never_sent, kind) for kind in ("wipe", "rollback")),
-            partial(self._strike, "crash", lambda: [BASE], 40),  # it keeps its store, so all must be kept
+            partial(self._strike, "crash", lambda: [BASE], 40),
             partial(self._strike, random.choice(("pause", "sleep", "partition")), lambda: [BASE], 40),
             *[lambda: self._kill(self._relays()), lambda: self._kill(self._area())],
             lambda: self._stop([BASE, *self._relays()], BRIEF_STOP_S),
             self._kill_the_host,
             lambda: self._operator.change(once_confirmed=self.kill_the_base),
+            *[partial(self._strike, "wipe", lambda: [BASE], 40)] * wipe_base,
+            *(partial(self._inject, "rollback", [BASE], 20, back_s) for back_s in base_back_s),
         ]
         random.shuffle(deeds)
         for number, deed in enumerate(deeds):
@@ -86,9 +90,10 @@ class Saboteur:
         self._api.wait_until(self._inject("sleep", nodes, 60) + 40_000)
         self._inject(kind, nodes, 20)
 
-    def _inject(self, kind: str, nodes: list[int], duration_s: int) -> int:
+    def _inject(self, kind: str, nodes: list[int], duration_s: int, back_s: int | None = None) -> int:
         """A fault is not safe to send twice, so one that gets no answer is noted as possible."""
-        back_s = self._lengths.randint(*BACK_S) if kind == "rollback" else None
+        if kind == "rollback" and not back_s:
+            back_s = self._lengths.randint(*BACK_S)
         order = {"kind": kind, "nodes": nodes, "duration_s": duration_s, "back_s": back_s}
         more = {"back_ms": back_s * 1000} if back_s else {}
         before_ms = self._api.now_ms()

@@ -4,10 +4,11 @@ The base says when it took each change. That is believed only if it lies between
 request was sent and the moment when it was answered.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
 from meshjoin.verify.question import Question, understand
+from tests.outside.outages import SLACK_MS, Outage
 from tests.outside.record import Event, Record
 
 INSTALL_MS = 120_000
@@ -20,7 +21,7 @@ STATE_AFTER = {
 }
 
 
-@dataclass
+@dataclass(eq=False)
 class Term:
     """One text's time in office. Replacing or resuming a query begins a new one."""
 
@@ -28,6 +29,8 @@ class Term:
     question: Question
     from_ms: int
     until_ms: int
+    submitted_ms: int
+    is_wiped: bool = False  # so the store at the end holds none of its reports
 
     @property
     def owed_starts_ms(self) -> list[int]:
@@ -40,8 +43,10 @@ class Term:
 
 
 class Terms:
-    def __init__(self, record: Record, scenario: Scenario) -> None:
-        self.by_id: dict[int, Term] = {}
+    def __init__(self, record: Record, scenario: Scenario, store_losses: list[Outage]) -> None:
+        self.all: list[Term] = []
+        self._by_id: dict[int, Term] = {}
+        self._store_losses = store_losses
         self.breaches: list[str] = []
         self._settings = scenario.deployment.settings
         first, last = ({query["name"]: query for query in e["queries"]} for e in record.events["listing"])
@@ -50,11 +55,41 @@ class Terms:
         for order in record.events["order"]:
             self._follow(order)
         expected = first | {o["name"]: o["after"] for o in record.events["order"] if o["status"] < 300}
-        self.breaches += [
-            f"{name} was confirmed as {_gist(query)}, and ended as {_gist(last.get(name, {}))}"
-            for name, query in expected.items()
-            if _gist(query) != _gist(last.get(name, {}))
+        for name, query in expected.items():
+            if not self._is_kept(query, ended := last.get(name, {})):
+                self.breaches.append(f"{name} was confirmed as {_gist(query)}, and ended as {_gist(ended)}")
+        for wipe in (loss for loss in store_losses if loss.kind == "wipe"):
+            self._begin_anew(wipe)
+
+    def of(self, report: Event) -> Term | None:
+        """A text that is repeated to a store that has lost it has a new id, which no client was told."""
+        if report["query_id"] not in self._by_id and self._store_losses:
+            for term in (term for term in self.all if term.question.name == report["query"]):
+                if report["window_start_ms"] in term.owed_starts_ms:
+                    self._by_id[report["query_id"]] = term
+        return self._by_id.get(report["query_id"])
+
+    def _is_kept(self, query: Event, ended: Event) -> bool:
+        losses = [
+            loss
+            for loss in self._store_losses
+            if loss.lost_from_ms <= query["submitted_ms"] <= loss.surely_from_ms
         ]
+        if not any(loss.kind == "wipe" for loss in losses):
+            return _gist(query)[bool(losses) :] == _gist(ended)[bool(losses) :]
+        is_left_out = query["state"] == "dropped" and not ended
+        return is_left_out or all(query[key] == ended.get(key) for key in ("state", "sql"))
+
+    def _begin_anew(self, wipe: Outage) -> None:
+        """Whatever was running is submitted again as the wipe ends."""
+        at_ms = wipe.latest_ms - SLACK_MS
+        for term in [term for term in self.all if term.submitted_ms < at_ms]:
+            self.all.append(replace(term, from_ms=self._first_ms(term.question, at_ms), submitted_ms=at_ms))
+            term.is_wiped, term.until_ms = True, min(term.until_ms, at_ms)
+
+    def _first_ms(self, question: Question, submitted_ms: int) -> int:
+        ready_ms = max(self._settings.warmup_ms, submitted_ms + INSTALL_MS)
+        return ready_ms + -ready_ms % question.advance_ms
 
     def _follow(self, order: Event) -> None:
         name, verb, after = order["name"], order["verb"], order["after"]
@@ -64,7 +99,7 @@ class Terms:
         if after.get("state") != STATE_AFTER[verb]:
             self.breaches.append(f"after a confirmed {verb}, {name} is {after.get('state')}")
             return
-        earlier = [term for term in self.by_id.values() if term.question.name == name]
+        earlier = [term for term in self.all if term.question.name == name]
         if STATE_AFTER[verb] == "running":
             successor = self._begin(
                 name, order["sql"] or earlier[-1].sql, after, order["sent_ms"], order["answered_ms"]
@@ -81,9 +116,10 @@ class Terms:
         if (query["sql"].strip(" \n;"), query["state"]) != (sql.strip(" \n;"), "running"):
             self.breaches.append(f"{question.name} is not running the text that was sent")
         self._in_time(question.name, query["submitted_ms"], sent_ms, answered_ms)
-        ready_ms = max(self._settings.warmup_ms, query["submitted_ms"] + INSTALL_MS)
-        from_ms = ready_ms + -ready_ms % question.advance_ms
-        term = self.by_id[query["query_id"]] = Term(sql, question, from_ms, self._settings.duration_ms)
+        from_ms = self._first_ms(question, query["submitted_ms"])
+        term = Term(sql, question, from_ms, self._settings.duration_ms, query["submitted_ms"])
+        self._by_id[query["query_id"]] = term
+        self.all.append(term)
         return term
 
     def _in_time(self, name: str, taken_ms: int, sent_ms: int, answered_ms: int) -> None:

@@ -9,9 +9,12 @@ from enum import IntEnum
 from functools import cache
 from typing import NamedTuple
 
+import numpy as np
+import pyarrow as pa
+
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify.question import Question
-from meshjoin.verify.truth import Truth
+from meshjoin.verify.truth import Truth, Variant
 from tests.outside.outages import NOT_SAMPLING, Outages
 from tests.outside.record import Row
 
@@ -31,7 +34,7 @@ class Match(NamedTuple):
 
 
 class Matches:
-    """For listings over two sensor tables, which are all that the clients ask."""
+    """For listings over two sensor tables, which are the only listings that the clients ask."""
 
     def __init__(self, scenario: Scenario, outages: Outages) -> None:
         self._truth = truth = Truth(scenario, saved=None, threads=2)
@@ -78,6 +81,15 @@ class Matches:
             partners |= {partner for (partner,) in found.fetchall()}
         return partners
 
+    def wrongly_saved(self, saved: pa.Table) -> list[tuple[int, int]]:
+        """(node, ts) of readings that a running node did not save, or that a stopped one did."""
+        self._truth.load("saved", saved.append_column("is_saved", pa.array([True] * len(saved))))
+        fated = " UNION ALL ".join(f"SELECT node, ts, fate FROM fated_{name}" for name in self._columns)
+        return self._truth.db.execute(
+            f"SELECT node, ts FROM ({fated}) LEFT JOIN saved USING (node, ts) "
+            f"WHERE if(is_saved, fate = {Fate.NEVER_TAKEN:d}, fate >= {Fate.SAVED:d}) ORDER BY ts"
+        ).fetchall()
+
     def sources(self, question: Question) -> set[int]:
         return set(self._truth.ids[self.meaning_of(question).sources].tolist())
 
@@ -87,6 +99,19 @@ class Matches:
             f"FROM (SELECT DISTINCT ON (node) * EXCLUDE ({self._columns[table]}) FROM fated_{table} "
             f"WHERE fate = {Fate.NEVER_TAKEN:d} AND {where} ORDER BY ts), values_{table}"
         )
+
+
+class Answers:
+    """For summaries, over the readings that the emulator says were saved."""
+
+    def __init__(self, scenario: Scenario, saved: pa.Table) -> None:
+        self._truth = Truth(scenario, saved)
+        self._meaning_of = cache(self._truth.meaning_of)
+        self.without = cache(self._without)
+
+    def _without(self, question: Question, start_ms: int, *excluded: int) -> list[Row]:
+        until_ms = np.where(np.isin(self._truth.ids, excluded), -1, start_ms + question.size_ms)
+        return self._truth.window_rows(self._meaning_of(question), start_ms, Variant(until_ms))
 
 
 def _fate(outages: Outages) -> str:
