@@ -173,6 +173,15 @@ def test_a_pause_excuses_a_window_if_the_log_holds_nothing_between_it_and_a_rebo
     assert is_excused(totals) == excused
 
 
+def test_gaps_with_readings_between_them_are_not_one_however_slowly_another_table_is_sampled(totals):
+    without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="pause")
+    totals.suffer("crash", FAR_PROBE, 300_000, 305_000)
+    deployment = totals.scenario.deployment
+    tables = deployment.settings.tables
+    tables["rain"] = replace(tables["rain"], period_ms=110_000)
+    assert not is_excused(totals)
+
+
 def test_a_node_with_a_hole_stays_named_but_not_excluded(totals):
     without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="crash")
     totals.entries.append(Entry(150_000, 230_000, [(*BOTH, PROVISIONAL)], [FAR_PROBE]))

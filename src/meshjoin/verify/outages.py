@@ -41,6 +41,8 @@ class Outages:
         deployment = scenario.deployment
         # A log covers a window only from the sample before it to the sample after it.
         self._margin_ms = max(table.period_ms for table in deployment.settings.tables.values()) + slack_ms
+        periods_ms = {name: table.period_ms for name, table in deployment.settings.tables.items()}
+        self._period_ms = {station.node: periods_ms.get(station.kind, 0) for station in deployment.stations}
         self._spells: dict[int, list[Spell]] = defaultdict(list)
         self._partitions: list[tuple[Spell, Mask]] = []
         for fault in sorted(faults, key=lambda fault: fault.start_ms):
@@ -130,7 +132,7 @@ class Outages:
         """
         from_ms = until_ms = -FOREVER_MS
         for spell in self._gaps(node, by_ms + self.slack_ms):
-            if spell.gap_from_ms > until_ms + self._margin_ms:
+            if spell.gap_from_ms > until_ms + self._period_ms[node] + self.slack_ms:
                 from_ms = spell.gap_from_ms
             until_ms = max(until_ms, spell.end_ms)
             boot_ms = self._return_ms(node, spell)
