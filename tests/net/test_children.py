@@ -84,7 +84,7 @@ def test_a_child_that_has_died_is_given_up_within_seconds_and_then_costs_nothing
     (air := in_step()).crash(1)
     assert air.run_to(END_MS + 5_000, lambda: air.root.given_up).now_ms < END_MS + 5_000
     air.run_for(5 * ROUND_MS)
-    assert air.root.given_up == [(1, m.Poll)] * 2 and air.log[-1].at_ms < END_MS + 7_000
+    assert air.root.given_up == [(1, m.Poll)] * 2 and air.log[-1].at_ms < END_MS + 5_000
     assert air.root.transport.memory.contexts.used_bytes == 0
 
 

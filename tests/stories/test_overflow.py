@@ -7,6 +7,8 @@ takes 3 readings, and a gauge in a burst 63.
 from collections import defaultdict
 from itertools import product
 
+import pytest
+
 from meshjoin.deployment import Hardware
 from meshjoin.review.wiretap import BatchReader, Listener
 from meshjoin.wire import messages as m
@@ -15,7 +17,7 @@ from tests.stories.mesh import STORM, columns_of, query
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS sum", "r.mm > 0", within_m=1_000)
 RELAY, NEAR_PROBE, FAR_PROBE, GAUGES = 1, 2, 3, (4, 5, 6, 7)
 PROBES = (NEAR_PROBE, FAR_PROBE)
-CALM_S, BURST_S = (360, 540), (420, 480)  # the ends of rounds
+CALM_S, BURST_S = (330, 360, 510, 540), (390, 420, 450, 480)  # the ends of rounds
 
 
 def through_a_burst(ram_bytes):
@@ -79,8 +81,9 @@ def assert_joined_on_the_path(sent, readings_per_window):
     assert (batch.held, pairs(batch)) == ([], len(GAUGES) * len(PROBES) * readings_per_window * 3)
 
 
-def test_with_room_to_spare_even_a_burst_is_joined_at_the_probes():
-    rounds = through_a_burst(ram_bytes=32_768)
+@pytest.mark.parametrize("ram_bytes", [12_000, 32_768])
+def test_with_room_to_spare_even_a_burst_is_joined_at_the_probes(ram_bytes):
+    rounds = through_a_burst(ram_bytes)
     for end_s in BURST_S:
         assert_joined_on_the_path(rounds[end_s], readings_per_window=63)
 

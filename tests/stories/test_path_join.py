@@ -66,6 +66,8 @@ def test_what_does_not_match_ends_on_the_path_even_in_a_burst(strategy):
     """In its first round. After that the planner may spread the gauges over several paths."""
     mesh = cluster(strategy).run_to(389)
     assert mesh.has_reached_base(WET_PROBE, 300, 330) and not mesh.has_reached_base(DRY_PROBE, 300, 330)
+    assert mesh.has_reached_base(WET_PROBE, 330, 360)
+    assert strategy == "path" or not mesh.has_reached_base(DRY_PROBE, 330, 360)
     mesh.keeps_every_promise()
     assert mesh.story_of(300) == mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
 
@@ -132,6 +134,18 @@ def bytes_of_tuples(mesh, count):
     """The least that so many gauges' readings of one round take in a node's memory."""
     readings = ((0, (0,)),) * (1000 * round_s(mesh) // PERIOD_MS)
     return Batch(0, covered=(1 << count) - 1, tuples=dict.fromkeys(range(count), readings)).size_bytes
+
+
+@pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
+@pytest.mark.parametrize("hops_from_base", [1, 2])
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_a_match_survives_the_crash_of_a_relay_on_its_way(strategy, hops_from_base, ram_bytes):
+    mesh = cluster(strategy, ram_bytes=ram_bytes).run_to(539)
+    victim = way_up(mesh, WET_PROBE)[-hops_from_base]
+    assert victim in mesh.nodes_of("relay")
+    crash_as_it_holds(mesh, victim, waves=1)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(480) == mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
 
 
 @pytest.mark.parametrize("gauges_held", [1, len(GAUGES)])

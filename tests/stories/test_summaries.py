@@ -38,6 +38,18 @@ def test_one_dead_gauge_does_not_put_anothers_total_in_doubt():
 
 @pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
 @pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
+def test_a_gauge_that_was_only_paused_is_named_for_its_hole_but_what_it_saved_counts(sql, outage_s):
+    """It had taken two of the window's three readings."""
+    mesh = gauges(sql, seconds=1_800)
+    mesh.run_to(345).fault("pause", SECOND, for_s=outage_s)
+    mesh.keeps_every_promise()
+    [row], excluded = mesh.answers(330)[-1]
+    assert (row[0], excluded) == (15 if sql == TOTAL else 5, ())
+    assert mesh.story_of(330)[-1][1] == {SECOND: "hole"}
+
+
+@pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
+@pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
 def test_a_gauge_that_has_only_crashed_is_excluded_from_just_the_windows_that_touch_its_gap(sql, outage_s):
     """A rollback of that very stretch would leave the same flash, so its readings may not all be in."""
     mesh, each = gauges(sql, seconds=1_800), 9 if sql == TOTAL else 3
@@ -62,15 +74,15 @@ def test_a_gauge_whose_flash_has_lost_readings_stays_excluded(sql, kind):
     assert mesh.reports(930)[-1].final and mesh.answers(870)[-1][1] == ()
 
 
-@pytest.mark.parametrize("kind", ["crash", "rollback"])
-def test_an_hourly_total_excludes_a_gauge_that_has_rebooted_across_a_restart_of_the_base(kind):
+@pytest.mark.parametrize("kind", ["pause", "crash", "rollback"])
+def test_an_hourly_total_excludes_only_a_gauge_that_has_rebooted_across_a_restart_of_the_base(kind):
     hourly = summary("hourly", "SELECT count(*) AS readings FROM rain", "TUMBLING (SIZE 1 HOUR)")
     mesh = gauges(hourly, seconds=7_700)
     mesh.run_to(5_000).fault(kind, SECOND, for_s=100)
     mesh.run_to(7_200.3).fault("crash", 0, for_s=10)
     mesh.keeps_every_promise()
     [(readings, _)], excluded = mesh.answers(3_600)[-1]
-    assert (readings, excluded) == (360, (SECOND,))
+    assert (readings, excluded) == ((710, ()) if kind == "pause" else (360, (SECOND,)))
 
 
 @pytest.mark.parametrize(

@@ -204,7 +204,10 @@ def check(base, report, is_summary):
 
 
 @pytest.mark.parametrize("name", QUERIES)
-def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatever_order(name, tmp_path):
+@pytest.mark.parametrize("usual_ms", [30_000, 60_000])
+def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatever_order(
+    name, tmp_path, usual_ms
+):
     statuses = Counter()
     for seed in range(12):
         random, folder = Random(f"{name} {seed}"), tmp_path / str(seed)
@@ -212,7 +215,7 @@ def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatev
         base = Offline(folder, FIELD, QUERIES[name])
         base.now_ms, levels = 361_000, {"rain": [0, 0, 81, 90, 110], "soil": [400, 400, 945, 950, 990]}
         base.measure(lambda kind, node, ts, levels=levels, random=random: random.choice(levels[kind]))
-        plans = ("at-base", 30_000), ("path", 60_000), ("path", 30_000), ("path", 30_000), ("path", 15_000)
+        plans = ("at-base", usual_ms), *(("path", ms) for ms in (60_000, usual_ms, 30_000, 15_000))
         editions = [base.edition(*plan) for plan in plans]
         bands = {node: ((0, random.choice([80, 90, 945, 990])),) for node in base.sources}
         for node, given in bands.items():

@@ -188,15 +188,17 @@ def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
     assert [row["below"] for row in client.answer(question.id)] == [10 * len(mesh.gauges)]
 
 
-def test_a_gauge_that_rebooted_in_the_time_asked_about_is_named_and_excluded(tmp_path):
+@pytest.mark.parametrize("kind", ["pause", "crash"])
+def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_excluded_if_it_rebooted(tmp_path, kind):
     with closing(StormyMesh(tmp_path)) as mesh, mesh.client() as client:
         gauge = mesh.gauges[0]
-        mesh._simulation.inject(Fault(300_000, 400_000, "crash", (gauge,)))
+        mesh._simulation.inject(Fault(300_000, 400_000, kind, (gauge,)))
         mesh.advance(1800)
         question = mesh.answered(client, client.ask(asking(TOTALS, 200, 500)))
         assert [(each.node, each.cause) for each in question.missing] == [(gauge, "hole")]
         counts = {row["node"]: row["readings"] for row in client.answer(question.id)}
-        assert question.excluded == [gauge] and counts == dict.fromkeys(mesh.gauges[1:], 30)
+        excluded, its_own = ([gauge], {}) if kind == "crash" else ([], {gauge: 20})
+        assert question.excluded == excluded and counts == dict.fromkeys(mesh.gauges[1:], 30) | its_own
 
 
 @pytest.mark.parametrize(
