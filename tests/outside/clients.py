@@ -27,6 +27,7 @@ REQUESTS = {
 }
 RUNNING_MS = 100_000, 330_000  # mostly long enough for a new query to owe some windows
 RESTING_MS = 10_000, 60_000
+REPEAT_MS = 5_000  # for the emulator to repeat what a store has lost, one change after another
 LOOK_EVERY_S = 0.25
 PONDER_EVERY_S = 1.0
 DRAFT = "draft"  # previewed, and never submitted
@@ -55,9 +56,13 @@ class Operator:
         answer = api.send(method, path.format(self._name), json=sql and {"sql": sql})
         once_confirmed()
         after = api.send("GET", f"/queries/{self._name}").json()
+        answered_ms, again = api.later_ms(), after
+        if answered_ms > sent_ms + REPEAT_MS:  # the base was away, and may have lost its store
+            api.wait_until(answered_ms + REPEAT_MS)
+            again = api.send("GET", f"/queries/{self._name}").json()
         self._pen.note(
-            "order", name=self._name, verb=verb, sql=sql, sent_ms=sent_ms, answered_ms=api.later_ms(),
-            status=answer.status_code, answer=answer.text, after=after,
+            "order", name=self._name, verb=verb, sql=sql, sent_ms=sent_ms, answered_ms=answered_ms,
+            status=answer.status_code, answer=answer.text, after=after, again=again,
         )  # fmt: skip
         if answer.is_success:
             self._state = {"pause": "paused", "drop": "dropped"}.get(verb, "running")

@@ -52,9 +52,10 @@ class Terms:
         first, last = ({query["name"]: query for query in e["queries"]} for e in record.events["listing"])
         for query in scenario.queries:
             self._begin(query.name, query.sql, first[query.name], 0, 0)
-        for order in record.events["order"]:
+        orders = [self._as_repeated(order) for order in record.events["order"]]
+        for order in orders:
             self._follow(order)
-        expected = first | {o["name"]: o["after"] for o in record.events["order"] if o["status"] < 300}
+        expected = first | {o["name"]: o["after"] for o in orders if o["status"] < 300}
         for name, query in expected.items():
             if not self._is_kept(query, ended := last.get(name, {})):
                 self.breaches.append(f"{name} was confirmed as {_gist(query)}, and ended as {_gist(ended)}")
@@ -68,6 +69,11 @@ class Terms:
                 if report["window_start_ms"] in term.owed_starts_ms:
                     self._by_id[report["query_id"]] = term
         return self._by_id.get(report["query_id"])
+
+    def _as_repeated(self, order: Event) -> Event:
+        """A change shows at once, unless the store is lost before the client can look. It looks twice."""
+        is_struck = any(loss.touches(order["sent_ms"], order["answered_ms"]) for loss in self._store_losses)
+        return order | {"after": order["again"]} if is_struck else order
 
     def _is_kept(self, query: Event, ended: Event) -> bool:
         losses = [
