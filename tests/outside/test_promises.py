@@ -1,6 +1,7 @@
 """A small run of the independent check, and proof that each of its findings can be made."""
 
 import copy
+from dataclasses import replace
 
 import pytest
 
@@ -18,7 +19,18 @@ def test_every_promise_is_kept_and_no_doctored_record_passes(tmp_path):
     check = Check(honest)
     assert check.breaches == {}
     assert check.counts["rows"] > 5_000 and check.counts["revisions"] > 10 and check.counts["streams"] == 3
-    for doctor, promise in DOCTORS.items():
+    assert_each_is_noticed(honest, DOCTORS)
+
+
+def test_so_too_with_summaries_and_a_base_that_is_rolled_back(tmp_path):
+    record(replace(SMALL, summaries=True, base_back_s=(200,)), tmp_path)
+    honest = Record.load(tmp_path)
+    assert Check(honest).breaches == {}
+    assert_each_is_noticed(honest, MORE_DOCTORS)
+
+
+def assert_each_is_noticed(honest, doctors):
+    for doctor, promise in doctors.items():
         doctored = Record(honest.scenario, copy.deepcopy(honest.events), dict(honest.rows))
         doctor(doctored)
         if promise not in Check(doctored).breaches:
@@ -164,6 +176,59 @@ def overfill_a_node(record):
     record.end["memory"][0]["peak_ram_bytes"] = 32_769
 
 
+def a_total(record, reports, excludes):
+    return next(
+        report
+        for report in reversed(list(reports))
+        if report["query"] == "summary_3" and bool(report["excluded"]) == excludes
+        if record.rows.get(report["report"])
+    )
+
+
+def miscount(record, report):
+    [(readings, *rest)] = record.rows[report["report"]]
+    record.rows[report["report"]] = [(readings + 1, *rest)]
+
+
+def count_a_reading_twice(record):
+    miscount(record, a_total(record, record.reports, excludes=False))
+
+
+def vouch_for_a_total_that_lacks_a_node(record):
+    report = a_total(record, record.reports, excludes=True)
+    record.rows[report["report"]] = [(*row[:-1], False) for row in record.rows[report["report"]]]
+    report["provisional_rows"] = 0
+
+
+def keep_a_node_excluded_that_was_only_paused(record):
+    for outage in record.events["outage"]:
+        if outage["kind"] == "crash" and outage["nodes"] != [0]:
+            outage["kind"] = "pause"
+
+
+def spoil_reports_that_were_later_lost(record):
+    for number in record.lost_reports.keys() & record.rows.keys():
+        record.rows[number] = record.rows[number] * 2
+
+
+def lose_more_than_the_rollback_took(record):
+    for outage in record.events["outage"]:
+        if outage["kind"] == "rollback" and outage["nodes"] == [0]:
+            outage["back_ms"] //= 2
+
+
+def miss_readings_while_running(record):
+    record.events["outage"][:] = [outage for outage in record.events["outage"] if outage["kind"] != "pause"]
+
+
+MORE_DOCTORS = {
+    count_a_reading_twice: Promise.EXACT,
+    vouch_for_a_total_that_lacks_a_node: Promise.EXACT,
+    keep_a_node_excluded_that_was_only_paused: Promise.NOT_LOST,
+    spoil_reports_that_were_later_lost: Promise.EXACT,
+    lose_more_than_the_rollback_took: Promise.REPORTS_KEPT,
+    miss_readings_while_running: Promise.SAVED,
+}
 DOCTORS = {
     invent_a_row: Promise.EXACT,
     repeat_a_row: Promise.EXACT,
