@@ -57,7 +57,7 @@ class Monitor:
 
     def presence(self) -> Presence:
         detector, reach = self.detector, self.reach
-        has_failed = (detector.state != ALIVE) & (detector.down_ms >= detector.suspected_ms)
+        has_failed = detector.found_down_since()
         is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
         return Presence(detector.heard_ms.copy(), ~reach.reachable & is_behind, ~reach.reachable)
 
@@ -122,7 +122,7 @@ class Monitor:
 
     def note_healing(self, now_ms: int) -> None:
         """Nodes that fell silent together tend to come back together, and the dormant ones do not say so. To
-        call the roll would fill the air just when the others' readings need it, so they are taken on trust."""
+        call the roll would fill the air just when readings need it, so they are taken on trust."""
         detector = self.detector
         for cohort in list(self._cohorts):
             missed_ms, stations = cohort
