@@ -63,6 +63,20 @@ def without(orders: Iterable[Order], done: Iterable[Order]) -> Iterator[Order]:
             yield order
 
 
+def to_repeat(orders: Sequence[Order], done: Sequence[Order]) -> list[Order]:
+    """A drop ends every text of its name. So the end of one whose successor the store already has is left
+    out: only the successor's own end can have moved it, and will do so again."""
+    left, lacking = Counter(done), list[Order]()
+    for order in orders:
+        left[order] -= 1
+        if left[order] < 0:
+            lacking.append(order)
+        elif order.action.startswith("submit"):
+            name = order.name.lower()
+            lacking = [each for each in lacking if (each.action, each.name.lower()) != ("drop", name)]
+    return lacking
+
+
 def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
     """An empty store owes nothing of the past, so it never hears of a query that has been dropped."""
     for place, order in enumerate(orders):
