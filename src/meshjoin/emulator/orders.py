@@ -63,17 +63,15 @@ def without(orders: Iterable[Order], done: Iterable[Order]) -> Iterator[Order]:
             yield order
 
 
-def to_repeat(orders: Sequence[Order], done: Sequence[Order]) -> list[Order]:
-    """A drop ends every text of its name. So the end of one whose successor the store already has is left
-    out: only the successor's own end can have moved it, and will do so again."""
-    left, lacking = Counter(done), list[Order]()
-    for order in orders:
-        left[order] -= 1
-        if left[order] < 0:
-            lacking.append(order)
-        elif order.action.startswith("submit"):
-            name = order.name.lower()
-            lacking = [each for each in lacking if (each.action, each.name.lower()) != ("drop", name)]
+def to_repeat(orders: Iterable[Order], done: Iterable[Order]) -> list[Order]:
+    """A pause also cuts short the text that was being replaced. If the store already has both texts, that
+    earlier end is left to the pause, because to repeat it would drop them both."""
+    lacking: list[Order] = []
+    for order in without(orders, done):
+        same = [each for each in lacking if each.name.lower() == order.name.lower()]
+        while order.action == "pause" and same and same[-1].action == "drop":
+            lacking.remove(same.pop())
+        lacking.append(order)
     return lacking
 
 
