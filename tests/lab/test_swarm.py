@@ -52,7 +52,7 @@ def test_every_promise_holds_in_a_saved_trial(archive):
 
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
 def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archive):
-    """These are open bugs, described in journal/{necks,swarm}.md. A mended one moves to once_failed/."""
+    """These are open bugs, described in journal/lateness.md. A mended one moves to once_failed/."""
     outcome = run_saved(Replay(archive))
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
