@@ -124,7 +124,7 @@ class Sink:
     def submit(self, now_ms, sql, submitted_ms=None):
         self._note("submit", now_ms, sql, submitted_ms)
 
-    def drop(self, now_ms, name, dropped_ms=None):
+    def drop(self, now_ms, name, dropped_ms=None, *text):
         self._note("drop", now_ms, name, dropped_ms)
 
     def close(self):

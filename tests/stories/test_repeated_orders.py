@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import Fault
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, summary
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
 LINE = "base", "relay", "soil", "rain"
@@ -129,3 +129,29 @@ def test_the_notice_names_every_kind_of_thing_that_may_be_lost(kind):
     mesh.fault(kind, 0, for_s=10)
     notice = mesh.run_to(911).archive.notices()[0].text
     assert "lookup tables" in notice and "questions about the past" in notice
+
+
+def text(mm, size_s=30):
+    return query(where=f"r.mm > {mm} AND s.saturation >= 95", size_s=size_s)
+
+
+@pytest.mark.parametrize("kind", ["crash", "rollback"])
+def test_a_replacement_outlives_a_rollback_though_an_earlier_text_was_to_end_at_the_same_moment(kind):
+    mesh = line_of("base", "soil", "rain", seconds=1200).running(text(8))
+    mesh.measure(**STORM)  # 9 mm
+    assert mesh.run_to(605).base.desk.replace(605_000, text(20)).admitted
+    mesh.run_to(615).base.desk.pause(615_000, "flash_flood")
+    assert mesh.run_to(620).base.desk.resume(620_000, "flash_flood").admitted
+    assert mesh.run_to(625).base.desk.replace(625_000, text(7)).admitted
+    mesh.simulation.inject(Fault(640_000, 650_000, kind, (0,), 30_000))
+    assert mesh.run_to(1000).story_of(900) == [(9, {})]
+    assert mesh.base.catalog.latest("flash_flood").sql == text(7)
+
+
+@pytest.mark.parametrize("kind", ["crash", "rollback"])
+def test_a_long_window_is_still_owed_after_two_replacements_and_a_rollback(kind):
+    mesh = line_of("base", "soil", "rain", seconds=1200).running(text(8, size_s=300))
+    assert mesh.run_to(605).base.desk.replace(605_000, text(7)).admitted
+    assert mesh.run_to(665).base.desk.replace(665_000, text(6)).admitted
+    mesh.simulation.inject(Fault(680_000, 690_000, kind, (0,), 30_000))
+    assert mesh.run_to(1100).reports(600)

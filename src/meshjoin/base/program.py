@@ -131,11 +131,17 @@ class Base:
     def submit_with_override(self, now_ms: int, sql: str, submitted_ms: int) -> None:
         self._orders.submit(now_ms, sql, submitted_ms, override_energy=True)
 
-    def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
-        self._orders.drop(now_ms, name, dropped_ms)
+    def drop(
+        self, now_ms: int, name: str, dropped_ms: int | None = None, sql: str = "", submitted_ms: int = 0
+    ) -> None:
+        """Of the one text that is given, or else of all that have the name."""
+        if sql and dropped_ms is not None:
+            self._orders.end_text(now_ms, name, (sql, submitted_ms), dropped_ms, paused=False)
+        else:
+            self._orders.drop(now_ms, name, dropped_ms)
 
-    def pause(self, now_ms: int, name: str, paused_ms: int) -> None:
-        self._orders.pause(now_ms, name, paused_ms)
+    def pause(self, now_ms: int, name: str, paused_ms: int, sql: str, submitted_ms: int) -> None:
+        self._orders.end_text(now_ms, name, (sql, submitted_ms), paused_ms, paused=True)
 
     def load_table(self, now_ms: int, name: str, as_json: str, loaded_ms: int) -> None:
         self._orders.load_table(now_ms, name, Lookup.of_json(json.loads(as_json)), loaded_ms)

@@ -11,7 +11,7 @@ from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
-from meshjoin.emulator.orders import Order, as_new, orders_behind, to_repeat, without
+from meshjoin.emulator.orders import Order, as_new, orders_behind, without
 from meshjoin.emulator.run_folder import RunFolder
 from meshjoin.scenario.model import Fault
 
@@ -47,7 +47,7 @@ class BaseMote(Mote):
         if kind == "wipe":
             self.orders = list(as_new(self.orders, self._agenda.now_ms))
         if self.orders and not self.running:
-            self.orders = to_repeat(self.orders, self._stored_orders())
+            self.orders = list(without(self.orders, self._stored_orders()))
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:

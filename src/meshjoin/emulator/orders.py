@@ -4,8 +4,8 @@ Given to an empty store in the same order, these orders lead to the same queries
 is followed at once by its end, if it has one, and a table comes just before the first text that saw it. So a
 replacement or a change of a table needs no order of its own: the old text ends, and the new one begins.
 
-Equal orders are counted, and never merged. A text and its replacement may well end at the same moment, and a
-table may be changed and changed back.
+An end names its own text, because an old store may already hold later ones. Equal orders are counted, and
+never merged: a table may be changed and changed back.
 """
 
 import json
@@ -23,10 +23,13 @@ class Order(NamedTuple):
     name: str  # of the query or the table
     first_tried_ms: int
     text: str | None = None  # the query's SQL, or the table as JSON
+    submitted_ms: int | None = None  # with the SQL, it says which text of a query a repeated end belongs to
 
     @property
     def arguments(self) -> tuple[str | int | None, ...]:
         match self.action:
+            case "drop" | "pause" if self.text:
+                return self.name, self.first_tried_ms, self.text, self.submitted_ms
             case "drop" | "pause":
                 return self.name, self.first_tried_ms
             case "load_table":
@@ -50,29 +53,20 @@ def orders_behind(queries: Sequence[QueryRecord], tables: Sequence[TableVersion]
         )
         if query.dropped_ms is not None:
             is_paused = query.paused and query is newest.get(query.name.lower())
-            yield Order("pause" if is_paused else "drop", query.name, query.dropped_ms)
+            yield Order(
+                "pause" if is_paused else "drop", query.name, query.dropped_ms, query.sql, query.submitted_ms
+            )
     yield from map(_loading, unloaded)
 
 
 def without(orders: Iterable[Order], done: Iterable[Order]) -> Iterator[Order]:
-    """Each that is done cancels the first that equals it."""
+    """Each that is done cancels the first that equals it. A scheduled drop is of no text in particular."""
     left = Counter(done)
+    left.update(Order(*order[:3]) for order in list(left) if order.action == "drop" and order.text)
     for order in orders:
         left[order] -= 1
         if left[order] < 0:
             yield order
-
-
-def to_repeat(orders: Iterable[Order], done: Iterable[Order]) -> list[Order]:
-    """A pause also cuts short the text that was being replaced. If the store already has both texts, that
-    earlier end is left to the pause, because to repeat it would drop them both."""
-    lacking: list[Order] = []
-    for order in without(orders, done):
-        same = [each for each in lacking if each.name.lower() == order.name.lower()]
-        while order.action == "pause" and same and same[-1].action == "drop":
-            lacking.remove(same.pop())
-        lacking.append(order)
-    return lacking
 
 
 def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
@@ -80,7 +74,8 @@ def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
     for place, order in enumerate(orders):
         drops = (later for later in orders[place:] if later.action == "drop" and later.name == order.name)
         if order.action == "load_table" or not any(drop.first_tried_ms <= now_ms for drop in drops):
-            yield order._replace(first_tried_ms=max(order.first_tried_ms, now_ms))
+            submitted_ms = None if order.submitted_ms is None else max(order.submitted_ms, now_ms)
+            yield order._replace(first_tried_ms=max(order.first_tried_ms, now_ms), submitted_ms=submitted_ms)
 
 
 def _loading(table: TableVersion) -> Order:

@@ -65,6 +65,11 @@ class CatalogApi:
         """A drop that can be undone by `resume`."""
         self._end(now_ms, self._not_dropped(name), now_ms if paused_ms is None else paused_ms, paused=True)
 
+    def end_text(self, now_ms: int, name: str, text: tuple[str, int], end_ms: int, paused: bool) -> None:
+        """For a store that has lost it: the end of the one text with this SQL and time of submission."""
+        records = [r for r in self.catalog.named(name) if r.admitted and (r.sql, r.submitted_ms) == text]
+        self.catalog.commit(now_ms, [ended_by(r, end_ms)._replace(paused=paused) for r in records[-1:]])
+
     def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
         """A paused or suspended query has freed its budget, so it must be admitted again. An earlier
         override was of an earlier objection, and does not carry over."""

@@ -36,8 +36,8 @@ class Orders:
         given_ms = now_ms if dropped_ms is None else dropped_ms
         self._give(now_ms, lambda at_ms: self._api.drop(at_ms, name, given_ms))
 
-    def pause(self, now_ms: int, name: str, paused_ms: int) -> None:
-        self._give(now_ms, lambda at_ms: self._api.pause(at_ms, name, paused_ms))
+    def end_text(self, now_ms: int, name: str, text: tuple[str, int], end_ms: int, paused: bool) -> None:
+        self._give(now_ms, lambda at_ms: self._api.end_text(at_ms, name, text, end_ms, paused))
 
     def load_table(self, now_ms: int, name: str, lookup: Lookup, loaded_ms: int) -> None:
         self._give(now_ms, lambda at_ms: self._api.load_table(at_ms, name, lookup, loaded_ms))
