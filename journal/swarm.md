@@ -46,4 +46,4 @@ The second must be excluded from a summary, so the first is too, although the co
 
 **The mast.** Adding 30 ETX to every link that is not known to work both ways cut the late reports of 1227 from 63 to 7,
 but two saved seeds (11974 and 103704) then failed. Adding it to links to the base alone left 14. A roll call
-repeated for unknown nodes made matters worse. None was kept, and the seed is in `tests/lab/still_failing/`.
+repeated for unknown nodes made matters worse. None was kept, and the seed stayed open until [links had to be proven](floods.md).
