@@ -25,6 +25,7 @@ from meshjoin.base.backfill.needs import (
     Needs,
     Rechecks,
     Urgency,
+    hull,
     orders_for,
 )
 from meshjoin.base.backlog import Backlog
@@ -105,7 +106,7 @@ class Scheduler:
 
     def is_stuck(self, now_ms: int) -> bool:
         """Many sources are lacking, and not because their answers are queued."""
-        return self._within_reach(self._wanted[0]) > MANY_SOURCES and not self.downlink.is_flowing(now_ms)
+        return self._within_reach(self._wanted[0]) > MANY_SOURCES and self.downlink.is_stuck(now_ms)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -156,6 +157,9 @@ class Scheduler:
         reach, is_hedged = self.monitor.reach, is_last_chance and len(needs) <= FEW_SOURCES
         since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
         asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
+        for station, span in self.flooded.awaited(now_ms, self.monitor.detector.heard_ms).items():
+            if reach.reachable[station] and not is_hedged:
+                asked[station] = hull(span, asked.get(station, span))
         is_saving = is_last_chance and self._within_reach(lacking.earliest) > 0
         awaited, turns = set(asked), [lacking.earliest, needs]
         if self._within_reach(needs) <= 2 * MANY_SOURCES:  # then what has fallen due since need not wait

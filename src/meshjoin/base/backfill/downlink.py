@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.base.backfill.needs import hull
 from meshjoin.base.backfill.routing import routes_to, tree_of
 from meshjoin.base.health.monitor import Reach
 from meshjoin.deployment import BASE, Deployment
@@ -31,6 +32,7 @@ ORDER_BYTES = 4
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
+STUCK_TRIES = 50
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
 LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
 DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
@@ -98,6 +100,13 @@ class Downlink:
     def is_flowing(self, now_ms: int) -> bool:
         return now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
 
+    def is_stuck(self, now_ms: int) -> bool:
+        """Urgent orders have been out for a while, and nothing comes back."""
+        sent_ms = min(
+            (f.sent_ms for f in self._flights.values() if f.is_urgent and not f.is_probe), default=now_ms
+        )
+        return now_ms - max(sent_ms, self.answered_ms) > STUCK_TRIES * self._try_ms
+
     def is_draining(self, now_ms: int, sent_before_ms: int) -> bool:
         """Whether the answers to earlier orders are still coming in, with many more to come."""
         flights = (flight for flight in self._flights.values() if flight.sent_ms < sent_before_ms)
@@ -113,8 +122,7 @@ class Downlink:
                 for station in flight.routes:
                     if (order := flight.orders[station]).wants_reply:
                         span = order.request[:2] if order.request and not flight.is_probe else (0, NEVER)
-                        before = awaited.get(station, span)
-                        awaited[station] = min(before[0], span[0]), max(before[1], span[1])
+                        awaited[station] = hull(span, awaited.get(station, span))
         return awaited
 
     def mending_bytes(self) -> float:
@@ -198,14 +206,15 @@ class Downlink:
         return outgoing
 
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
-        """Any word answers a ping, but a request is answered only by evidence within its span."""
+        """Any word answers a ping, but a request is answered only by evidence of its span's end, which
+        a source sends first."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole)
         self.answered_ms = now_ms if is_evidence else self.answered_ms
         for flight in self._flights.values():
             if station not in flight.routes or not flight.orders[station].wants_reply:
                 continue
             if request := flight.orders[station].request:
-                if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
+                if not (is_evidence and fact[1] < request.end_ms <= fact[2]):  # type: ignore
                     continue
                 self._weigh(station, fact)
             if not flight.is_urgent:

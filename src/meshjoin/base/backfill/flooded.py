@@ -40,12 +40,18 @@ class FloodedRequests:
         self._gap_ms = PAGE_TRIES * self._try_ms
         self._number_of = {station: number for number, station in enumerate(workload.station_of.tolist())}
         self.sent_ms, self._named = -self._gap_ms, np.zeros(0, int)
-        self._crowd, self._compact = self._named, (0, True)
+        self._crowd, self._compact, self._span = self._named, (0, True), (0, 0)
         self._called_ms = np.full(len(deployment.stations), -1)
         self._calls = np.zeros(len(deployment.stations), int)  # since it was last heard
 
     def is_ready(self, now_ms: int) -> bool:
         return now_ms - self.sent_ms >= self._gap_ms
+
+    def awaited(self, now_ms: int, heard_ms: np.ndarray) -> dict[int, tuple[int, int]]:
+        """If they are many: those that the latest flood has asked, and that have yet to have their time."""
+        if self.is_ready(now_ms) or len(self._named) <= FEW_SOURCES:
+            return {}
+        return dict.fromkeys(self._named[heard_ms[self._named] < self.sent_ms].tolist(), self._span)
 
     def is_being_answered(self, now_ms: int, heard_ms: np.ndarray) -> bool:
         """Many that the latest flood named have spoken a moment ago, so more of their answers are queued."""
@@ -108,7 +114,7 @@ class FloodedRequests:
         )
         self._named = workload.station_of[members(wanted & sum(page.sources for page in pages))]
         self._gap_ms *= 1 + (flood.is_harsh and len(self._named) > FEW_SOURCES)
-        self._crowd = self._named[~reach.reachable[self._named]]
+        self._crowd, self._span = self._named[~reach.reachable[self._named]], (start_ms, end_ms)
         self.note_call(now_ms, self._named)
         return pages
 

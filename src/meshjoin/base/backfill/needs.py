@@ -70,6 +70,11 @@ class Lacking(NamedTuple):
 NOTHING_LACKING = Lacking({}, {}, NEVER, {})
 
 
+def hull(one: tuple[int, int], other: tuple[int, int]) -> tuple[int, int]:
+    """The shortest span that covers both."""
+    return min(one[0], other[0]), max(one[1], other[1])
+
+
 def oldest_run(needs: Iterable[Need]) -> Need:
     """Of one source. To ask for one long span would fetch again whatever lies between its gaps."""
     first, *later = sorted(needs, key=lambda need: need[:2])
