@@ -45,7 +45,7 @@ def test_a_node_that_is_cut_off_calls_ever_more_rarely():
     air.run_to(100_000).boot(1)
     air.run_for(1_800_000)
     early, late = (sum(0 <= s.at_ms - from_ms < 120_000 for s in air.log) for from_ms in (100_000, 1_700_000))
-    assert 0 < late <= early / 2 <= SOLICITS
+    assert 0 < late < early / 2 <= SOLICITS
 
 
 def test_a_node_without_a_route_does_not_answer_a_solicitation():

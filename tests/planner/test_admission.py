@@ -44,20 +44,20 @@ CROWD = "rain " * 10 + "soil " * 10
 
 
 def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on():
-    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000)).running(FLASH_FLOOD)
+    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=10_000)).running(FLASH_FLOOD)
     refusal = submit(mesh, EVERYTHING)
     node, needed, days, available, fitting_days = numbers(
         "energy: node # would need # J to last # days, and has # J. A season of # days would fit",
         refusal.reason,
     )
-    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 12_000 and days == 180
+    assert not refusal.admitted and 0 < node <= len(ROAD) and needed > available == 10_000 and days == 180
     assert [
         str(violation) for violation in mesh.verdict().violations if "everything" not in str(violation)
     ] == []
     assert {report.query for report in mesh.reports()} == {"flash_flood"}
     assert all(not report.missing for report in mesh.reports())
 
-    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000))
+    shorter = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=10_000))
     settings = replace(shorter.deployment.settings, season_days=fitting_days - 5)
     shorter.deployment = replace(shorter.deployment, settings=settings)
     assert submit(shorter.running(FLASH_FLOOD), EVERYTHING).admitted
@@ -199,7 +199,7 @@ def test_a_query_whose_plan_would_not_fit_the_flash_is_refused_and_a_drop_makes_
 
 def test_flags_need_less_energy_than_the_listing_of_the_same_matches():
     def needed_j(select):
-        mesh = mesh_with([(9, 97)], CROWD, period_ms=1_000, hardware=Hardware(battery_j=5_500))
+        mesh = mesh_with([(9, 97)], CROWD, period_ms=2_000, hardware=Hardware(battery_j=5_500))
         return numbers("would need # J", submit(mesh.running(until_s=1), query(select=select)).reason)[0]
 
     assert needed_j("DISTINCT s.node") < needed_j(None) / 2

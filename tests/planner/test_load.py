@@ -5,7 +5,6 @@ import pytest
 from meshjoin.planner.load import Observed, leads_of, load_of
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
-from meshjoin.wire.messages import Dispatch
 from meshjoin.wire.sets import members
 from tests.planner.snapshots import GAUGES, PROBES, RELAYS, SIZE, SOURCES, WORKLOAD, queries_of, storm
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of, query
@@ -51,12 +50,7 @@ def test_a_round_costs_about_what_was_foreseen(sql, strategy):
     mesh = columns_of("base", "relay relay", *["rain soil " * 2] * 3, seconds=1_800).noisy(20)
     mesh.running(sql, strategy=strategy).measure(**STORM)
     nodes = range(1, len(mesh.deployment.stations))
-    said, foreseen_mj, spent_mj = mesh.run_to(629).transcript(), [], []
-    for until_s in range(659, 1_830, 30):
-        plan, before_mj = mesh.base.controller.plan, sum(map(mesh.radio_mj, nodes))
-        said.clear()
-        after_mj = sum(map(mesh.run_to(until_s).radio_mj, nodes))
-        if not any(isinstance(message, Dispatch) for _, message in said):  # orders are no part of a round
-            foreseen_mj.append(plan.energy_mj.sum())
-            spent_mj.append(after_mj - before_mj)
-    assert len(spent_mj) > 30 and sum(foreseen_mj) == pytest.approx(sum(spent_mj), rel=0.15)
+    before_mj = sum(map(mesh.run_to(630).radio_mj, nodes))
+    spent_mj = sum(map(mesh.run_to(1_830).radio_mj, nodes)) - before_mj
+    plan = mesh.base.controller.plan
+    assert plan.energy_mj.sum() == pytest.approx(spent_mj * plan.round_ms / 1_200_000, rel=0.15)

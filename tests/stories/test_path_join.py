@@ -63,11 +63,10 @@ def overflows(mesh):
 
 @pytest.mark.parametrize("strategy", ["path", "region"])
 def test_what_does_not_match_ends_on_the_path_even_in_a_burst(strategy):
-    """In its first round. After that the planner may spread the gauges over several paths."""
     mesh = cluster(strategy).run_to(389)
     assert mesh.has_reached_base(WET_PROBE, 300, 330) and not mesh.has_reached_base(DRY_PROBE, 300, 330)
     assert mesh.has_reached_base(WET_PROBE, 330, 360)
-    assert strategy == "path" or not mesh.has_reached_base(DRY_PROBE, 330, 360)
+    assert not mesh.has_reached_base(DRY_PROBE, 330, 360)
     mesh.keeps_every_promise()
     assert mesh.story_of(300) == mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
 
