@@ -6,6 +6,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Lookup
+from meshjoin.scenario.model import Fault
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
@@ -93,6 +94,15 @@ def test_a_paused_query_can_still_be_resumed(kind):
     mesh.run_to(700).fault(kind, 0, for_s=10)
     assert state_of(mesh.run_to(720), "flash_flood") == "paused"
     assert mesh.base.desk.resume(720_000, "flash_flood").admitted
+
+
+@pytest.mark.parametrize("back_ms", [20_000, 60_000, 600_000])
+def test_a_query_that_was_paused_just_after_its_replacement_can_still_be_resumed(back_ms):
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
+    assert mesh.base.desk.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
+    mesh.run_to(630).base.desk.pause(630_000, "flash_flood")
+    mesh.simulation.inject(Fault(640_000, 650_000, "rollback", (0,), back_ms))
+    assert state_of(mesh.run_to(660), "flash_flood") == "paused"
 
 
 def test_a_pause_that_the_backup_shows_as_over_is_not_repeated():
