@@ -118,9 +118,10 @@ class Base:
         self._rearm()
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        rejected = self._link.rejected_frames
-        packets = self._link.on_frame(now_ms, frame)
-        if self._link.rejected_frames != rejected or frame.src not in self._deployment.index_of:
+        link = self._link
+        stale = link.rejected_frames + link.late_repeats  # neither kind is a sign of life
+        packets = link.on_frame(now_ms, frame)
+        if link.rejected_frames + link.late_repeats != stale or frame.src not in self._deployment.index_of:
             return
         self._collection.last_frame_ms = now_ms
         self.steering.reach.heard(now_ms, self._deployment.index_of[frame.src])

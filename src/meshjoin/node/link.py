@@ -20,7 +20,7 @@ from meshjoin.node.pools import Memory
 from meshjoin.node.ports import NEVER
 from meshjoin.wire.cadence import PACKET_LIFE_MS, frame_ms, retry_pause_ms
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import Seal
+from meshjoin.wire.seal import Opened, Seal
 
 TRIES = 12
 """At 15% loss each way a working link then fails once in five million frames, and a dead one
@@ -76,6 +76,7 @@ class Link:
         self.outbox: list[Frame] = []
         self.wake_at_ms = NEVER
         self.rejected_frames = 0
+        self.late_repeats = 0  # copies of frames that filled a gap: honest, but no different from a replay
         self.room_bytes = radio.payload_bytes - HEADER_BYTES
         self._seal = Seal(node, key, now_ms, memory.neighbours)
         self._is_bursty = radio.loss_burst_ms > 0
@@ -155,7 +156,7 @@ class Link:
         """Returns the packets from this sender that are now whole, in the order that they were sent."""
         opened = self._seal.open(now_ms, frame)
         if opened is None or not (opened.is_new or self._assembly.awaits(frame, opened)):
-            self.rejected_frames += not (opened and opened.behind < (MAX_FRAMES if self._is_bursty else 1))
+            self._count_dropped(frame, opened)
             return []
         if opened.payload[0] == GAP_LIST:
             self._repeat(now_ms, frame.src, *read_gap_list(opened.payload))
@@ -171,6 +172,15 @@ class Link:
         self.wake_at_ms = NEVER
         for flow in list(self._flows.values()):
             self._retry(now_ms, flow)
+
+    def _count_dropped(self, frame: Frame, opened: Opened | None) -> None:
+        """A lost acknowledgement explains a copy of the latest frame, or of one that filled a gap."""
+        if opened and opened.behind < (MAX_FRAMES if self._is_bursty else 1):
+            return
+        if opened and frame.wants_ack and not opened.payload[0] & (LAST | GAP_LIST):
+            self.late_repeats += 1
+        else:
+            self.rejected_frames += 1
 
     def _is_worth_a_try(self, now_ms: int, flow: _Flow) -> bool:
         """Tries at a dead neighbour take air from the living. In bursty air, what counts is their time."""
