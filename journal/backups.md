@@ -18,15 +18,31 @@ complete that lacked rows.
 It takes 0.09 s of `creek`'s 5.2 s, and 0.9 s of `tarrow`'s 96 s. A full copy is still made for each 4 MB that is
 written, so a store of gigabytes would need more thought.
 
-**The mend**, which is in commit `f1e7510` and is **not in force**: [redesign.md](redesign.md) says why. Nothing in a store can show that it is old, so every restart is taken for a restore.
+**The mend.** Nothing in a store can prove that it is up to date, so the base has to decide when to doubt it.
 
-- Slots are numbered from the map alone, so every life of the base gives the same ones.
-- Serials of watches, cells and duties start from the time of the boot, so none is ever used twice.
-- "All within my band" counts only if it names a watch that the store knows, or once the source has confirmed one of
-  this life.
+| when to doubt the store | result |
+|---|---|
+| never | 11 of 30 seeds of `creek-empty-disk` publish false rows |
+| at every start (commit `f1e7510`) | right, but it changes the frames of every run, and saved fault trials became late ([redesign.md](redesign.md)) |
+| when its last report is old | it misfires after plain crashes |
+| **when its heartbeat is missing, or at least 300 s old** | chosen. A base that is not in doubt sends exactly what it sent before |
+
+The base writes the heartbeat at its first step and every 30 s. A missing one is no reason for doubt while the mesh is
+too new to have had any orders. The doubt is saved for good, since a sleeping node can keep an old order for any time.
+With a doubted store:
+
+- If there is no plan, slots are numbered from the map alone, plus the number of nodes. Those of the first life are then
+  unknown and are dropped, and every later life gives the same ones.
+- A node's place and slot go with every request to it, until it has been seen to use that slot.
+- The stored watches are discarded. Serials of watches, cells and duties start from the time of the boot, so none is ever used twice.
+- "All within my band" counts only once the source has confirmed a watch of this life.
 
 Sending every watch again at once was tried first. Those orders ran into damage that the base had not yet heard of,
 and it named sources that a rally was about to fetch. Now a source gets its watch when it is next heard from.
 
-With it, the referee finds every promise kept on `creek-empty-disk` and `creek-old-disk`, seeds 1 to 20. Without faults, `creek`
-still lasts 630 days.
+The referee finds every promise kept on `creek-empty-disk` and `creek-old-disk`, seeds 1 to 20.
+
+**What is left.** A backup under 300 s old looks like a crash, and can still lead to wrong answers.
+
+**Retries that were counted as rejected frames.** Commit `1da3098` stopped counting them, but so made them a sign of life to the base, and three
+saved trials became late. They now have a counter of their own: they are neither rejected nor a sign of life.

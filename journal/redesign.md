@@ -39,11 +39,11 @@ loosened the tests, so the engine has to be mended first. Its `self-repair.md` g
 
 **What that taught us about the first engine.** Its passes on those trials are narrow. Commit `f1e7510` mends the wrong
 answers after the base loses its disk, by numbering nodes differently and renewing their watches at a restart. Commit
-`1da3098` only stops counting some retries as rejected frames, which are why a fault-free run rejects a few hundred. But the base
+`1da3098` only stops counting some retries as rejected frames, which were why a fault-free run rejected a few hundred. But the base
 and the nodes treat a frame that is not rejected as a sign of life. With both commits, 11 saved trials were late and
-a twelfth broke a further promise. With the second alone, three were late. So both are held back too, with their stories, and
-**a base that returns with an empty or old store can still publish wrong answers**: see [backups.md](backups.md). The second
-engine has no such fault on `creek-empty-disk` and `creek-old-disk`.
+a twelfth broke a further promise. With the second alone, three were late. Both have since been redone so that they change nothing
+on the air unless the store is in doubt: see [backups.md](backups.md). A backup under 300 s old can still mislead the first engine.
+The second has no such limit.
 
 **Two promises conflict.** A node that is out of contact for 600 s and then has its flash put back looks exactly like one
 that was down throughout. A sum must exclude the first and may not exclude the second. The second engine guesses that it was

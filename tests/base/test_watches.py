@@ -25,6 +25,16 @@ def test_a_claim_vouches_for_the_hull_until_the_source_confirms_and_for_earlier_
     assert watches.meant(91_000, 90_000, None) == HIGH
 
 
+def test_after_a_doubted_start_a_claim_vouches_for_nothing_until_a_new_watch_is_confirmed():
+    watches = Watches(first_serial=9_000)
+    watches.give(900_000, LOW)
+    assert watches.meant(931_000, 930_000, None) is None
+    assert watches.meant(931_000, 930_000, 0) is None
+    assert watches.meant(961_000, 960_000, 9_000) == LOW
+    assert watches.meant(962_000, 930_000, None) is None
+    assert watches.meant(991_000, 990_000, None) == LOW
+
+
 def test_with_too_many_unconfirmed_watches_the_latest_stays():
     watches = Watches()
     given = [watches.give(0, ((level, level),)) for level in range(2 * WATCH_SERIALS)]

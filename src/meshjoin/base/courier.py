@@ -276,8 +276,9 @@ class Courier:
                 continue
             if away[station]:
                 self._probing.spend(now_ms, station, len(routes[station]))
-            if wish.ask and station in self._rollout.unproven and self._reach.troubled_ms[station] >= 0:
-                self._rollout.repeat_place(station)  # it may have missed its slot, and cannot answer without
+            may_lack_slot = self._rollout.is_store_doubted or self._reach.troubled_ms[station] >= 0
+            if wish.ask and may_lack_slot and station in self._rollout.unproven:
+                self._rollout.repeat_place(station)  # it cannot answer without
             owed = self._rollout.take_order(now_ms, station, is_calm=not urgent)
             if any(order := owed._replace(ask=wish.ask, ping=wish.ping)):
                 orders[station] = order

@@ -15,11 +15,13 @@ from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.collection import Collection
 from meshjoin.base.courier import Courier
 from meshjoin.base.desk import Desk
+from meshjoin.base.heartbeat import Heartbeat
 from meshjoin.base.intake import Intake
 from meshjoin.base.muster import Muster
 from meshjoin.base.rally import Rallies
 from meshjoin.base.repair import Repair
 from meshjoin.base.reporter import Reporter
+from meshjoin.base.rollout import Rollout
 from meshjoin.base.steering import Steering
 from meshjoin.base.store import Store
 from meshjoin.deployment import BASE, Deployment, Lookup
@@ -64,7 +66,9 @@ class Base:
         self._trust = Trust(self._link, self._porter, self._neighbours, cadence, memory.neighbours)
         self.store = store = Store(store_path, durable, now_ms)
         self._catalog = Catalog(deployment, store)
-        self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy))
+        self._heartbeat = Heartbeat(store, cadence, now_ms)
+        rollout = Rollout(deployment, store, self._heartbeat.is_store_doubted, now_ms)
+        self.steering = steering = Steering(deployment, store, self._catalog, Strategy(strategy), rollout)
         self.reporter = Reporter(deployment, store, self._catalog, steering, now_ms)
         self.desk = Desk(deployment, self._catalog, steering, self.reporter.ledger)
         self._orders = Orders(self.desk)
@@ -110,6 +114,7 @@ class Base:
         if self._trust.wake_at_ms <= now_ms:
             self._trust.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
+            self._heartbeat.write_if_due(now_ms)
             if not (is_free := self._orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
                 self.reporter.back_ms = self._listening_ms = now_ms
             busy = is_free and self._step(now_ms)

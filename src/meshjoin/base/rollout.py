@@ -2,6 +2,8 @@
 
 Every part of an order states a whole value, never a change, so any may be sent again at any time.
 The plan is saved before it is sent: a base that restarts must know every band that a source may hold.
+A doubted store (see `heartbeat`) may not know them all. Its watches are then replaced, and serials start from
+the time of the base's boot, which no earlier life has reached.
 """
 
 import numpy as np
@@ -13,13 +15,14 @@ from meshjoin.node.pools import Budget
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.wire.cadence import Cadence
-from meshjoin.wire.messages import Address, DutyPart, Hello, Order, Place, Watch
+from meshjoin.wire.messages import ISSUE_STEP_MS, Address, DutyPart, Hello, Order, Place, Watch
 
 DUTY_PART_BYTES = 150
 
 
 class Rollout:
-    def __init__(self, deployment: Deployment, store: Store) -> None:
+    def __init__(self, deployment: Deployment, store: Store, is_store_doubted: bool, now_ms: int) -> None:
+        self.is_store_doubted = is_store_doubted
         self._deployment = deployment
         self._store = store
         size, saved = len(deployment.stations), store.state("plan") or {}
@@ -53,6 +56,12 @@ class Rollout:
         reassembly_bytes = Budget.of(deployment.settings.hardware.ram_bytes).reassembly_bytes
         self._part_bytes = min(DUTY_PART_BYTES, reassembly_bytes // 2)
         self._unsaved = self._unsaved_hellos = False
+        if is_store_doubted:
+            self.serial = max(self.serial, now_ms)
+            self.watches = [Watches(first_serial=now_ms // ISSUE_STEP_MS) for _ in range(size)]
+            for watches, band in zip(self.watches, self.bands, strict=True):
+                if band is not None:
+                    watches.give(now_ms, band)  # sent once the source is heard from
 
     @property
     def commissioned(self) -> bool:

@@ -41,9 +41,11 @@ MOST_CHASED = 25  # in a round. When more are silent, lost orders are not the re
 
 
 class Steering:
-    def __init__(self, deployment: Deployment, store: Store, catalog: Catalog, strategy: Strategy) -> None:
+    def __init__(
+        self, deployment: Deployment, store: Store, catalog: Catalog, strategy: Strategy, rollout: Rollout
+    ) -> None:
         self.strategy = strategy
-        self.rollout = Rollout(deployment, store)
+        self.rollout = rollout
         self.mesh = Mesh.surveyed(deployment, self.rollout.hellos)
         self.reach = Reach(self.mesh)
         self.batteries = Batteries(deployment, store)
@@ -105,7 +107,7 @@ class Steering:
             self.mesh, shortest, usual.bits * (usual.speaks > 0.5), self.batteries.spent_mj(now_ms), ()
         )
         tree.grow()
-        self.rollout.commission(number_slots(self.mesh, tree.parent))
+        self.rollout.commission(self._slots(tree.parent))
         self._pacing.collect_ms = collect_ms(self.mesh, np.array(tree.parent), round_bits)
         self.rollout.set_parents(tree.parent)
         self.rollout.set_bands(now_ms, bands, round_ms)
@@ -142,6 +144,15 @@ class Steering:
         """Finds new parents for the children of nodes that have failed since the tree was planned."""
         if (self.reach.away & ~self._shunned).any():
             self.rollout.set_parents(self._mended_tree(now_ms).parent)
+
+    def _slots(self, parent: list[int]) -> list[int]:
+        """Nodes may still hold slots that a doubted store has lost. So its slots lie above those of the first
+        life, and follow the map alone, which gives the same ones however often the store is lost."""
+        if not self.rollout.is_store_doubted:
+            return number_slots(self.mesh, parent)
+        by_map = Mesh.surveyed(self._deployment, {})
+        slots = number_slots(by_map, by_map.tree(BASE, by_map.tries)[1].tolist())
+        return [by_map.size + slot for slot in slots]
 
     def _refresh_mesh(self) -> None:
         if self._links_changed or len(self.reach.poor_links) != self._poor_links:
