@@ -34,6 +34,8 @@ class Discovery:
         self._transport, self._neighbours, self._flooding = transport, transport.neighbours, flooding
         self._surveyed = now_ms < transport.timing.survey_ms // QUALITY_STEPS
         self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
+        self.is_base_deaf = False
+        """The base stands on a mast: it is heard well here, but hears neither this node nor its neighbours."""
         self._surveys = 0
         self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
         self._solicits_left, self._solicit_at_ms, self._rested_ms = 0, NEVER, 0
@@ -134,6 +136,9 @@ class Discovery:
         elif self._surveyed:
             unlisted = known.heard / 2 if survey.is_cut_short and src != BASE else 0
             there = dict(survey.heard).get(self._transport.node, unlisted)
+            if src == BASE:
+                near = {self._transport.node, *self._neighbours.table} & dict(survey.heard).keys()
+                self.is_base_deaf = bool(survey.heard) and not near and 2 * known.heard > QUALITY_STEPS
             known.etx = min(QUALITY_STEPS**2 / max(there * known.heard, 1), WORST_ETX)
 
     def on_solicit(self, now_ms: int, src: int, solicit: Solicit, is_for_this_node: bool) -> None:
