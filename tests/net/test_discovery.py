@@ -57,3 +57,11 @@ def test_a_node_without_a_route_does_not_answer_a_solicitation():
         return air.said(m.Beacon, src=1, since_ms=100_000)
 
     assert answers(has_route=True) and not answers(has_route=False)
+
+
+def test_far_nodes_leave_a_base_on_a_mast_alone_when_they_have_no_route():
+    air = Air((0, 1, 2, 3, 4, 5))
+    air.links |= {(0, 3), (0, 4), (0, 5)}
+    air.lose = lambda sent: sent.frame.src == 2 and sent.at_ms > SURVEYED_MS - 15_000
+    air.surveyed().run_for(60_000)
+    assert [sent for sent in air.log if sent.frame.src > 2 and sent.frame.dst == 0] == []
