@@ -52,3 +52,6 @@ limit, and the same 40 runs hold on it.
 
 **Retries that were counted as rejected frames.** Commit `1da3098` stopped counting them, but so made them a sign of life to the base, and three
 saved trials became late. They now have a counter of their own: they are neither rejected nor a sign of life.
+
+**Repeating the end of a query.** The emulator repeated a replacement as a drop of the name and a new submission. An old store may already hold the later text, which the drop then ended too: an independent
+check lost a pause, a replacement and an owed window in that way. Leaving out the drop before a pause mended only the first. Now each repeated end names its own text, by its SQL and the time of its submission.

@@ -28,6 +28,10 @@ trials failed 17 times in 300. So almost any change to the protocol will turn on
 **No answer was wrong in any of these runs.** Of the 13 drawn large failures, 9 named a reachable source in a first report, 2 were still not complete 600 s after their
 sources were back, and 2 had a join of three tables refused for the base's time. Three more had not ended after 15 minutes.
 
+**A failure that the counts hid.** Drawn seeds 25, 51 and 70 never ended, so early counts left them out, and later ones include them. All have a base on a mast. Hundreds of nodes heard it,
+tried to answer, and took the air that it hears by. Since `a9054df`, a node that hears the base well in the survey, and shares no neighbour with it, ignores its broadcasts. Without their rehearsed
+faults the three now end within three minutes: two hold, and one is late. Of the saved trials this touches only 1227. The drawn trials were not run again. A node that reboots forgets that it is far.
+
 ## What is still late
 
 - **Trial 120, and most drawn failures: the air is really short.** A restart of the base or a mass failure leaves hundreds of sources behind one poor link that carries 130 to 300 bytes a
@@ -44,7 +48,7 @@ duplicates. On the ten hardest small trials it failed 21 times in 300, against 1
 
 ## Days
 
-By the referee, on the mean of seeds 1 to 3, at `37754bf` and `8c4f328`. Every promise held on all 34 of its scenarios, and on seeds 1 to 10 of the last five here, `totals-chaos` and `creek-gaps`.
+By the referee, on the mean of seeds 1 to 3, at `37754bf` and `8c4f328`. Every promise held on all 34 of its scenarios at `8ecfe00`, on `chaos` and `hydrology` under `run --speed 10`, and on seeds 1 to 10 of the last five here, `totals-chaos` and `creek-gaps`.
 
 | | tarrow | dry | flags | totals | chaos | scatter | gusty | long-valley-damage | villages |
 |---|---|---|---|---|---|---|---|---|---|
@@ -63,3 +67,10 @@ An independent review found four demands that held with 60 s rounds, and were ea
 - Flags take 57% of a listing's energy at a period of 2 s, so that test samples every second.
 
 The test of a weak relay no longer demands that the two strong ones share its load: they outlive it either way.
+
+## Noticed, and left
+
+- After a wipe or a rollback, the API answers a moment before the emulator has repeated the lost changes. See [the checks](../docs/checks.md).
+- The referee compares listings with `USING`, so it misjudges rows that hold a NULL. It also dates a reboot at a crash's end even if a pause outlasts that: pause a node from 340 to 700 s, and crash it from 345 to 350 s.
+- Beside a small partition, the hottest node was on its edge and far from the base. It is probably probing the cut-off nodes in every round.
+- With nodes failing, more windows wait for the deadline than before, because a verdict is withheld whenever some node has just come back.

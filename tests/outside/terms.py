@@ -71,9 +71,12 @@ class Terms:
         return self._by_id.get(report["query_id"])
 
     def _as_repeated(self, order: Event) -> Event:
-        """A change shows at once, unless the store is lost before the client can look. It looks twice."""
-        is_struck = any(loss.touches(order["sent_ms"], order["answered_ms"]) for loss in self._store_losses)
-        return order | {"after": order["again"]} if is_struck else order
+        """A change shows at once, unless the store is lost before the client can look. It looks twice.
+        An empty store never hears of a query that was seen to be dropped."""
+        losses = [loss for loss in self._store_losses if loss.touches(order["sent_ms"], order["answered_ms"])]
+        is_gone = order["verb"] == "drop" and order["after"].get("state") == "dropped"
+        is_gone &= any(loss.kind == "wipe" for loss in losses) and "state" not in order["again"]
+        return order | {"after": order["again"]} if losses and not is_gone else order
 
     def _is_kept(self, query: Event, ended: Event) -> bool:
         losses = [

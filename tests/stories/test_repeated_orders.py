@@ -6,7 +6,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Lookup
-from meshjoin.scenario.model import Fault
+from meshjoin.scenario.model import Fault, ScheduledQuery
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
@@ -155,3 +155,21 @@ def test_a_long_window_is_still_owed_after_two_replacements_and_a_rollback(kind)
     assert mesh.run_to(665).base.desk.replace(665_000, text(6)).admitted
     mesh.simulation.inject(Fault(680_000, 690_000, kind, (0,), 30_000))
     assert mesh.run_to(1100).reports(600)
+
+
+@pytest.mark.parametrize("kind", ["crash", "pause", "rollback"])
+def test_a_scheduled_drop_is_not_mistaken_for_the_end_of_a_replaced_text(kind):
+    mesh = line_of(*LINE, seconds=1200).running(ScheduledQuery("flash_flood", text(8), 0, 750_000))
+    assert mesh.run_to(605).base.desk.replace(605_000, text(7)).admitted
+    mesh.simulation.inject(Fault(745_000, 755_000, kind, (0,), 30_000))
+    assert state_of(mesh.run_to(900), "flash_flood") == "dropped"
+    assert max(report.window_end for report in mesh.reports()) == 750_000
+
+
+def test_a_paused_query_outlives_a_wipe_that_strikes_during_a_rollback():
+    mesh = line_of(*LINE, seconds=1200).running(text(8))
+    assert mesh.run_to(605).base.desk.replace(605_000, text(7)).admitted
+    mesh.run_to(630).base.desk.pause(630_000, "flash_flood")
+    mesh.simulation.inject(Fault(640_000, 650_000, "rollback", (0,), 20_000))
+    mesh.simulation.inject(Fault(645_000, 655_000, "wipe", (0,)))
+    assert state_of(mesh.run_to(700), "flash_flood") == "paused"

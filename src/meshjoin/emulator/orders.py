@@ -26,6 +26,13 @@ class Order(NamedTuple):
     submitted_ms: int | None = None  # with the SQL, it says which text of a query a repeated end belongs to
 
     @property
+    def is_submission(self) -> bool:
+        return self.action in ("submit", "submit_with_override")
+
+    def is_about(self, name: str) -> bool:
+        return self.name.lower() == name.lower()
+
+    @property
     def arguments(self) -> tuple[str | int | None, ...]:
         match self.action:
             case "drop" | "pause" if self.text:
@@ -59,10 +66,14 @@ def orders_behind(queries: Sequence[QueryRecord], tables: Sequence[TableVersion]
     yield from map(_loading, unloaded)
 
 
-def without(orders: Iterable[Order], done: Iterable[Order]) -> Iterator[Order]:
-    """Each that is done cancels the first that equals it. A scheduled drop is of no text in particular."""
+def without(orders: Iterable[Order], done: Sequence[Order]) -> Iterator[Order]:
+    """Each that is done cancels the first that equals it. A scheduled drop is of no text in particular, and
+    is done if a text ended at that moment, and no other had been submitted to follow it."""
     left = Counter(done)
-    left.update(Order(*order[:3]) for order in list(left) if order.action == "drop" and order.text)
+    for place, end in enumerate(done):
+        successors = (each for each in done[place:] if each.is_submission and each.is_about(end.name))
+        if end.action == "drop" and all(each.first_tried_ms >= end.first_tried_ms for each in successors):
+            left[Order("drop", end.name, end.first_tried_ms)] += bool(end.text)
     for order in orders:
         left[order] -= 1
         if left[order] < 0:
@@ -70,9 +81,15 @@ def without(orders: Iterable[Order], done: Iterable[Order]) -> Iterator[Order]:
 
 
 def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
-    """An empty store owes nothing of the past, so it never hears of a query that has been dropped."""
+    """An empty store owes nothing of the past, so it never hears of a text that has been dropped."""
     for place, order in enumerate(orders):
-        drops = (later for later in orders[place:] if later.action == "drop" and later.name == order.name)
+        text = order.text, order.first_tried_ms if order.is_submission else order.submitted_ms
+        drops = (
+            later
+            for later in orders[place:]
+            if later.action == "drop" and later.is_about(order.name)
+            if not later.text or (later.text, later.submitted_ms) == text
+        )
         if order.action == "load_table" or not any(drop.first_tried_ms <= now_ms for drop in drops):
             submitted_ms = None if order.submitted_ms is None else max(order.submitted_ms, now_ms)
             yield order._replace(first_tried_ms=max(order.first_tried_ms, now_ms), submitted_ms=submitted_ms)

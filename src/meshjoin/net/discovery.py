@@ -35,7 +35,7 @@ class Discovery:
         self._surveyed = now_ms < transport.timing.survey_ms // QUALITY_STEPS
         self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
         self.is_base_deaf = False
-        """The base stands on a mast: it is heard well here, but hears neither this node nor its neighbours."""
+        """The base is on a mast: it is heard well here, but hears neither this node nor its neighbours."""
         self._surveys = 0
         self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
         self._solicits_left, self._solicit_at_ms, self._rested_ms = 0, NEVER, 0
