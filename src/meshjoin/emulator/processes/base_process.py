@@ -33,6 +33,7 @@ class BaseProcess:
     def __init__(self, setup: BaseSetup) -> None:
         self._setup = setup
         self._handle = BaseHandle(setup.deployment, setup.store_path, setup.scenario_folder)
+        self._unstarted = setup.service
 
     def respond(self, method: str, now_ms: int, *args: Any) -> Answer:
         """The result of a poll is the service's requests to the emulator."""
@@ -40,6 +41,7 @@ class BaseProcess:
         if method == "boot":
             self._boot(now_ms)
         elif method == "poll":
+            self._start_service()
             self._handle.run_calls(self._base)
             requests = self._handle.emulator.take_requests()
         elif method == "resolve":
@@ -54,8 +56,14 @@ class BaseProcess:
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
         self._base = make(setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed)
-        if setup.service:
-            self._handle.start(setup.service)
+        if now_ms == 0:
+            self._start_service()
+
+    def _start_service(self) -> None:
+        """After a restart it waits for the first poll, which follows the orders that the store has lost."""
+        service, self._unstarted = self._unstarted, None
+        if service:
+            self._handle.start(service)
 
 
 if __name__ == "__main__":
