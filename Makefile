@@ -8,16 +8,22 @@ NODES ?= $(shell cores=$$(nproc) && echo $$((cores < 5 ? 200 * cores : 900)))
 BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
 
-.PHONY: run test lint format constraints
+.PHONY: run test test-slow lint format constraints
 
 run: $(INSTALLED)
 	@mkdir -p runs
 	@demo=$$(mktemp -d runs/demo-$$(date +%Y%m%d-%H%M%S)-XXX) && \
 	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo --nodes $(NODES) && \
+	ln -sfn ../$$demo/run runs/demo && \
 	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED) --keep-serving
 
+# Some of every kind of test. With `test-slow`, each test runs exactly once: see docs/testing.md.
 test: lint
-	$(BIN)/pytest -n auto --dist worksteal
+	$(BIN)/pytest -n auto --dist worksteal -m 'not slow' --durations 10
+
+# Tests are dealt out one at a time, so that the longest start first and on different cores.
+test-slow: $(INSTALLED)
+	$(BIN)/pytest -n auto --dist load --maxschedchunk 1 -m slow
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check

@@ -1,5 +1,7 @@
 # Coding a minute of readings
 
+> Partly replaced: a series is still anchored on the round before, but its code is now [fitted to each table](fitted-code.md), and watches went with the first engine.
+
 **Problem.** In a storm, series are most of what the hottest nodes carry. At 2 bytes a value and 2 a source,
 six readings are 112 bits, before any timestamp.
 

@@ -1,5 +1,7 @@
 # A console of plain files
 
+> Partly replaced: it is still plain files, but it now [opens on places, and uses libraries for its map and charts](flood-desk.md).
+
 **Problem.** It must work offline, stay smooth with 1,000 nodes, and never let a partial result pass
 for a whole one.
 

@@ -1,5 +1,7 @@
 # Joins that outlast a round
 
+> Partly replaced: a join is still due in the round in which its window ends. But peaks gave way to [digests, which suit any window](any-window.md), and each block is now [placed by its cost](placement-by-cost.md).
+
 **Problem.** Rounds became half the deadline, and the mesh joined only windows that divide the round. So every
 one-minute flag or sum became raw readings from 700 sources, and the first battery lasted 304 days.
 

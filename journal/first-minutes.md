@@ -21,5 +21,9 @@ result shows after about 65 s.
 **Pace.** Time that is lost in the warm-up is made up at once, as nobody is watching. After it, the clock runs at most a quarter
 faster than it was asked to, apart from a rush of two real seconds after a stall. The demo's minutes then come 6 s apart.
 
+**Length.** The demo once lasted 15 minutes of mesh time, so it turned read-only about 80 s after its first result, before a newcomer had
+acknowledged anything. It now lasts two hours, or 15 real minutes. The warm-up is the same, and so is the wait for the first result. With four hours, a mesh
+of 400 nodes was dry for nearly all the second half.
+
 **After the run.** With `--keep-serving`, the nodes are stopped and the run folder is written, but the base's process stays. Its clock
 stands at the end, so it publishes nothing more, and the API refuses every change. So the folder stays true.

@@ -1,5 +1,7 @@
 # Putting the second engine on time, and where it is still late
 
+*This entry ends at `60867b5`. [still-late.md](still-late.md) has what was done next, and the present figures.*
+
 **Problem.** At `3b79857`, 42 of the 114 saved fault trials named a source that was reachable, and one never ended. The mends are in
 [fixed-round.md](fixed-round.md), [scheduler.md](scheduler.md) and [floods.md](floods.md), the last two with a table of each mechanism and what fails without it.
 
@@ -72,7 +74,7 @@ The test of a weak relay no longer demands that the two strong ones share its lo
 
 ## Noticed, and left
 
-- After a restart the API now waits for the lost changes to be repeated. That race has no test of its own, and remains if the store is full. See [the checks](../docs/checks.md).
+- After a restart the API now waits for the lost changes to be repeated. That race had no test of its own, and remained if the store was full. Both have since been mended, in `Backend.catch_up` and `tests/serve/test_lost_store.py`. See [the checks](../docs/checks.md).
 - The referee compares listings with `USING`, so it misjudges rows that hold a NULL. It also dates a reboot at a crash's end even if a pause outlasts that: pause a node from 340 to 700 s, and crash it from 345 to 350 s.
 - Beside a small partition, the hottest node was on its edge and far from the base. It is probably probing the cut-off nodes in every round.
 - With nodes failing, more windows wait for the deadline than before, because a verdict is withheld whenever some node has just come back.

@@ -30,6 +30,9 @@ so no cache can go stale. A client could once count on numbers with no gaps. Eac
 since the store's last report or change of query. That costs a notice after every plain crash. A threshold would have
 hidden the restore of a recent backup.
 
+But a warning after every routine restart teaches people to dismiss it. So a base that stops in good order now leaves a mark in its store, and a start within
+ten minutes of that says nothing. Each start and each `restore` removes the mark. What this can miss is a stopped store that is copied, used, and put back by hand, all within those ten minutes.
+
 **The emulator repeats all that was confirmed.** It once repeated only submissions and drops, and an independent check saw a window that had
 counted 0 come back as `complete` with 3, by the backup's lookup table. Copying the lost rows into the store would have been shorter, but would
 skip admission, and is nothing that an operator does. So tables, pauses and overrides became orders too. Orders are counted, not kept as a set: a

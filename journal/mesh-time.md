@@ -1,5 +1,7 @@
 # One clock for a thousand processes
 
+> Partly replaced: this holds at every speed but 1, where [nobody is waited for](gateway.md).
+
 **Problem.** At ten times real time the hop latency is 5 real ms. If each process read its own clock,
 a slow fsync or a base that plans for a second would look like a dead node, and the promises would
 depend on the load of the machine.

@@ -1,6 +1,6 @@
 # Where a join runs
 
-> Replaced: sites and cells are gone, and the join runs on the collection path. See [docs/architecture.md](../docs/architecture.md#the-join).
+> Replaced: sites and cells are gone, and the join runs on the collection path. Where each block runs is now [chosen by its cost](placement-by-cost.md). See [docs/architecture.md](../docs/architecture.md#the-join).
 
 **Problem.** `auto` never left the base, and forced sites cost three to five times as much. A sweep
 (`meshjoin bench family`, as it was at `80551f9`) showed why. Its middle point has 16 gauges and 48 probes in two patches, 1,800 m

@@ -1,5 +1,7 @@
 # Serving many clients from the base's own process
 
+> Partly replaced: at a speed of 1 [nothing waits for the base](gateway.md), and plans, previews and [downloads](exports.md) are now worked out in other processes.
+
 **Problem.** The API shares one interpreter with the base, and the mesh's clock waits for the base. So
 whatever a client costs, the mesh pays.
 

@@ -1,5 +1,7 @@
 # A store that grows all season
 
+> Partly replaced: `serve` now [prunes the store](standby.md#retention).
+
 **Problem.** Reports and readings are kept for good, and no test runs 40 queries for more than a few hours. So we
 measured how fast the store grows, and what a restart does with one that holds ten days of reports (892,800).
 

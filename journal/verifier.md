@@ -1,6 +1,6 @@
 # A verifier that shares nothing with the engine
 
-This is the first verifier, for listings of pairs. [verifying-any-query.md](verifying-any-query.md) extends it.
+> This is the first verifier, for listings of pairs. [verifying-any-query.md](verifying-any-query.md) extends it.
 
 **The problem.** The swarm is worth only as much as its checker, and a checker that is too lenient
 looks exactly like a correct engine.

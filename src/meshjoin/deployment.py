@@ -12,9 +12,13 @@ from functools import cached_property
 from typing import Any
 
 BASE = 0
+ABSENT = "not in service"  # a station's kind, to a query that runs before it was added or after it retired
 MAX_NODE_ID = 65_534
+MAX_COORDINATE_M = 20_000_000  # half way round the Earth
 VALUE_MIN, VALUE_MAX = -32_768, 32_767
 NULL_VALUE = VALUE_MIN  # only in a nullable column. To a node, it is a number like any other
+
+ENDLESS_MS = 2**40  # 34 years: the duration of a deployment, and as far as times may go
 
 STATIC_PRECISION, STATIC_SCALE = 18, 3  # a decimal in nodes.csv or a lookup table is a DECIMAL(18,3)
 GEOMETRY_COLUMN = "geometry"
@@ -131,12 +135,14 @@ class History:
 
 @dataclass(frozen=True)
 class Deployment:
-    """`stations` is sorted by node id, so the base comes first. Arrays are indexed by that order."""
+    """`stations` is sorted by node id, so the base comes first. Any that are added later follow, in the order
+    of their coming. Arrays are indexed by that order."""
 
     settings: Settings
     stations: tuple[Station, ...]
     history: Mapping[str, History] = field(default_factory=dict)
     lookups: Mapping[str, Lookup] = field(default_factory=dict)
+    installed: tuple[Station, ...] = ()  # the stations as they were at first, once the fleet has changed
 
     @cached_property
     def index_of(self) -> dict[int, int]:

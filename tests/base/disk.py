@@ -47,7 +47,7 @@ class Disk:
             is_store = str(path).endswith("base.sqlite")
             return (partial(connect, factory=on_disk) if is_store else connect)(path, **options)
 
-        with patch("sqlite3.connect", connect_on_disk):
+        with patch("sqlite3.dbapi2.connect", connect_on_disk):
             yield self
 
     def call(self, method, *arguments):
@@ -62,11 +62,17 @@ class Disk:
 class _Connection(sqlite3.Connection):
     disk: Disk
 
+    def cursor(self):
+        return super().cursor(_Cursor)
+
+
+class _Cursor(sqlite3.Cursor):
     def execute(self, sql, *parameters):
         if sql.startswith(("SELECT", "PRAGMA")):  # other threads read, and must not touch the limit
             return super().execute(sql, *parameters)
-        return self.disk.call(super().execute, sql, *parameters)
+        self.connection.disk.call(super().execute, sql, *parameters)
+        self.connection.disk.commits += sql == "COMMIT"
+        return self
 
-    def __exit__(self, *arguments):
-        self.disk.call(super().__exit__, *arguments)
-        self.disk.commits += 1
+    def executemany(self, sql, parameters):
+        return self.connection.disk.call(super().executemany, sql, parameters)

@@ -16,14 +16,16 @@ from meshjoin.net.timing import usual_shape
 from meshjoin.node import fragments
 from meshjoin.node.join import merge, start_batch
 from meshjoin.planner.compiler import compile_plan
-from meshjoin.planner.placement import peaks, place
+from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Readings
+from meshjoin.query.logical import Matches
 from meshjoin.wire import series
 from meshjoin.wire.batch import read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.messages import Logged
+from meshjoin.wire.plan import Mode
 from tests.stories.mesh import deployment_of
 
 START_MS, MIDDLE_MS, END_MS = 240_000, 270_000, 300_000
@@ -72,11 +74,15 @@ class Offline:
         Publisher(self.store, self.catalog).submit(self.now_ms, [], self.dossier.unsaved())
         self.dossier.mark_saved()
 
-    def edition(self, strategy="path", round_ms=60_000) -> Edition:
+    def edition(self, strategy="path", round_ms=60_000, codes=()) -> Edition:
         queries = {entry.record.id: entry.query for entry in self.catalog.owing}
         placed = place(self.workload, queries, Strategy(strategy), round_ms)
-        thinned = peaks(self.workload, queries, placed, round_ms)
-        log, serves = compile_plan(self.workload, placed, round_ms, thinned, b"")
+        for key, each in placed.items() if strategy == "at-base" else ():
+            if isinstance(each.block.result, Matches) and len(each.block.tables) == 2:
+                placed[key] = each._replace(
+                    mode=Mode.BAND
+                )  # in so small a mesh, bands are never the cheapest
+        log, serves = compile_plan(self.workload, placed, round_ms, b"", codes)
         return Edition(fragments.load(log, self.deployment.settings), serves)
 
     def log(self, node: int, start_ms: int, end_ms: int) -> tuple:
@@ -86,8 +92,7 @@ class Offline:
         """The batch of these sources, as their common ancestor would hold it."""
         plan, bands = edition.plan, bands or {}
         first, *others = (
-            start_batch(plan, plan.number_of[n], end_ms, self.log(n, end_ms - 120_000, end_ms), bands.get(n))
-            for n in nodes
+            start_batch(plan, plan.number_of[n], end_ms, self.log(n, 0, end_ms), bands.get(n)) for n in nodes
         )
         for other in others:
             merge(plan, first, other)

@@ -5,6 +5,8 @@ import os
 import signal
 from contextlib import closing
 
+import pytest
+
 from meshjoin.base.program import Base
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, deployment_of, line_of, query
 
@@ -66,6 +68,7 @@ def test_an_explanation_is_of_the_moment_that_it_was_begun_however_late_it_is_fi
     assert finish() == at_once
 
 
+@pytest.mark.slow
 def test_a_live_base_explains_in_another_process_and_in_a_new_one_if_that_is_killed(tmp_path):
     deployment = deployment_of("base", "rain", "soil")
     with closing(Base(deployment, bytes(16), tmp_path / "base.sqlite", "auto", 0, 1)) as base:

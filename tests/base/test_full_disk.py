@@ -48,6 +48,7 @@ def test_a_query_that_is_submitted_again_when_there_is_room_is_on_the_disk(disk)
     assert outcome(mesh) == in_full("flash_flood", 240, 600) | later
 
 
+@pytest.mark.slow_after(3)
 @pytest.mark.parametrize("change", CHANGES)
 def test_a_change_that_cannot_be_written_has_no_effect(disk, change):
     mesh = stormy_mesh()
@@ -60,6 +61,7 @@ def test_a_change_that_cannot_be_written_has_no_effect(disk, change):
     assert mesh.archive.queries() == before
 
 
+@pytest.mark.slow
 def test_the_disk_may_fill_at_each_commit_of_a_run_in_turn(disk):
     damp = ScheduledQuery("damp", query("damp"), 250_000, 500_000)
     mesh, before = stormy_mesh(damp, until_s=0), disk.commits

@@ -31,7 +31,7 @@ def take(mesh, *facts):
 def wet_batch(plan):
     batch = start_batch(plan, plan.number_of[GAUGE], END_MS, ((END_MS - 5_000, (90,)),), None)
     write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
-    return m.Packed(GAUGE, END_MS, plan.checksum, out.to_bytes())
+    return m.Packed(0, END_MS, plan.checksum, out.to_bytes())
 
 
 def logged(mesh):
@@ -64,7 +64,7 @@ def test_a_broken_batch_is_counted_and_a_strangers_fact_ignored_and_neither_spoi
 def test_a_batch_does_not_clear_a_source_that_has_failed_since_its_round_ended_but_an_answer_does(mesh):
     state = mesh.base.monitor.detector.state
     take(mesh, m.Broken(RELAY, GAUGE))
-    take(mesh, wet_batch(mesh.base.controller.edition.plan)._replace(node=RELAY))
+    take(mesh, wet_batch(mesh.base.controller.edition.plan))
     assert state[GAUGE] == SUSPECT
     take(mesh, m.Alive(GAUGE))
     assert state[GAUGE] == ALIVE
@@ -73,3 +73,27 @@ def test_a_batch_does_not_clear_a_source_that_has_failed_since_its_round_ended_b
 def test_a_node_that_has_lost_its_place_is_owed_its_parent(mesh):
     take(mesh, m.Unplaced(PROBE))
     assert mesh.base.controller.reconciler.mending == {PROBE: m.Order(parent=GAUGE)}
+
+
+def test_a_batch_that_was_asked_for_shows_its_source_to_be_alive_but_not_to_speak_by_itself(mesh):
+    state, spoke_ms = mesh.base.monitor.detector.state, mesh.base.controller.statistics.spoke_ms
+    take(mesh, m.Broken(RELAY, GAUGE))
+    take(mesh, wet_batch(mesh.base.controller.edition.plan)._replace(node=GAUGE))
+    assert mesh.has_reached_base(GAUGE, 270, 300) and state[GAUGE] == ALIVE and spoke_ms[GAUGE] < END_MS
+
+
+def test_a_set_of_those_present_clears_exactly_its_members(mesh):
+    state, plan = mesh.base.monitor.detector.state, mesh.base.controller.edition.plan
+    take(mesh, m.Broken(RELAY, GAUGE), m.Broken(GAUGE, PROBE))
+    take(mesh, m.Present(0, 1 << plan.number_of[GAUGE] | 1 << 500))
+    assert (state[GAUGE], state[PROBE]) == (ALIVE, SUSPECT)
+
+
+@pytest.mark.parametrize(("is_detour", "state"), [(False, ALIVE), (True, SUSPECT)], ids=["tree", "detour"])
+def test_a_batch_that_comes_up_the_tree_from_behind_a_suspect_relay_shows_it_to_be_back(
+    mesh, is_detour, state
+):
+    monitor, packed = mesh.base.monitor, wet_batch(mesh.base.controller.edition.plan)
+    monitor.broken(END_MS - 5_000, 0, RELAY, probed=False)
+    mesh.base._inbox.take(mesh.simulation.now_ms, PROBE, Arrival([packed], is_detour=is_detour))
+    assert monitor.detector.state[RELAY] == state

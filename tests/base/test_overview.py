@@ -1,5 +1,7 @@
 """What the base says that each node is doing."""
 
+import pytest
+
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
 
 
@@ -28,6 +30,7 @@ def test_a_dead_relay_and_those_behind_it_stay_unreachable_from_one_round_to_the
     assert "unreachable" not in column(mesh.run_to(1_100), "state")
 
 
+@pytest.mark.slow
 def test_a_dormant_probe_that_stops_sampling_shows_within_the_hour_and_a_working_one_stays_ok():
     mesh = line_of("base", "relay", "rain", "soil", "rain", "soil", seconds=9_000)
     mesh.not_sampling(5, 3_000, 10_000).running(FLASH_FLOOD)

@@ -31,6 +31,7 @@ def check_record(mesh, published):
     assert sum(report.rows for report in reports) > 100
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("strategy", ["auto", "path"])
 @pytest.mark.parametrize("seed", range(4))
 def test_no_query_or_report_is_lost_repeated_or_reordered_by_kills_between_events(seed, strategy):
@@ -45,6 +46,7 @@ def test_no_query_or_report_is_lost_repeated_or_reordered_by_kills_between_event
     check_record(mesh, published)
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("write", WRITES)
 def test_nor_by_a_kill_right_after_any_kind_of_write(write):
     mesh, published = eventful_mesh("auto"), []

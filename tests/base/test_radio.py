@@ -46,6 +46,16 @@ def test_with_the_plan_in_its_store_it_is_ready_as_soon_as_it_has_met_its_neighb
     assert air.said(m.Fetch) == [] and [node for node, _ in base.radio.hello().heard] == [1]
 
 
+def test_nodes_that_were_fetching_its_plan_when_it_crashed_do_not_keep_it_from_becoming_ready():
+    air = Air((0, 1, 2)).surveyed().publish(plan := Random(9).randbytes(8_000))
+    air.run_to(air.now_ms + 30_000, lambda: air.said(m.Chunk))
+    air.log.clear()
+    air.programs[0] = base = Bare(air.now_ms, plan)
+    assert not base.radio.is_catching_up(air.run_for(4_000).now_ms) and air.said(m.Fetch)
+    base.radio.publish(air.now_ms, compiled("totals").plan, plan)
+    assert held_by_all(air.run_for(120_000)) == plan
+
+
 def test_after_a_wipe_it_fetches_the_plan_so_that_the_next_costs_only_what_is_added():
     air, base = restarted(b"")
     air.run_to(air.now_ms + FETCHING_MS, lambda: not base.radio.is_catching_up(air.now_ms))

@@ -84,3 +84,25 @@ def test_answers_that_keep_coming_by_detours_show_that_more_are_queued():
     assert not round_.is_backed_up(1_000)
     round_.note_unrouted(1_100, 1)
     assert round_.is_backed_up(1_200) and not round_.is_backed_up(15_000)
+
+
+def test_a_batch_that_waited_for_a_way_or_for_the_base_says_nothing_of_the_air():
+    def is_jammed(started_ms=0, is_detour=False):
+        round_ = Round(Timing.of(DEPLOYMENT.settings), SOURCES, started_ms)
+        round_.begin(ROUND_MS, ROUND_MS, np.ones(SOURCES, bool))
+        round_.note_batch(ROUND_MS + JAMMED_MS, ROUND_MS, SOURCES, is_detour)
+        return round_.is_jammed
+
+    assert is_jammed() and not is_jammed(is_detour=True) and not is_jammed(started_ms=ROUND_MS + 1)
+
+
+def test_a_jam_is_over_once_the_air_has_fallen_silent():
+    round_ = after_waves(JAMMED_MS)
+    round_.note_frame(100_000, came_ms=99_990)
+    assert round_.is_jammed
+    round_.note_frame(110_000, came_ms=99_990)
+    assert not round_.is_jammed
+
+
+def test_the_first_wave_after_a_silence_is_given_half_a_round():
+    assert patience_ms(after_waves()) == ROUND_MS // 2 + SPARE_MS > patience_ms(after_waves(2_000))

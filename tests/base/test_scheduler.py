@@ -6,15 +6,19 @@ import pytest
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Rechecks
+from meshjoin.base.backfill.replays import Replays
 from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.roll_call import RollCall
+from meshjoin.base.patience import ORPHANS_TRIES
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import HUSH_MS, Event, Round
 from meshjoin.base.scheduler import Scheduler
 from meshjoin.net.ports import Outbox
+from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
 from meshjoin.wire.sets import members
 from tests.base.control.test_controller import controller_of, replanned
-from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, SIZE, WORKLOAD, monitor, needs
+from tests.base.crowd import COLUMNS, DEPLOYMENT, EVERYONE, GAUGES, SIZE, WORKLOAD, monitor, needs
 from tests.base.offline import Offline
 from tests.stories.mesh import FLASH_FLOOD
 
@@ -49,17 +53,22 @@ class Station:
         self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
         self.controller.statistics.spoke_ms[:] = 30_000  # so the mesh has had the query plan
         self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
+        self.monitor = monitor()
+        self.roll_call = RollCall(DEPLOYMENT, self.monitor, 0)
+        self.roll_call.has_ended_once = True
         self.scheduler = Scheduler(
-            WORKLOAD, self.round, self.controller, monitor(), Batteries(DEPLOYMENT, None), self.downlink,
-            FloodedRequests(WORKLOAD), Rechecks(SIZE, 1000 * END_S), self.radio,
+            WORKLOAD, self.round, self.controller, self.monitor, Batteries(DEPLOYMENT, None), self.downlink,
+            FloodedRequests(WORKLOAD), Rechecks(SIZE, 1000 * END_S), self.radio, self.roll_call,
+            Replays(lambda end_ms: set(), None),
         )  # fmt: skip
         self.now_ms, self.lacking, self.backlog = 1000 * END_S, NOTHING_LACKING, {}
         self.wave_s, self.due = WAVE_S, []
-        self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
+        self.recording_tree = None  # with none, no relay is asked for a replay
+        self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict)
 
     def lack(self, stations, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
         urgent = needs(stations, 1000 * (end_s - span_s), 1000 * end_s)
-        self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
+        self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {}, {})
 
     def run_to(self, until_s, each_step=lambda: None):
         round_ = self.round
@@ -67,13 +76,14 @@ class Station:
             if self.now_ms >= round_.next_end_ms:
                 round_.begin(self.now_ms, 1000 * ROUND_S, np.isin(np.arange(SIZE), self.due))
                 self.downlink.begin_round()
+                self.scheduler.replays.begin_round(round_.end_ms, round_.length_ms, self.recording_tree)
             if self.now_ms >= round_.end_ms + 1000 * self.wave_s:
                 round_.apply(Event.WAVE_IS_IN)
             if self.now_ms >= round_.next_end_ms - HUSH_MS:
                 round_.apply(Event.END_IS_NEAR)
             self.downlink.expire(self.now_ms)
             each_step()
-            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog, None)
+            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog)
         self.now_ms = round(1000 * until_s)
         return self
 
@@ -129,7 +139,7 @@ def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(b
 
 
 def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_their_window(base):
-    base.lacking = Lacking(needs(OTHERS, 0, 3_600_000), {}, 1000 * (END_S + 60), {})
+    base.lacking = Lacking(needs(OTHERS, 0, 3_600_000), {}, 1000 * (END_S + 60), {}, {})
     assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(OTHERS)
     for gauge in FEW:
         base.controller.reconciler.repeat_parent(gauge)
@@ -145,7 +155,7 @@ def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_n
 
 def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):
     first = needs(GAUGES[-5:], 0, 3_600_000)
-    base.lacking = Lacking(needs(GAUGES, 0, 3_600_000), first, 1000 * (END_S + 60), {})
+    base.lacking = Lacking(needs(GAUGES, 0, 3_600_000), first, 1000 * (END_S + 60), {}, {})
     base.run_to(END_S + WAVE_S + 0.2)
     assert first.keys() <= {node for _, node in base.requests()} < set(GAUGES)
 
@@ -180,3 +190,114 @@ def test_the_backlog_gives_way_to_live_windows_but_has_its_turn_in_every_round(b
 def test_a_source_that_a_report_may_rightly_name_is_asked_with_the_backlog(base):
     base.lacking = NOTHING_LACKING._replace(excused=needs(FEW, *OLD))
     assert {at_s for at_s, _ in base.run_to(END_S + WAVE_S + 1).requests()} == {END_S + WAVE_S}
+
+
+@pytest.mark.parametrize("has_called", [False, True])
+def test_the_backlog_forces_its_turn_only_once_a_roll_call_has_shown_the_ways(base, has_called):
+    def keep_lacking():
+        base.monitor.heard(base.now_ms, EVERYONE)
+        base.lack(OTHERS, base.now_ms // 1000, 1_000)
+
+    base.roll_call.has_ended_once, base.backlog = has_called, needs(FEW, *OLD)
+    assert bool(base.run_to(END_S + 3 * ROUND_S, keep_lacking).requests(start_ms=OLD[0])) == has_called
+
+
+def test_a_whole_new_tree_is_laid_a_part_in_each_round_from_the_base_outward(base, monkeypatch):
+    monkeypatch.setattr("meshjoin.base.scheduler.MANY_SOURCES", 10)
+    reconciler = base.controller.reconciler
+    reconciler.is_first_tree = False
+    for station in EVERYONE:
+        reconciler.repeat_parent(station)
+    first = {node for _, node in base.run_to(END_S + ROUND_S).parents()}
+    assert len(first) == 20
+    assert all(reconciler.parent[node] in (0, *first) for node in first)
+    assert {node for _, node in base.run_to(END_S + 6 * ROUND_S).parents()} == set(EVERYONE)
+
+
+@pytest.mark.parametrize("is_compact", [False, True])
+def test_many_silent_sources_that_no_flood_can_name_bring_one_roll_call_and_no_probes(
+    base, monkeypatch, is_compact
+):
+    monkeypatch.setattr(base.scheduler.flooded, "is_compact", lambda *_: is_compact)
+    base.monitor.end_roll_call(base.now_ms, np.array(silent := GAUGES[::3]))
+    base.lack(silent)
+    base.run_to(END_S + WAVE_S + 1)
+    assert base.scheduler.wants_roll_call(base.now_ms + 20_000) != is_compact
+    assert bool(base.radio.called) == is_compact and (is_compact or base.radio.orders == [])
+    base.roll_call.latest_call_ms = base.now_ms
+    assert not base.run_to(END_S + WAVE_S + 2).scheduler.wants_roll_call(base.now_ms + 20_000)
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_many_sources_are_waited_for_while_a_child_is_due_and_no_relay_on_their_way_has_failed(
+    base, monkeypatch, is_broken
+):
+    monkeypatch.setattr(base.radio, "due_ms", lambda end_ms: end_ms + 25_000)
+    base.due = GAUGES
+    base.controller.statistics.spoke_ms[:] = 1000 * (END_S - ROUND_S)
+    if is_broken:
+        base.monitor.broken(base.now_ms, 0, route(base.controller.parent, GAUGES[-1])[-2], probed=False)
+    base.lack(GAUGES)
+    assert bool(base.run_to(END_S + 22).requests()) == is_broken
+
+
+def first_asked_s(base, called_s):
+    """After a roll call. Every gauge is due in the round that ends at END_S, and no batch has come."""
+    base.due = GAUGES
+    base.run_to(END_S + called_s)
+    base.roll_call.called_ms = base.now_ms
+    base.lack(GAUGES, deadline_s=END_S + 600)
+    return base.run_to(END_S + called_s + 15).requests()[0][0] - END_S - called_s
+
+
+def test_after_a_roll_call_the_batches_of_orphans_are_waited_for_before_their_sources_are_asked(base):
+    assert first_asked_s(base, called_s=15) == pytest.approx(
+        ORPHANS_TRIES * base.radio.timing.crowded_ms / 1000, abs=0.2
+    )
+
+
+def test_but_not_if_the_call_came_so_late_in_the_round_that_the_orphans_have_let_them_go(base):
+    assert first_asked_s(base, called_s=25) == 0
+
+
+def test_a_trickle_of_orders_that_mend_the_tree_gathers_into_a_few_dispatches(base):
+    trickle = iter(GAUGES[:40])
+    base.run_to(END_S + 10).run_to(
+        END_S + 18, lambda: base.controller.reconciler.repeat_parent(next(trickle))
+    )
+    sent = base.run_to(END_S + 22).parents()
+    assert sorted(node for _, node in sent) == GAUGES[:40]
+    times_s = sorted({at_s for at_s, _ in sent})
+    assert times_s[0] == END_S + 10 and 2 < np.diff(times_s).min() <= np.diff(times_s).max() < 3
+
+
+def test_what_an_excused_source_owes_is_asked_for_in_one_request_with_the_backlog_that_adjoins_it(base):
+    base.lacking = NOTHING_LACKING._replace(excused=needs(FEW, 30_000, 60_000))
+    base.backlog = needs(FEW, 0, 30_000)
+    base.run_to(END_S + WAVE_S + 1)
+    assert [order.request[:2] for *_, order in base.radio.orders] == [(0, 60_000)] * len(FEW)
+
+
+def test_the_longer_the_backlog_has_waited_the_more_of_it_is_asked_for_at_once(base):
+    """Nothing is answered here, so the round trip alone would keep its window at the least."""
+    base.backlog, most_awaited = needs(GAUGES, 0, 600_000), []
+    for until_s in (END_S + 2 * ROUND_S, END_S + 4 * ROUND_S, END_S + 10 * ROUND_S):
+        awaited = []
+
+        def note(awaited=awaited):
+            base.monitor.heard(base.now_ms, EVERYONE)
+            awaited.append(len(base.downlink.awaited()))
+
+        most_awaited.append(base.run_to(until_s, note) and max(awaited))
+    assert most_awaited[2] > 2 * most_awaited[0]
+
+
+def test_sources_wait_for_a_replay_from_their_relay_unless_a_first_report_may_need_them(base):
+    base.recording_tree = base.controller.parent
+    base.run_to(END_S + ROUND_S + 1)
+    excused = needs(GAUGES, 1000 * (END_S - ROUND_S), 1000 * END_S)
+    doubtful = {gauge: excused[gauge] for gauge in GAUGES[-3:]}
+    orders = base.scheduler._backlog.take_turn(base.now_ms, excused, doubtful)
+    relays, asked = ({s for s in orders if getattr(orders[s], what)} for what in ("replay", "request"))
+    behind = {gauge for gauge in GAUGES if relays & set(route(base.controller.parent, gauge))}
+    assert doubtful.keys() < behind and behind & asked == doubtful.keys()

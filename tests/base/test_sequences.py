@@ -14,6 +14,7 @@ from itertools import product
 from math import inf
 from pathlib import Path
 
+import pytest
 from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
@@ -234,7 +235,7 @@ class Operator(RuleBasedStateMachine):
         self.terms[name].append(Term(shape, first_start_s))
 
 
-TestOperator = Operator.TestCase
+TestOperator = pytest.mark.slow(Operator.TestCase)
 TestOperator.settings = settings(
     max_examples=20,
     stateful_step_count=STEPS,

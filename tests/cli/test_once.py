@@ -17,6 +17,7 @@ from tests.serve.meshes import ORIGIN, eventually, live_mesh
 COUNTS = "SELECT node, count(*) AS readings FROM soil GROUP BY node ORDER BY node"
 
 
+@pytest.mark.slow
 def test_the_past_is_priced_fetched_and_printed_though_the_base_is_killed(tmp_path):
     with live_mesh(tmp_path) as live, live.client() as client:
         eventually(client.latest)

@@ -25,6 +25,7 @@ def states():
     return {query["name"]: query["state"] for query in json.loads(meshjoin("query", "list", "--json").stdout)}
 
 
+@pytest.mark.slow
 def test_queries_are_managed_and_exit_codes_tell_refusal_from_mistake(live, tmp_path, monkeypatch):
     assert live.access.console_url in (tmp_path / "output").read_text()
     assert {(live.run / name).stat().st_mode & 0o777 for name in ("api.json", "mesh.key")} == {0o600}
@@ -46,6 +47,7 @@ def test_queries_are_managed_and_exit_codes_tell_refusal_from_mistake(live, tmp_
     assert (denied.returncode, denied.stderr) == (2, "meshjoin: this token is read-only\n")
 
 
+@pytest.mark.slow
 def test_a_watch_loses_and_repeats_nothing_when_the_base_is_killed(live):
     command = [
         sys.executable,
@@ -66,6 +68,7 @@ def test_a_watch_loses_and_repeats_nothing_when_the_base_is_killed(live):
     assert (watch.returncode, list(map(json.loads, lines))) == (0, published[:16])
 
 
+@pytest.mark.slow
 def test_a_fault_shows_in_the_status_and_the_run_can_be_reported_on(tmp_path):
     with live_mesh(tmp_path) as live, live.client() as client:
         run = ["--run", live.run]
@@ -90,6 +93,7 @@ def test_a_fault_shows_in_the_status_and_the_run_can_be_reported_on(tmp_path):
     assert "Every promise holds" in reported.stdout, reported.stdout + reported.stderr
 
 
+@pytest.mark.slow
 def test_a_query_is_explained_with_no_mesh_running(tmp_path):
     write_scenario(dry_basin(tmp_path))
     plan = json.loads(

@@ -15,8 +15,8 @@ from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.meshes import table
 from tests.emulator.processes.test_driver import pid_of, status_of
+from tests.serve.console.browser import browsing, tile
 from tests.serve.meshes import LiveMesh
-from tests.serve.test_console import browsing, tile
 
 NODES = 12
 
@@ -29,6 +29,7 @@ def scenario(tmp_path_factory):
     return folder
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("command", [["simulate"], ["run", "--speed=200"]])
 def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
     ran = meshjoin(*command, scenario, "--out", tmp_path)
@@ -37,6 +38,7 @@ def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
     assert meshjoin("verify", scenario, tmp_path).returncode == 0
 
 
+@pytest.mark.slow
 def test_the_demo_shows_where_to_flag_being_joined_in_the_mesh(tmp_path):
     options = ["--preset=demo", "--nodes=30", "--queries=3", "--weather=steady", "--duration-s=600"]
     meshjoin("scenario", "new", tmp_path / "demo", *options)
@@ -45,6 +47,7 @@ def test_the_demo_shows_where_to_flag_being_joined_in_the_mesh(tmp_path):
     assert json.loads((tmp_path / "run" / "run.json").read_text())["joined_in_mesh"] > 0
 
 
+@pytest.mark.slow
 def test_a_run_is_overwritten_only_by_force_and_a_scenario_never(scenario, tmp_path):
     assert meshjoin("simulate", scenario, "--out", tmp_path, "--seed=5").returncode == 0
     refused = meshjoin("simulate", scenario, "--out", tmp_path)
@@ -54,6 +57,7 @@ def test_a_run_is_overwritten_only_by_force_and_a_scenario_never(scenario, tmp_p
     assert meshjoin("simulate", scenario, "--out", tmp_path, "--force").returncode == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
 def test_an_interrupted_run_leaves_no_process_and_keeps_what_it_showed(scenario, tmp_path, number):
     command = [sys.executable, "-m", "meshjoin.cli.main", "run", scenario, "--out", tmp_path, "--speed=120"]
@@ -69,6 +73,7 @@ def test_an_interrupted_run_leaves_no_process_and_keeps_what_it_showed(scenario,
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stops", [[signal.SIGINT], [signal.SIGKILL, signal.SIGKILL]])
 def test_a_run_that_is_stopped_or_killed_resumes_and_its_whole_record_verifies(scenario, tmp_path, stops):
     arguments, options, tokens, keys = ["run", scenario, "--out", tmp_path], ["--speed=60"], set(), set()
@@ -94,6 +99,7 @@ def test_a_run_that_is_stopped_or_killed_resumes_and_its_whole_record_verifies(s
     assert "has finished" in meshjoin(*arguments, "--resume").stderr
 
 
+@pytest.mark.slow
 def test_the_console_can_be_read_but_not_changed_after_the_run_until_ctrl_c(scenario, tmp_path):
     command = [sys.executable, "-m", "meshjoin.cli.main", "run", scenario, "--out", tmp_path, "--speed=200"]
     with subprocess.Popen([*command, "--keep-serving"], stdout=subprocess.PIPE, text=True) as process:

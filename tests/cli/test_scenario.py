@@ -6,6 +6,8 @@ import subprocess
 import sys
 from dataclasses import replace
 
+import pytest
+
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from tests.scenario.test_importer import RAIN, STATIONS
@@ -42,6 +44,7 @@ def test_bad_input_gets_one_line_and_exit_code_2(tmp_path):
     assert (done.returncode, done.stderr) == (2, f"meshjoin: {tmp_path}/scenario.toml:2: Invalid value\n")
 
 
+@pytest.mark.slow
 def test_a_misspelt_key_gets_a_warning(tmp_path):
     meshjoin("scenario", "new", tmp_path, "--preset=small", "--nodes=8")
     (tmp_path / "scenario.toml").write_text("season = 90\n" + (tmp_path / "scenario.toml").read_text())
@@ -49,6 +52,7 @@ def test_a_misspelt_key_gets_a_warning(tmp_path):
     assert (done.returncode, "scenario.toml:1: warning: the unknown key season " in done.stderr) == (0, True)
 
 
+@pytest.mark.slow
 def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
     (tmp_path / "stations.csv").write_text(STATIONS)
     (tmp_path / "rain.csv").write_text(RAIN)
@@ -63,6 +67,7 @@ def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
     assert "1 (Mill) is the only way to the base for 2 (Ridge)" in done.stdout
 
 
+@pytest.mark.slow
 def test_the_check_says_when_the_true_links_cannot_carry_the_queries_in_time(tmp_path):
     options = ["--preset=gorge", "--nodes=40", "--weather=steady", "--queries=1", "--duration-s=1000"]
     meshjoin("scenario", "new", tmp_path, *options)
@@ -73,6 +78,7 @@ def test_the_check_says_when_the_true_links_cannot_carry_the_queries_in_time(tmp
     assert re.match(r"air time: the routes through node \d+ would need .* s .* and have .* s", overload)
 
 
+@pytest.mark.slow
 def test_verify_excuses_a_fault_from_outside_only_when_told_of_it(tmp_path):
     run = Handmade(tmp_path / "run")
     write_scenario(replace(run.scenario, folder=tmp_path / "scenario"))

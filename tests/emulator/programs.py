@@ -155,7 +155,7 @@ def plan(run_folder):
 
 def operator(handle, name):
     """A service. In the base's first life it tries everything and crashes it; in the second it drops."""
-    if name in Archive(handle.store_path, handle.deployment).text():
+    if name in Archive(handle.store, handle.deployment).text():
         handle.call(lambda base, now_ms: base.drop(now_ms, name))
         return
     handle.call(lambda base, now_ms: base.submit(now_ms, name))
@@ -199,6 +199,9 @@ class Archive:
             )
             for _, _, sql, ms in (entry for entry in entries if entry[0] == "submit")
         ]
+
+    def fleet_changes(self):
+        return []
 
     def table_versions(self):
         return []

@@ -58,6 +58,7 @@ def test_a_base_that_is_rolled_back_loses_ten_minutes_and_is_told_the_orders_of_
     assert readings_s(tmp_path) == [*range(1, 100, 10), *range(701, 750, 10)]
 
 
+@pytest.mark.slow_after(3)
 @pytest.mark.parametrize("play", [planned, with_processes])
 @pytest.mark.parametrize("back_s", [70, 650])
 def test_the_store_is_rolled_back_as_far_as_the_fault_says(play, back_s, tmp_path):

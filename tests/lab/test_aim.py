@@ -41,6 +41,7 @@ def test_a_rehearsal_sees_relays_that_hold_waves_and_nodes_that_are_ordered_or_f
     assert all(moment.at_ms % round_ms < 5_000 for moment in seen[Target.HOLDING])
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_stalled_relays_bring_a_planted_double_count_to_light(is_planted, monkeypatch):
     def every_batch(rounds, key):

@@ -1,5 +1,7 @@
 """A short soak. `meshjoin soak` runs the same for three days."""
 
+import pytest
+
 from meshjoin.base.results import windows
 from meshjoin.lab.soak import FLASH_BYTES, HOUR_MS, WEIGHINGS, soak, soak_scenario
 from meshjoin.node import fragments
@@ -8,6 +10,7 @@ from meshjoin.node.log import horizon_ms
 HOURS = 4
 
 
+@pytest.mark.slow
 def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(tmp_path, monkeypatch):
     monkeypatch.setattr(windows, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
     monkeypatch.setattr(fragments, "REMEMBERED", 8)  # and so that it fills the plan's caches early

@@ -18,33 +18,41 @@ from meshjoin.deployment import Hardware
 from meshjoin.lab.archive import SUFFIX, unpack
 from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.spread import on_local_cores
-from meshjoin.lab.swarm import Replay, run_saved, run_seed, swarm
+from meshjoin.lab.swarm import Outcome, Replay, run_saved, run_seed, swarm
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 from tests.cli.test_scenario import meshjoin
 
 SHORT_SWARM = range(1, 13)
-FULL_SIZE_CORES = 16  # each such seed takes two minutes
-QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
+FULL_SIZE_CORES = 16  # each such seed takes three to ten minutes
+SMALLEST_FIRST = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)
+QUICK_SEEDS = SMALLEST_FIRST[:2]
 
 
-def saved_in(name):
-    """An archive is named for its seed, with `-full` if it has 900 nodes."""
+def saved_in(*folders):
+    """The smallest first. An archive is named for its seed, with `-full` if it has 900 nodes."""
     few_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < FULL_SIZE_CORES, reason="too few cores")
+    paths = (path for folder in folders for path in (Path(__file__).parent / folder).glob(f"*{SUFFIX}"))
     return [
-        pytest.param(path, marks=[few_cores] * ("-full" in path.name), id=path.name.removesuffix(SUFFIX))
-        for path in sorted((Path(__file__).parent / name).glob(f"*{SUFFIX}"))
+        pytest.param(
+            path,
+            marks=[pytest.mark.full_size(size_bytes), few_cores] * ("-full" in path.name),
+            id=path.name.removesuffix(SUFFIX),
+        )
+        for size_bytes, path in sorted((path.stat().st_size, path) for path in paths)
     ]
 
 
-@pytest.mark.parametrize("seed", SHORT_SWARM)
+@pytest.mark.slow_after(1)
+@pytest.mark.parametrize("seed", SMALLEST_FIRST)
 def test_every_promise_holds(seed):
     outcome = run_seed(seed)
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --seed {seed}"])
 
 
-@pytest.mark.parametrize("archive", saved_in("first_dozen") + saved_in("once_failed"))
+@pytest.mark.slow_after(4)
+@pytest.mark.parametrize("archive", saved_in("first_dozen", "once_failed"))
 def test_every_promise_holds_in_a_saved_trial(archive):
     outcome = run_saved(Replay(archive))
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
@@ -52,7 +60,7 @@ def test_every_promise_holds_in_a_saved_trial(archive):
 
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
 def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archive):
-    """These are open bugs, described in journal/lateness.md. A mended one moves to once_failed/."""
+    """These are open bugs, described in journal/still-late.md. A mended one moves to once_failed/."""
     outcome = run_saved(Replay(archive))
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
@@ -60,6 +68,12 @@ def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archi
         pytest.xfail(outcome.problems[0])
 
 
+def test_late_reports_do_not_hide_a_wrong_answer():
+    problems = "on time: names 5", "exact: 1 rows false or repeated", "on time: names 6"
+    assert Outcome(1, False, "", problems, 3, 1, 0).reason == "exact: 1 rows false or repeated (and 2 more)"
+
+
+@pytest.mark.slow
 def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_path):
     elsewhere = {outcome.seed: outcome for outcome in swarm(QUICK_SEEDS, on_local_cores(2))}
     here = run_seed(QUICK_SEEDS[0], keep=tmp_path)
@@ -68,6 +82,7 @@ def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_p
     assert verify(read_scenario(tmp_path / "scenario"), tmp_path / "run").delivery.windows == here.windows > 0
 
 
+@pytest.mark.slow
 def test_a_folder_of_saved_trials_is_replayed_with_other_luck_on_the_air(tmp_path):
     archive = min((Path(__file__).parent / "first_dozen").iterdir(), key=lambda path: path.stat().st_size)
     (folder := tmp_path / "saved").mkdir()
@@ -86,6 +101,7 @@ def test_a_folder_of_saved_trials_is_replayed_with_other_luck_on_the_air(tmp_pat
         assert ((same / name).read_bytes() == (other / name).read_bytes()) == is_same
 
 
+@pytest.mark.slow
 def test_a_trial_that_dies_is_a_failure_whose_reason_is_the_exception(tmp_path):
     (tmp_path / "scenario").write_text("in the way")
     outcome = run_seed(QUICK_SEEDS[0], keep=tmp_path)
@@ -93,6 +109,7 @@ def test_a_trial_that_dies_is_a_failure_whose_reason_is_the_exception(tmp_path):
     assert outcome.reason.endswith("already exists; choose a new folder") and "\n" not in outcome.reason
 
 
+@pytest.mark.slow
 def test_a_failing_seed_is_saved_exactly_and_fails_in_the_same_way_without_the_generator(
     tmp_path, monkeypatch, capsys
 ):

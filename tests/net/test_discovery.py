@@ -65,3 +65,14 @@ def test_far_nodes_leave_a_base_on_a_mast_alone_when_they_have_no_route():
     air.lose = lambda sent: sent.frame.src == 2 and sent.at_ms > SURVEYED_MS - 15_000
     air.surveyed().run_for(60_000)
     assert [sent for sent in air.log if sent.frame.src > 2 and sent.frame.dst == 0] == []
+
+
+def test_a_node_that_missed_the_survey_takes_a_base_that_is_many_hops_away_to_be_on_a_mast():
+    far = 9
+    air = Air(range(far + 1))
+    air.crash(far)
+    air.surveyed().run_to(200_000).boot(far)
+    air.run_for(30_000).links.add((0, far))
+    air.flood(roll_call=far).run_for(30_000)
+    assert [sent for sent in air.log if sent.frame[:2] == (far, 0)] == []
+    assert 0 not in air.programs[far]._transport.neighbours.table, "it does not even listen to the base"

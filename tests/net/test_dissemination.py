@@ -139,3 +139,18 @@ def test_if_its_server_has_died_it_fetches_from_the_next_hop_toward_the_base():
     air.publish(PLAN).run_to(100_000, lambda: air.said(m.Fetch, src=3, dst=1)).crash(1)
     air.programs[3]._transport.neighbours.on_failure(air.now_ms, 1)
     assert held_by_all(air.run_for(45_000)) == PLAN
+
+
+@pytest.mark.parametrize(("fetcher", "chunks"), [(0, [12, 12]), (2, [3, 0])], ids=["base", "node"])
+def test_a_base_that_fetches_the_plan_is_served_faster_and_without_rests_in_crowded_air(fetcher, chunks):
+    """The radio takes two seconds to get the first chunks out. A server would then rest for eight."""
+    air = holding(PLAN, (0, 1, 2))
+    server, now_ms = air.programs[1], air.now_ms
+    link = Transport(fetcher, SETTINGS, KEY, Outbox(), Memory(4_096), Random(1))
+    for frame in link.mention(now_ms, 1, m.Fetch(0, (1 << 30) - 1)):
+        server.on_frame(now_ms, frame)
+    first = [*server.outbox]
+    server.outbox.clear()
+    for frame in first:
+        server.on_sent(now_ms + 2_000, frame.dst, False)
+    assert [len(first), len(server.outbox)] == chunks

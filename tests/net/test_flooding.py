@@ -85,6 +85,7 @@ def test_a_flooded_request_is_answered_once_by_each_source_that_it_names_whichev
     air.crash(2)
     flood, sources = m.Flood(FLOOD_S), sum(1 << query.plan.number_of[node] for node in (4, 10))
     page = m.FloodedRequest(0, flood, 0, 60_000, 90_000, (None, band.NOTHING), sources)
+    air.root.facts.clear()
     air.root.flooding.start(air.now_ms, flood, [page])
     answers = [fact for fact in air.run_for(15_000).root.facts if isinstance(fact, m.Logged)]
     assert sorted(fact[:3] for fact in answers) == [(4, 60_000, 90_000), (10, 60_000, 90_000)]

@@ -10,8 +10,11 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Outbox
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
-from meshjoin.wire.frame import BROADCAST
-from meshjoin.wire.seal import WINDOW_FRAMES
+from meshjoin.wire import codec
+from meshjoin.wire import messages as m
+from meshjoin.wire.facts import SECONDS_BITS
+from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS
+from meshjoin.wire.seal import EPOCH_MS, LONGEST_FRESH_MS, WINDOW_FRAMES
 from tests.node.basin import SETTINGS
 
 KEY, FRAME_MS, SENDER, RECEIVER = bytes(16), 30, 1, 2
@@ -234,3 +237,53 @@ def test_frames_that_wait_for_the_radio_are_charged_to_ram_and_are_lost_when_it_
     assert 0 < PAYLOAD_BYTES * len(pair.outboxes[SENDER]) < pair.held_bytes() < 4_096
     pair.settle()
     assert pair.held_bytes() == 0
+
+
+@pytest.mark.parametrize(("is_harsh", "frames"), [(False, 1), (True, 2)])
+def test_while_nothing_is_acknowledged_each_try_repeats_one_frame_or_in_harsh_air_two(is_harsh, frames):
+    pair = Pair(lose_ack=lambda number: True)
+    (link := pair.links[SENDER]).harsh_until_ms = NEVER * is_harsh
+    pair.send(LONG)
+    tries = []
+    for _ in range(5):
+        tries.append(train := [*pair.outboxes[SENDER]])
+        pair.outboxes[SENDER].clear()
+        for _ in train:
+            link.on_sent(pair.now_ms, RECEIVER, acked=False)
+        link.on_timer(link.wake_at_ms)
+    assert [len(train) for train in tries] == [4, 4, frames, frames, frames]
+    assert len({*tries[-2], *tries[-1]}) == 2 * frames, "they take turns"
+
+
+def test_answers_give_way_to_a_batch_but_not_to_each_other_nor_once_they_are_in_flight():
+    pair, batch = Pair(), m.Packed(0, 0, 1, b"batch")
+    answers = [
+        m.Reply(0, True, [m.Alive(3)]),
+        m.Reply(0, True, [m.Alive(4)]),
+        m.Detour(1, 0, [batch._replace(node=5)]),
+    ]
+    rounds = [m.Detour(1, 0, [m.Alive(6), batch]), m.Detour(2, 0, [batch])]
+    for message in (*answers, *rounds):
+        pair.links[SENDER].deliver(pair.now_ms, RECEIVER, message)
+    in_order = [codec.encode(message, pair.now_ms) for message in (answers[0], *rounds, *answers[1:])]
+    assert pair.settle() == in_order
+
+
+@pytest.mark.parametrize("jam_s", [20, 40, 140, 270])
+def test_an_answer_that_has_given_way_for_too_long_is_dropped_and_never_read_with_other_times(jam_s):
+    """Its times are written modulo 128 s, so one that waited for longer would speak of the wrong span."""
+    pair = Pair()
+    link, fact = pair.links[SENDER], m.Bounded(SENDER, 0, 2_000, ())
+    written_ms, answer = pair.now_ms, m.Detour(1, 0, [fact])
+    pair.send(b"\0batch")
+    link.deliver(written_ms, RECEIVER, answer)
+    while pair.now_ms < written_ms + 1000 * jam_s:
+        while link.count(bytes) <= 2 * PACKETS_IN_FLIGHT:
+            pair.send(b"\0batch")
+        pair.step()
+    answers = [codec.decode(data, pair.now_ms, link.shape) for data in pair.settle() if data != b"\0batch"]
+    assert answers == [answer] * (1000 * jam_s < PACKET_LIFE_MS) and pair.held_bytes() == 0
+
+
+def test_no_packet_can_be_read_so_late_that_its_times_have_come_round_again():
+    assert PACKET_LIFE_MS + LONGEST_FRESH_MS + EPOCH_MS + 2 * CLOCK_SKEW_MS < 1000 << SECONDS_BITS

@@ -1,5 +1,6 @@
 """A few gauges and probes, real queries compiled for them, and readings to go with them."""
 
+from dataclasses import replace
 from functools import cache
 from itertools import cycle
 from random import Random
@@ -8,7 +9,7 @@ from meshjoin.deployment import Column, Deployment, Settings, Station, Table
 from meshjoin.node import fragments
 from meshjoin.node.join import merge, start_batch
 from meshjoin.planner.compiler import compile_plan
-from meshjoin.planner.placement import peaks, place
+from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.pushdown.driver import plan_query
@@ -27,6 +28,9 @@ STATIONS = tuple(
 """Gauges have odd ids, and probes even ones."""
 DEPLOYMENT = Deployment(SETTINGS, STATIONS)
 WORKLOAD = Workload(DEPLOYMENT)
+_STEADY_TABLES = {name: replace(table, burst=1) for name, table in TABLES.items()}
+STEADY = Workload(Deployment(replace(SETTINGS, tables=_STEADY_TABLES), STATIONS))
+"""No gauge samples in bursts, so the readings behind an hour's matches can be fetched in time."""
 
 _NEAR = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)"
 _GAUGES = "FROM rain a JOIN rain b ON ST_DWithin(a.pos, b.pos, 200)"
@@ -48,17 +52,23 @@ class Compiled:
     """The named queries, all joined in the mesh. With several sizes of window, they take them in turn."""
 
     def __init__(
-        self, *names: str, previous: bytes = b"", sizes_s: tuple[int, ...] = (30,), round_ms: int = ROUND_MS
+        self,
+        *names: str,
+        previous: bytes = b"",
+        sizes_s: tuple[int, ...] = (30,),
+        round_ms: int = ROUND_MS,
+        codes=(),
+        workload: Workload = WORKLOAD,
     ) -> None:
+        deployment = workload.deployment
         queries = {
-            n: plan_query(f"CREATE QUERY {n} AS {SELECTS[n]} WINDOW TUMBLING (SIZE {s} SECONDS)", DEPLOYMENT)
+            n: plan_query(f"CREATE QUERY {n} AS {SELECTS[n]} WINDOW TUMBLING (SIZE {s} SECONDS)", deployment)
             for n, s in zip(names, cycle(sizes_s), strict=False)
         }
-        placed = place(WORKLOAD, queries, Strategy.PATH, round_ms)
-        thinned = peaks(WORKLOAD, queries, placed, round_ms)
-        self.log, serves = compile_plan(WORKLOAD, placed, round_ms, thinned, previous)
-        self.plan = fragments.load(self.log, SETTINGS)
-        self.joins = {serves[key][0]: WORKLOAD.join(each.block) for key, each in placed.items()}
+        placed = place(workload, queries, Strategy.PATH, round_ms)
+        self.log, serves = compile_plan(workload, placed, round_ms, previous, codes)
+        self.plan = fragments.load(self.log, deployment.settings)
+        self.joins = {serves[key][0]: workload.join(each.block) for key, each in placed.items()}
         """By the number of its fragment: each query's join as the base would work it out."""
 
 

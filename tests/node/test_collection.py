@@ -1,14 +1,17 @@
 """Rounds on a few real nodes. What reaches the base is held against one join over all that was measured."""
 
+from dataclasses import replace
+from itertools import pairwise
 from random import Random
 
 import pytest
 
+from meshjoin.deployment import Hardware
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.sets import members
 from tests.net.air import Air
-from tests.node.basin import PERIOD_MS, ROUND_MS, batch_of, compiled
+from tests.node.basin import PERIOD_MS, ROUND_MS, SETTINGS, batch_of, compiled
 
 END_MS, RELAY = 4 * ROUND_MS, 15
 PARENTS = {RELAY: 0, 5: RELAY, 2: 5, 4: 5, 3: RELAY, 6: 3, 1: 0}
@@ -102,3 +105,39 @@ def test_no_loss_and_no_reboot_makes_a_batch_say_anything_untrue(seed):
         air.order([1, node], m.Order(parent))
     covered = [len(at_base(air, end_ms)) for end_ms in range(END_MS, air.now_ms, ROUND_MS)]
     assert sum(covered) > len(covered) * len(SOURCES) / 2
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_after_the_base_has_started_again_the_next_wave_needs_no_earlier_one(is_restart):
+    air = running().run_for(20_000).flood(roll_call=4, is_restart=is_restart).run_for(ROUND_MS - 20_000)
+    air.log.clear()
+    waves = air.run_for(20_000).said(m.Wave, dst=0)
+    assert [sent.message.packed is not None for sent in waves] == [is_restart] * 2
+
+
+@pytest.mark.parametrize(("age_ms", "arrives"), [(ROUND_MS // 2, True), (2 * ROUND_MS, False)])
+def test_a_relay_does_not_pass_up_a_batch_that_is_too_late_for_any_first_report(age_ms, arrives):
+    air = running().run_for(20_001)
+    packed = m.Packed(0, air.now_ms - age_ms, 1, b"batch")
+    air.programs[5]._transport.deliver(air.now_ms, RELAY, m.Upward(0, [packed]))
+    assert (packed in air.run_for(2_000).root.facts) == arrives
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_sources_take_turns_to_send_readings_that_fit_no_batch_only_if_ten_such_would_overflow_a_relay(
+    is_large,
+):
+    gauges = 1, 3, 5
+    air = Air(
+        *((0, gauge) for gauge in gauges), settings=replace(SETTINGS, hardware=Hardware(ram_bytes=8_192))
+    )
+    air.collecting(QUERY, dict.fromkeys(gauges, 0)).run_to(END_MS + 5_000).root.facts.clear()
+    queue_bytes, arrived_ms = air.programs[1].memory.queue.capacity_bytes, {}
+    for gauge in gauges:
+        readings = m.Packed(gauge, END_MS, 1, bytes(queue_bytes // (8 if is_large else 16)))
+        air.programs[gauge].collection._volunteer(air.now_ms, [readings])
+        air.programs[gauge].wake_at_ms = air.now_ms
+    for after_ms in range(100, 15_000, 100):
+        arrived_ms = {fact.node: after_ms for fact in air.run_for(100).root.facts} | arrived_ms
+    gaps_ms = [arrived_ms[later] - arrived_ms[earlier] for earlier, later in pairwise(gauges)]
+    assert min(gaps_ms) >= 2_000 if is_large else gaps_ms == [0, 0]

@@ -9,11 +9,13 @@ from meshjoin.node import fragments
 from meshjoin.wire import plan as wire
 from meshjoin.wire.batch import write_batch
 from meshjoin.wire.bits import BitWriter, Malformed
+from meshjoin.wire.digest import Keep
 from meshjoin.wire.sets import members
 from tests.node.basin import ROUND_MS, SELECTS, SETTINGS, batch_of, compiled, weather
 from tests.wire.strategies import damaged
 
 TRUE, THIRD_FIELD_IS_SMALL = b"\x2b", b"\x08\x02\x13"
+WINDOW = wire.Window(30_000, 30_000)
 
 
 @pytest.mark.parametrize("name", ["listing", "self_totals", "one_table"])
@@ -29,10 +31,10 @@ def test_a_source_has_the_partners_that_the_base_finds_for_it(name):
     assert name == "one_table" or pairs[1] == {pair[::-1] for pair in pairs[0]}
 
 
-def plan_with(round_ms=ROUND_MS, peaks=(), nodes=((1,), (2,)), **changes):
-    fragment = wire.Fragment(wire.Mode.FLAGS, (0, 1), 0, (0, 0), wire.NO_LEAD, 0, 30_000)._replace(**changes)
+def plan_with(round_ms=ROUND_MS, nodes=((1,), (2,)), **changes):
+    fragment = wire.Fragment(wire.Mode.FLAGS, (0, 1), 0, (0, 0), wire.NO_LEAD, 0, WINDOW)._replace(**changes)
     codes = (wire.Code((), program) for program in (TRUE, THIRD_FIELD_IS_SMALL, b"", b"\x04", b"\x09"))
-    records = wire.Directory(nodes), *codes, fragment, wire.Selection(round_ms, (0,), peaks)
+    records = wire.Directory(nodes), *codes, fragment, wire.Selection(round_ms, (0,))
     return b"".join(map(wire.encode, records))
 
 
@@ -41,11 +43,16 @@ def plan_with(round_ms=ROUND_MS, peaks=(), nodes=((1,), (2,)), **changes):
     [
         {"round_ms": 0},
         {"round_ms": 3 * 10**12},
-        {"window_ms": 0},
-        {"window_ms": 7_000, "tables": (0,), "own": (0,)},
-        {"window_ms": 45_000, "peaks": (wire.Peak(0, 1, 30_000),)},
+        {"window": wire.NO_WINDOW},
+        {"window": wire.Window(0, 30_000)},
+        {"window": wire.Window(30_000, 0)},
+        {"window": wire.Window(7_000, 7_000), "tables": (0,), "own": (0,)},
+        {"window": wire.Window(60_000, 30_000), "tables": (0,), "own": (0,)},
+        {"keeps": (Keep.VALUES,), "tables": (0,), "own": (0,)},
+        {"keeps": (Keep.VALUES,) * 2, "mode": wire.Mode.FILTER},
+        {"keeps": (Keep.VALUES,)},
         {"nodes": ((1,), (2,), (3,))},
-        {"peaks": (wire.Peak(0, 1, 0),)},
+        {"keeps": (Keep.VALUES, Keep.FILTERED)},
         {"static": 1},
         {"own": (0, 1)},
         {"joint": 1},

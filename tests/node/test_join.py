@@ -1,6 +1,7 @@
 """Whatever the tree, the order of arrival and the overflows, the mesh finds what the base would."""
 
 from collections import Counter
+from contextvars import copy_context
 from random import Random
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshjoin.node.join import add_row, merge, start_batch
+from meshjoin.node.join import add_row, merge, start_batch, witness
 from meshjoin.query.boxes import Readings
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
@@ -16,15 +17,17 @@ from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
-from tests.node.basin import ROUND_MS, SELECTS, WINDOWS, batch_of, compiled, logs, weather
+from tests.base.offline import KEY, Offline
+from tests.node.basin import ROUND_MS, SELECTS, STEADY, WINDOWS, batch_of, compiled, logs, weather
+from tests.stories.mesh import FLAGS, FLASH_FLOOD
 
 END_MS = 3 * ROUND_MS
 
 
 def due(plan, number, end_ms):
     """The fragment's windows that end in this round."""
-    size_ms = plan.running[number].window_ms
-    ends_ms = range(size_ms, end_ms + 1, size_ms)
+    size_ms, advance_ms = plan.running[number].window
+    ends_ms = range(size_ms, end_ms + 1, advance_ms)
     return [(at_ms - size_ms, at_ms) for at_ms in ends_ms if at_ms > end_ms - plan.round_ms]
 
 
@@ -106,6 +109,7 @@ def assert_joined_exactly_among_its_sources(query, batch, readings):
     assert wanted.keys() == matching, "only readings that are in some result go on"
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize(("sizes_s", "round_ms"), WINDOWS, ids=str)
 @settings(deadline=None, max_examples=150)
 @given(
@@ -122,7 +126,7 @@ def test_each_pair_is_joined_exactly_once_on_any_tree(sizes_s, round_ms, names, 
         assert_joined_exactly_among_its_sources(query, batch, readings)
         merge(query.plan, whole, batch)
     assert_joined_exactly_among_its_sources(query, whole, readings)
-    assert (whole.covered.bit_count(), whole.held) == (len(readings), 0)
+    assert (whole.covered.bit_count(), whole.held) == (len(readings), 0) and not whole.digests
 
 
 def test_the_weather_of_these_tests_gives_every_query_something_to_find():
@@ -130,7 +134,7 @@ def test_the_weather_of_these_tests_gives_every_query_something_to_find():
     batch = batch_of(query.plan, END_MS, weather(Random(1), END_MS))
     in_results = {number for number, _ in (*batch.flags, *batch.totals)}
     assert in_results == {n for n, fragment in query.plan.running.items() if fragment.mode != Mode.MATCHES}
-    assert 0 < batch.wanted < batch.covered and compiled("flags").plan.peaks
+    assert 0 < batch.wanted < batch.covered and compiled("flags").plan.digests
 
 
 def test_a_tuple_is_held_until_its_last_partner_has_passed_and_no_longer():
@@ -172,3 +176,66 @@ def test_a_join_over_two_rounds_holds_nothing_in_the_first_and_joins_the_whole_w
     assert (first.held, first.totals) == (0, {})
     ((output, groups),) = second.totals.items()
     assert (output[1], [row[:2] for row in groups.values()]) == (60_000, [(1, 90 * 970)])
+
+
+def pair_of(plan, gauge=5):
+    """A gauge, and another node that is its partner."""
+    number = plan.number_of[gauge]
+    return gauge, next(plan.nodes[s] for s in members(plan.partners_in(0, 0, number)) if s != number)
+
+
+def test_batches_that_share_a_source_or_are_of_different_rounds_are_never_merged():
+    plan = compiled("totals").plan
+    for other in (Batch(END_MS, covered=0b11), Batch(END_MS + ROUND_MS, covered=0b10)):
+        with pytest.raises(AssertionError):
+            merge(plan, Batch(END_MS, covered=0b01), other)
+
+
+def test_a_reading_at_the_very_end_of_a_window_belongs_to_the_next():
+    totals = start_batch(compiled("one_table").plan, 0, END_MS, ((END_MS - 30_000, (20,)),), None).totals
+    assert [start_ms for _, start_ms in totals] == [END_MS - 30_000]
+
+
+@pytest.mark.parametrize("order", [list, reversed])
+def test_partners_that_pass_in_different_windows_of_one_round_do_not_match(order):
+    plan = compiled("self_listing").plan
+    one, other = pair_of(plan)
+    readings = [(one, ((END_MS - 40_000, (200,)),)), (other, ((END_MS - 1, (0,)),))]
+    assert batch_of(plan, END_MS, dict(order(readings))).wanted == 0
+
+
+def test_in_a_self_join_by_digests_each_pair_counts_once_and_so_does_a_source_with_itself():
+    query, readings = compiled("self_totals", sizes_s=(600,)), weather(Random(2), 600_000, 600_000)
+    batch, [join] = batch_of(query.plan, 600_000, readings), query.joins.values()
+    assert query.plan.digests and batch.totals
+    assert {0: batch.totals[0, 0]} == results(query.plan, 0, join, readings, [(0, 600_000)])
+
+
+def test_a_listing_by_digests_flags_both_sources_of_a_match_and_is_witnessed():
+    plan, seen = compiled("listing", sizes_s=(3_600,), workload=STEADY).plan, []
+    gauge, probe = pair_of(plan)
+    context = copy_context()
+    context.run(witness.set, seen.append)
+    batch = context.run(batch_of, plan, 3_600_000, {gauge: ((1, (90,)),), probe: ((2, (990,)),)})
+    assert (batch.flags, batch.wanted) == ({(0, 0): batch.covered}, 0)
+    assert seen == [(plan.checksum, 0, 0, gauge, probe)]
+
+
+def test_a_shared_digest_that_fails_one_querys_predicate_matches_only_for_the_other(tmp_path):
+    wetter = FLAGS.replace("flags", "wetter").replace(">= 95", ">= 99")
+    base = Offline(tmp_path, ("rain soil",), FLAGS, wetter)
+    edition = base.edition()
+    assert len(edition.plan.digests) == 2, "one kind for each table"
+    assert {number for number, _ in base.joined([1, 2], edition).flags} == set(edition.serves[KEY])
+
+
+def test_digests_that_are_meant_for_the_base_are_not_joined_on_the_way(tmp_path):
+    base = Offline(tmp_path, ("rain soil",), FLAGS)
+    batch = base.joined([1, 2], base.edition("at-base"))
+    assert batch.digests and not batch.flags
+
+
+@pytest.mark.parametrize("held_band", [None, band.everything(1)])
+def test_a_reading_that_passes_a_plain_filter_goes_to_the_base_whatever_its_band(tmp_path, held_band):
+    base = Offline(tmp_path, ("rain soil",), FLASH_FLOOD)
+    assert base.joined([1], base.edition("filter-only"), bands={1: held_band}).wanted

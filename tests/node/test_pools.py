@@ -50,6 +50,7 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
     return most, found
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "strategy, ram_bytes, tuple_bytes",
     [
@@ -97,6 +98,7 @@ def test_a_join_whose_results_outgrow_its_pool_sends_them_on():
     ] == [12]
 
 
+@pytest.mark.slow
 def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
     on_frame = Link.on_frame
 
@@ -108,6 +110,7 @@ def test_the_census_finds_a_list_that_nobody_charged_for(monkeypatch):
     assert weighed_under_load("auto")[1].keys() == {"registers"}
 
 
+@pytest.mark.slow
 def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
     for name, method in (("take", Pool.take), ("give_back", Pool.give_back)):
         monkeypatch.setattr(
@@ -116,6 +119,7 @@ def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
     assert "queue" in weighed_under_load("auto")[1]
 
 
+@pytest.mark.slow
 def test_the_census_finds_a_pool_that_is_given_back_too_little(monkeypatch):
     give_back = Pool.give_back
     monkeypatch.setattr(Pool, "give_back", lambda pool, size_bytes: give_back(pool, max(size_bytes - 1, 0)))
@@ -137,3 +141,11 @@ def test_a_pool_borrows_only_what_the_others_leave_free():
         while pool.take(1):
             pass
     assert not memory.reassembly.take(1, may_borrow=True) and memory.peak_bytes == SMALLEST_RAM_BYTES
+
+
+def test_tuples_may_take_memory_that_is_idle_but_never_the_last_half_of_the_queues():
+    memory = Memory(4_096)
+    while memory.tuples.take_idle(16):
+        pass
+    assert memory.tuples.used_bytes > memory.tuples.capacity_bytes
+    assert memory.queue.take(memory.queue.capacity_bytes // 2)

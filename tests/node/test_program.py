@@ -33,6 +33,7 @@ def tell(air, src, data, random):
         air.programs[VICTIM].on_frame(air.now_ms, frame._replace(wants_ack=len(data) % 2 == 0))
 
 
+@pytest.mark.slow
 @settings(patiently, max_examples=40)
 @given(st.lists(messages, min_size=10, max_size=20), st.randoms(use_true_random=True))
 def test_no_message_crashes_a_node_or_stops_its_clock(said, random):

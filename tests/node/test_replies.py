@@ -47,10 +47,15 @@ def test_a_branch_that_dies_with_the_order_is_waited_for_only_so_long_and_its_ch
 
 
 def test_a_source_sends_the_readings_of_the_span_or_says_that_they_lie_within_the_band():
-    (logged,) = answer(forked(), 30_000, 60_000, ((0, 89),))
+    (logged,) = answer(forked().run_to(130_000), 30_000, 60_000, ((0, 89),))
     readings = series.decode(logged.series, 30_000, 60_000, usual_shape(SETTINGS))
     assert readings == [(ts, (90,)) for ts in range(30_701, 60_000, PERIOD_MS)]
-    assert answer(forked(), 30_000, 60_000, ((0, 90),)) == [m.Bounded(1, 30_000, 60_000, ((0, 90),))]
+    within = ((0, 90),)
+    assert answer(forked().run_to(130_000), 30_000, 60_000, within) == [m.Bounded(1, 30_000, 60_000, within)]
+
+
+def test_a_source_that_has_no_query_plan_goes_on_from_a_recent_span_to_the_present():
+    assert answer(forked(), 30_000, 60_000, ((0, 90),)) == [m.Bounded(1, 30_000, 100_000, ((0, 90),))]
 
 
 def test_a_source_does_not_vouch_for_the_future_or_for_a_time_when_it_was_down():

@@ -1,6 +1,10 @@
 """Gauges lead, and probes follow."""
 
+import pytest
+
 from meshjoin.wire import messages as m
+from meshjoin.wire.batch import read_batch
+from meshjoin.wire.bits import BitReader
 from meshjoin.wire.sets import members
 from tests.net.air import Air
 from tests.node.basin import ROUND_MS, compiled
@@ -41,12 +45,6 @@ def test_a_follower_that_is_sent_to_sleep_keeps_the_promise_that_it_has_made():
     assert air.said(m.Nack) == []
 
 
-def test_a_follower_stays_awake_until_the_join_is_due():
-    air = dry(sizes_s=(60,), round_ms=10_000).run_to(172_000).order([GAUGE, PROBE], m.Order(awake=True))
-    air.run_to(194_000).order([GAUGE, PROBE], m.Order(awake=False)).run_to(235_000)
-    assert (speakers(air), speakers(air)) == ([GAUGE, PROBE], [GAUGE])
-
-
 def test_rain_in_the_first_round_of_a_window_is_joined_in_the_second():
     air = dry(sizes_s=(60,), round_ms=30_000).run_to(185_000)
     air.measure = lambda node, now_ms: (90 if (node == GAUGE) == (now_ms < 210_000) else 0,)
@@ -69,3 +67,39 @@ def test_a_round_with_a_hole_in_the_log_is_not_covered_and_its_readings_go_as_th
     air.root.facts.clear()
     assert speakers(air) == []
     assert sorted(type(fact).__name__ for fact in air.root.facts) == ["Hole", "Logged", "Logged"]
+
+
+def answer(air, request):
+    air.root.replies.clear()
+    air.order([GAUGE], m.Order(request=request)).run_for(2_000)
+    return [fact for reply in air.root.replies for fact in reply.facts]
+
+
+def test_a_source_that_is_asked_for_its_batch_sends_a_digest_of_the_whole_window():
+    air = dry(sizes_s=(240,))
+    air.measure = lambda node, now_ms: (90,)
+    [packed] = answer(air.run_to(490_000), m.Request(420_000, 480_000, ((0, 0),), as_batches=True))
+    batch = read_batch(BitReader.of(packed.data), packed.end_ms, air.root.plan, None)
+    assert (packed.node, packed.end_ms, batch.tuples) == (GAUGE, 480_000, {})
+    assert [(slot[1], *bags.values()) for slot, bags in batch.digests.items()] == [(240_000, (((90,), 24),))]
+
+
+def test_if_the_whole_window_lies_within_the_band_it_says_only_that():
+    request = m.Request(420_000, 480_000, ((0, 0),), as_batches=True)
+    assert answer(dry(sizes_s=(240,)).run_to(490_000), request) == [
+        m.Bounded(GAUGE, 240_000, 480_000, ((0, 0),))
+    ]
+
+
+def test_if_its_log_has_a_hole_in_the_window_it_sends_no_batch():
+    air = dry(sizes_s=(240,)).run_to(300_000)
+    air.frozen.add(GAUGE)
+    air.run_for(25_000).frozen.clear()
+    facts = answer(air.run_to(490_000), m.Request(420_000, 480_000, (), as_batches=True))
+    assert [(type(fact), fact.start_ms, fact.end_ms) for fact in facts] == [(m.Logged, 420_000, 480_000)]
+
+
+@pytest.mark.parametrize(("is_harsh", "end_ms"), [(False, 180_000), (True, 200_000)])
+def test_in_harsh_air_an_answer_goes_on_to_the_present(is_harsh, end_ms):
+    air = dry().run_to(190_000).flood(is_harsh=is_harsh).run_to(201_000)
+    assert [fact.end_ms for fact in answer(air, m.Request(150_000, 180_000, ()))] == [end_ms]

@@ -20,6 +20,7 @@ class Api:
     def __init__(self, run_folder: Path) -> None:
         access = json.loads((run_folder / "api.json").read_text())
         self.tokens = {"operator": access["operator_token"], "viewer": access["viewer_token"], "none": ""}
+        self.tokens["administrator"] = access["administrator_token"]
         self.given_up = threading.Event()
         self._http = httpx.Client(base_url=f"http://127.0.0.1:{access['port']}", timeout=60, trust_env=False)
         self._latest_ms = 1
@@ -54,10 +55,10 @@ class Api:
     def wait_until(self, time_ms: float) -> int:
         return next(now_ms for _ in self.attempts("its turn") if (now_ms := self.now_ms()) >= time_ms)
 
-    def stream(self, headers: dict[str, str], **params: Any) -> Iterator[Event | None]:
-        """One connection's reports, for as long as it lasts. None stands for any other line."""
+    def stream(self, headers: dict[str, str], path: str = "/stream", **params: Any) -> Iterator[Event | None]:
+        """One connection's events, for as long as it lasts. None stands for any other line."""
         options: Any = {"headers": headers | self._bearer("viewer"), "params": params}
-        with suppress(httpx.TransportError), self._http.stream("GET", "/api/v1/stream", **options) as answer:
+        with suppress(httpx.TransportError), self._http.stream("GET", f"/api/v1{path}", **options) as answer:
             for line in answer.raise_for_status().iter_lines():
                 yield json.loads(line.removeprefix("data:")) if line.startswith("data:") else None
 

@@ -11,6 +11,8 @@ from pathlib import Path
 
 import typer
 
+from tests.outside.drill.verdict import Drill
+from tests.outside.drill.verdict import judge as judge_drill
 from tests.outside.recorder import Trial
 from tests.outside.verdict import judge
 
@@ -20,13 +22,17 @@ TRIALS = (
     replace(HEAVY, seed=43, base_back_s=(7, 130, 600)),
     replace(HEAVY, seed=44, wipe_base=True, base_back_s=(45,)),
     replace(HEAVY, seed=45, strategy="path", weather="front", base_back_s=(20, 300)),
+    replace(HEAVY, seed=46, strategy="path", odd=True, queries=8),
+    Drill(seed=47, nodes=60, speed=8, doctored=True),
+    Drill(seed=48, nodes=200, speed=8, queries=24),
 )
+JUDGES = {Trial: judge, Drill: judge_drill}
 
 
 def main(folder: Path, jobs: int = 4, add_to_seeds: int = 0) -> None:
     trials = [replace(trial, seed=trial.seed + add_to_seeds) for trial in TRIALS]
     with ProcessPoolExecutor(jobs) as pool:
-        verdicts = [pool.submit(judge, trial, folder / str(trial.seed)) for trial in trials]
+        verdicts = [pool.submit(JUDGES[type(trial)], trial, folder / str(trial.seed)) for trial in trials]
         for trial, verdict in zip(trials, verdicts, strict=True):
             print(trial, verdict.exception() or verdict.result().text, sep="\n", end="\n\n", flush=True)
     raise typer.Exit(0 if all(not each.exception() and each.result().ok for each in verdicts) else 1)

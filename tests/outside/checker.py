@@ -1,8 +1,8 @@
 """Holds a record against each promise. docs/checks.md lists them, and says where each is made.
 
-It shares no code with the engine, and only the oracle for the truth with the verifier. Besides breaches
-it counts how often each promise was put to the test, so that a record in which nothing happened cannot
-pass for a good one.
+It shares no code with the engine, and with the verifier only the oracle: what is true, and who was away.
+Besides breaches it counts how often each promise was put to the test, so that a record in which nothing
+happened cannot pass for a good one.
 """
 
 from collections import Counter, defaultdict
@@ -40,21 +40,24 @@ class Promise(StrEnum):
 
 
 class Check:
+    promises: tuple[StrEnum, ...] = tuple(Promise)
+
     def __init__(self, record: Record) -> None:
-        self.breaches: dict[Promise, list[str]] = defaultdict(list)
+        self.breaches: dict[StrEnum, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
-        self._record, self._outages = record, Outages(record)
         scenario = read_scenario(record.scenario)
+        self._record, self._outages = record, Outages(record, scenario)
         self._truth, self._answers = Matches(scenario, self._outages), Answers(scenario, record.saved)
         self._terms, self._lost = Terms(record, scenario, self._outages.store_losses), record.lost_reports
         for breach in self._terms.breaches:
             self._demand(False, Promise.QUERIES_KEPT, breach)
-        unsaved = self._truth.wrongly_saved(record.saved)
+        wrongly_saved = self._truth.wrongly_saved(record.saved)  # a drill ends before its readings do
+        unsaved = [(node, ts) for node, ts in wrongly_saved if ts < record.end["now_ms"]]
         self._demand(not unsaved, Promise.SAVED, f"{len(unsaved)} readings, such as {unsaved[:3]}")
         for history in record.lost_histories():
-            self._outages = Outages(record, as_of_ms=history[-1]["reported_at_ms"])
+            self._outages = Outages(record, scenario, as_of_ms=history[-1]["reported_at_ms"])
             self._check_history(history, is_final=False)
-        self._outages = Outages(record)
+        self._outages = Outages(record, scenario)
         self._check_history(record.reports, is_final=True)
         self._check_the_archive()
         self._check_streams()
@@ -62,7 +65,7 @@ class Check:
         self._check_plans()
         self._check_the_rest()
 
-    def _demand(self, kept: object, promise: Promise, otherwise: str) -> None:
+    def _demand(self, kept: object, promise: StrEnum, otherwise: str) -> None:
         if not kept:
             self.breaches[promise].append(otherwise)
 
@@ -168,7 +171,7 @@ class Check:
         from_ms = start_ms if end_ms - start_ms > outages.deadline_ms else end_ms
         for report in revisions:
             at_ms, where = report["reported_at_ms"], _where(report)
-            holed = outages.holed(start_ms, end_ms, at_ms)
+            holed = outages.holed(_named(report), start_ms, end_ms, at_ms)
             away = outages.cut_off(from_ms, max(at_ms, outages.due_ms(end_ms)))
             wronged = sorted(_named(report) - (sources & (holed | away)))
             self._demand(not wronged, Promise.NAMES_FAIRLY, f"{where}: names {wronged}")
@@ -183,7 +186,7 @@ class Check:
         quiet_ms = max((outage.latest_ms for outage in harms), default=0)
         settled_ms = max(quiet_ms + CATCH_UP_MS, first["reported_at_ms"])
         for report in (revisions[-1], [r for r in revisions if r["reported_at_ms"] <= settled_ms][-1]):
-            wronged = sorted(_named(report) - outages.holed(start_ms, end_ms, settled_ms))
+            wronged = sorted(_named(report) - outages.holed(_named(report), start_ms, end_ms, settled_ms))
             self._demand(not wronged, Promise.NOT_LOST, f"{_where(report)}: goes on naming {wronged}")
             wronged = [node for node in report["excluded"] if not outages.in_doubt(node, start_ms, end_ms)]
             self._demand(not wronged, Promise.NOT_LOST, f"{_where(report)}: goes on excluding {wronged}")
@@ -270,6 +273,7 @@ class Check:
             struck = any(loss.touches(*plan["span_ms"]) for loss in self._outages.store_losses)
             self._demand(proper or (struck and plan["status"] == 404), Promise.PLANS, str(plan))
             self.counts["plans and previews"] += 1
+            self.counts["plans and previews that join in the mesh"] += plan.get("place") in ("mesh", "both")
         first, last = ({query["name"] for query in listing["queries"]} for listing in events["listing"])
         unasked = sorted(last - first - {MISTAKEN, *(order["name"] for order in events["order"])})
         self._demand(not unasked, Promise.PLANS, f"{unasked} are listed, and were never submitted")

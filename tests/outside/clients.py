@@ -33,6 +33,31 @@ PONDER_EVERY_S = 1.0
 DRAFT = "draft"  # previewed, and never submitted
 
 
+def order(
+    api: Api,
+    pen: Pen,
+    verb: str,
+    name: str,
+    sql: str | None,
+    once_confirmed: Callable[[], None] = lambda: None,
+) -> bool:
+    """Whether it was confirmed."""
+    method, path = REQUESTS[verb]
+    sent_ms = api.now_ms()
+    answer = api.send(method, path.format(name), json=sql and {"sql": sql})
+    once_confirmed()
+    after = api.send("GET", f"/queries/{name}").json()
+    answered_ms, again = api.later_ms(), after
+    if answered_ms > sent_ms + REPEAT_MS:  # the base was away, and may have lost its store
+        api.wait_until(answered_ms + REPEAT_MS)
+        again = api.send("GET", f"/queries/{name}").json()
+    pen.note(
+        "order", name=name, verb=verb, sql=sql, sent_ms=sent_ms, answered_ms=answered_ms,
+        status=answer.status_code, answer=answer.text, after=after, again=again,
+    )  # fmt: skip
+    return answer.is_success
+
+
 class Operator:
     """Looks after one name, so that the order of the changes to it is known."""
 
@@ -45,26 +70,16 @@ class Operator:
         while at_ms < until_ms:
             self._api.wait_until(at_ms)
             self.change()
-            at_ms += self._random.randint(*(RUNNING_MS if self._state == "running" else RESTING_MS))
+            at_ms += self.rest_ms()
+
+    def rest_ms(self) -> int:
+        return self._random.randint(*(RUNNING_MS if self._state == "running" else RESTING_MS))
 
     def change(self, once_confirmed: Callable[[], None] = lambda: None) -> None:
         verbs, self._turn = NEXT_VERBS[self._state], self._turn + (self._state == "running")
-        verb, api = verbs[self._turn % len(verbs)], self._api
-        method, path = REQUESTS[verb]
+        verb = verbs[self._turn % len(verbs)]
         sql = self._next_text() if verb in ("add", "replace") else None
-        sent_ms = api.now_ms()
-        answer = api.send(method, path.format(self._name), json=sql and {"sql": sql})
-        once_confirmed()
-        after = api.send("GET", f"/queries/{self._name}").json()
-        answered_ms, again = api.later_ms(), after
-        if answered_ms > sent_ms + REPEAT_MS:  # the base was away, and may have lost its store
-            api.wait_until(answered_ms + REPEAT_MS)
-            again = api.send("GET", f"/queries/{self._name}").json()
-        self._pen.note(
-            "order", name=self._name, verb=verb, sql=sql, sent_ms=sent_ms, answered_ms=answered_ms,
-            status=answer.status_code, answer=answer.text, after=after, again=again,
-        )  # fmt: skip
-        if answer.is_success:
+        if order(self._api, self._pen, verb, self._name, sql, once_confirmed):
             self._state = {"pause": "paused", "drop": "dropped"}.get(verb, "running")
 
     def _next_text(self) -> str:
@@ -144,6 +159,7 @@ def ponder(api: Api, pen: Pen, texts: list[str], random: Random, over: threading
                 "plan",
                 path=path,
                 planned=planned,
+                place=(told.get("plan") or {}).get("place"),
                 status=answer.status_code,
                 answer=answer.text[:300],
                 span_ms=[asked_ms, api.now_ms()],

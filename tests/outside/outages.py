@@ -1,23 +1,21 @@
 """What the injected faults excuse: who may have been cut off, and whose log may have a hole.
 
-Every doubt about a fault's edges is settled in the system's favour, so a finding is never an artefact
-of timing. Only what the saboteur noted counts: the run's own `outages.csv` is not read.
+The verifier's oracle works that out, but from this check's own evidence. Only what the saboteur noted
+counts: the run's own `outages.csv` is not read. A client knows a fault's edges only roughly, so the oracle
+is given each fault at its widest, and adds no slack. A finding is then never an artefact of timing.
 """
 
-import csv
 import math
 import tomllib
 from functools import cache
-from itertools import pairwise
 from typing import NamedTuple
 
+from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
+from meshjoin.verify import outages as oracle
 from tests.outside.record import Record
 
 BASE = 0
 SLACK_MS = 2_000
-NOT_SAMPLING = ("crash", "pause", "wipe", "rollback")
-LOSES_LOG = ("wipe", "rollback")
-NOT_HEARD = (*NOT_SAMPLING, "sleep")
 
 
 class Outage(NamedTuple):
@@ -37,10 +35,13 @@ class Outage(NamedTuple):
         """Readings from then until the end of the outage may be gone from the flash."""
         return {"wipe": 0, "rollback": self.earliest_ms - self.back_ms}.get(self.kind, math.inf)
 
+    def at_its_widest(self) -> Fault:
+        end_ms = None if self.latest_ms == math.inf else self.latest_ms
+        return Fault(self.earliest_ms, end_ms, self.kind, tuple(self.nodes), self.back_ms)
+
 
 class Outages:
-    def __init__(self, record: Record, as_of_ms: float = math.inf) -> None:
-        """A rollback of the base counts as an outage of all that it forgot, once it has happened."""
+    def __init__(self, record: Record, scenario: Scenario, as_of_ms: float = math.inf) -> None:
         self.settings = tomllib.loads((record.scenario / "scenario.toml").read_text())
         self.deadline_ms = self.settings["deadline_s"] * 1000
         self.all = [
@@ -48,66 +49,35 @@ class Outages:
                    e["start_ms"][1] + SLACK_MS, e["end_ms"][0] - SLACK_MS, e.get("back_ms", 0))
             for e in record.events["outage"]
         ]  # fmt: skip
-        self.store_losses = [o for o in self.all if BASE in o.nodes and o.kind in LOSES_LOG]
-        self.all += [
-            o._replace(kind="crash", earliest_ms=o.earliest_ms - o.back_ms)
-            for o in self.store_losses
-            if o.kind == "rollback" and o.surely_from_ms <= as_of_ms
+        self.store_losses = [o for o in self.all if BASE in o.nodes and o.kind in oracle.LOSES_LOG]
+        faults = [
+            (_as_a_crash(outage, as_of_ms) if outage in self.store_losses else outage).at_its_widest()
+            for outage in self.all
+            if outage.kind in FAULT_KINDS  # a stop that the clock waits for excuses nothing
         ]
-        with (record.scenario / "nodes.csv").open() as file:
-            places = {int(row["node"]): (int(row["x"]), int(row["y"])) for row in csv.DictReader(file)}
-        range_m = self.settings["radio"]["range_m"]
-        self._near = {a: [b for b in places if math.dist(places[a], places[b]) <= range_m] for a in places}
-        self._period_ms = 1000 * max(table["period_s"] for table in self.settings["tables"].values())
-        edges_ms = sorted({0, *(ms for o in self.all for ms in (o.earliest_ms, o.latest_ms))})
-        self._spells = [(start, end, self._stranded((start + end) / 2)) for start, end in pairwise(edges_ms)]
+        self._oracle = oracle.Outages(scenario, faults, slack_ms=0)
+        self._stations = scenario.deployment.stations
         self.cut_off = cache(self._cut_off)
 
     def due_ms(self, window_end_ms: int) -> int:
         """The deadline runs from the window's end, or from the return of a base that was down."""
-        due_ms = window_end_ms + self.deadline_ms
-        for outage in sorted(self.all, key=lambda outage: outage.earliest_ms):
-            if BASE in outage.nodes and outage.kind in NOT_SAMPLING and outage.touches(window_end_ms, due_ms):
-                due_ms = max(due_ms, outage.latest_ms + self.deadline_ms)
-        return due_ms
+        return self._oracle.base_has_had_ms(window_end_ms, self.deadline_ms)
 
-    def holed(self, start_ms: int, end_ms: int, as_of_ms: int) -> set[int]:
-        """Those whose log may not cover this window."""
-        from_ms, until_ms = start_ms - self._period_ms, end_ms + self._period_ms
-        return {
-            node
-            for o in self.all
-            if (o.kind in NOT_SAMPLING and o.touches(from_ms, until_ms))
-            or (o.lost_from_ms <= until_ms and o.touches(from_ms, as_of_ms))
-            for node in o.nodes
-        }
+    def holed(self, nodes: set[int], start_ms: int, end_ms: int, as_of_ms: int) -> set[int]:
+        """Those of the nodes whose log may not cover this window."""
+        return {node for node in nodes if self._oracle.has_hole(node, start_ms, end_ms, as_of_ms)}
 
     def in_doubt(self, node: int, start_ms: int, end_ms: int) -> bool:
         """Whether this window touches a gap in the node's log that ends in a reboot."""
-        stops = [o for o in self.all if node in o.nodes and o.kind in NOT_SAMPLING]
-        gaps = [(min(o.earliest_ms, o.lost_from_ms), o.latest_ms) for o in stops]
-        for cut in (o for o in stops if o.kind != "pause"):
-            from_ms, until_ms = min(cut.earliest_ms, cut.lost_from_ms), cut.latest_ms
-            for other in sorted(stops, key=lambda o: o.earliest_ms):  # one may hold back the reboot
-                if other.earliest_ms <= until_ms:
-                    until_ms = max(until_ms, other.latest_ms)
-            for gap_from_ms, gap_until_ms in sorted(gaps, key=lambda gap: -gap[1]):
-                if gap_until_ms + self._period_ms >= from_ms:  # nothing need have been logged in between
-                    from_ms = min(from_ms, gap_from_ms)
-            if start_ms - self._period_ms <= until_ms and from_ms <= end_ms + self._period_ms:
-                return True
-        return False
+        return self._oracle.log_in_doubt(node, start_ms, end_ms, by_ms=oracle.FOREVER_MS)
 
     def _cut_off(self, start_ms: int, end_ms: int) -> set[int]:
-        return {n for start, end, nodes in self._spells if start <= end_ms and start_ms <= end for n in nodes}
+        return {self._stations[at].node for at in self._oracle.maybe_cut_off(start_ms, end_ms).nonzero()[0]}
 
-    def _stranded(self, at_ms: float) -> set[int]:
-        in_force = [outage for outage in self.all if outage.touches(at_ms, at_ms)]
-        barred = {node for o in in_force if o.kind in NOT_HEARD for node in o.nodes}
-        for partition in (o.nodes for o in in_force if o.kind == "partition"):
-            barred |= self._near.keys() - partition if BASE in partition else partition
-        reached = frontier = {BASE} - barred
-        while frontier:
-            frontier = {b for a in frontier for b in self._near[a]} - reached - barred
-            reached |= frontier
-        return self._near.keys() - reached
+
+def _as_a_crash(store_loss: Outage, as_of_ms: float) -> Outage:
+    """Clients saw the reports that the store went on to lose, so the loss is no excuse for those.
+    Once a rollback has happened, it counts as an outage of all that it forgot."""
+    has_forgotten = store_loss.kind == "rollback" and store_loss.surely_from_ms <= as_of_ms
+    forgotten_ms = store_loss.back_ms if has_forgotten else 0
+    return store_loss._replace(kind="crash", earliest_ms=store_loss.earliest_ms - forgotten_ms)

@@ -15,10 +15,13 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
     denial   the answer to a request that has to be turned away
     listing  the queries, at the `first` and at the `last`
     end      all reports as they were read back at last, the nodes' memory, and what the run logged
+
+Each has the Unix time `at_s`. A drill adds events of its own: see `drill/clients.py`.
 """
 
 import json
 import threading
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +33,7 @@ Event = dict[str, Any]
 Row = tuple[Any, ...]
 
 EVENTS_NAME = "record.jsonl"
+ADDED_SUFFIXES = ("_utc", "_latitude", "_longitude")  # of columns that are added to the select list
 MISTAKEN = "mistaken"  # the query that is submitted only to be refused, and is listed as such
 
 
@@ -42,7 +46,7 @@ class Pen:
 
     def note(self, event: str, **fields: object) -> None:
         with self._lock, (self._folder / EVENTS_NAME).open("a") as file:
-            print(json.dumps({"event": event, **fields}), file=file)
+            print(json.dumps({"event": event, "at_s": time.time(), **fields}), file=file)
 
     def keep_rows(self, report: int, parquet: bytes) -> None:
         (self._folder / "rows" / f"{report}.parquet").write_bytes(parquet)
@@ -94,5 +98,6 @@ class Record:
 
 
 def _read_rows(path: Path) -> list[Row]:
-    columns = pyarrow.parquet.read_table(path).columns
+    table = pyarrow.parquet.read_table(path)
+    columns = [table[name] for name in table.column_names if not name.endswith(ADDED_SUFFIXES)]
     return list(zip(*(column.to_pylist() for column in columns), strict=True))

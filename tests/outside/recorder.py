@@ -17,7 +17,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from tests.outside import clients
+from tests.outside import clients, oddities
 from tests.outside.api import RETRY_S, Api
 from tests.outside.record import Event, Pen
 from tests.outside.saboteur import Saboteur
@@ -51,6 +51,7 @@ class Trial:
     weather: str = "storm"
     long_stop: bool = True  # a SIGSTOP that outlasts the clock's patience, which takes 20 real seconds
     summaries: bool = False  # as standing queries, and among the operators' texts
+    odd: bool = False  # with the readings and the queries of `oddities`
     wipe_base: bool = False
     base_back_s: tuple[int, ...] = ()  # a rollback of the base's store for each
 
@@ -64,7 +65,7 @@ def record(trial: Trial, folder: Path) -> None:
         clients.try_the_doors(api, pen, WATCHED)
         _play(trial, api, pen, folder, pid, texts)
         pen.note("listing", when="last", queries=api.get("/queries"))
-        reports = _read_back(api, pen)
+        reports = read_back(api, pen)
         memory, now_ms = api.get("/emulator")["memory"], api.now_ms()
     failures = folder / "run" / "failures.log"
     pen.note("end", now_ms=now_ms, reports=reports, memory=memory,
@@ -89,6 +90,9 @@ def _generate(trial: Trial, folder: Path) -> list[str]:
         f"CREATE QUERY summary_{number} AS {select} WINDOW TUMBLING (SIZE {size_s} SECONDS)"
         for number, (select, size_s) in enumerate(SUMMARIES * trial.summaries)
     ]
+    if trial.odd:
+        oddities.spoil_readings(folder / "scenario", Random(f"{trial.seed}/readings"))
+        summaries += oddities.TEXTS
     with (folder / "scenario" / "queries.sql").open("a") as file:
         file.writelines(f"\n{text};\n" for text in summaries)
     listings = [text.strip() for text in (folder / "spare" / "queries.sql").read_text().split(";")[:-1]]
@@ -141,10 +145,10 @@ def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[
         partial(clients.ponder, api, pen, texts, dice("ponder"), over),
         partial(clients.browse, api, pen, dice("browse"), over),
     ]
-    _together(jobs, [over, api.given_up])
+    together(jobs, [over, api.given_up])
 
 
-def _together(jobs: Sequence[Callable[[], None]], alarms: list[threading.Event]) -> None:
+def together(jobs: Sequence[Callable[[], None]], alarms: list[threading.Event]) -> None:
     """If one job fails, the alarms end the others."""
     with ThreadPoolExecutor(len(jobs)) as pool:
         try:
@@ -156,7 +160,7 @@ def _together(jobs: Sequence[Callable[[], None]], alarms: list[threading.Event])
             raise
 
 
-def _read_back(api: Api, pen: Pen) -> list[Event]:
+def read_back(api: Api, pen: Pen) -> list[Event]:
     reports: list[Event] = []
     while page := api.get("/reports", after=reports[-1]["report"] if reports else 0):
         reports += page

@@ -18,9 +18,10 @@ from random import Random
 
 import httpx
 
+from meshjoin.verify.outages import NOT_SAMPLING
 from tests.outside.api import Api
 from tests.outside.clients import Operator
-from tests.outside.outages import BASE, NOT_SAMPLING
+from tests.outside.outages import BASE
 from tests.outside.record import Pen
 
 KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
@@ -50,8 +51,7 @@ class Saboteur:
         random = self._random
         random.randrange(3)  # so that each seed harms the same nodes as in the runs of docs/checks.md
         deeds: list[Callable[[], object]] = [
-            *(partial(self._strike, kind, pick) for kind in KINDS for pick in (self._area, self._relays)),
-            *(partial(self._lose_what_was_never_sent, kind) for kind in ("wipe", "rollback")),
+            *self._blows_at_nodes(),
             partial(self._strike, "crash", lambda: [BASE], 40),
             partial(self._strike, random.choice(("pause", "sleep", "partition")), lambda: [BASE], 40),
             *[lambda: self._kill(self._relays()), lambda: self._kill(self._area())],
@@ -61,15 +61,25 @@ class Saboteur:
             *[partial(self._strike, "wipe", lambda: [BASE], 40)] * wipe_base,
             *(partial(self._inject, "rollback", [BASE], 20, back_s) for back_s in base_back_s),
         ]
-        random.shuffle(deeds)
-        for number, deed in enumerate(deeds):
-            self._api.wait_until(from_ms + (until_ms - from_ms) * (number + random.random()) / len(deeds))
-            deed()
+        self._spread(deeds, from_ms, until_ms)
         if long_stop:  # last, since the clock then races to catch up
             self._stop(self._relays(), LONG_STOP_S)
 
     def kill_the_base(self) -> None:
         self._kill([BASE])
+
+    def _spread(self, deeds: list[Callable[[], object]], from_ms: int, until_ms: int) -> None:
+        self._random.shuffle(deeds)
+        for number, deed in enumerate(deeds):
+            share = (number + self._random.random()) / len(deeds)
+            self._api.wait_until(from_ms + (until_ms - from_ms) * share)
+            deed()
+
+    def _blows_at_nodes(self) -> list[Callable[[], object]]:
+        return [
+            *(partial(self._strike, kind, pick) for kind in KINDS for pick in (self._area, self._relays)),
+            *(partial(self._lose_what_was_never_sent, kind) for kind in ("wipe", "rollback")),
+        ]
 
     def _area(self) -> list[int]:
         centre = self._places[self._random.choice(self._nodes)]

@@ -9,13 +9,13 @@ from enum import IntEnum
 from functools import cache
 from typing import NamedTuple
 
-import numpy as np
 import pyarrow as pa
 
 from meshjoin.scenario.model import Scenario
+from meshjoin.verify.outages import NOT_SAMPLING
 from meshjoin.verify.question import Question
-from meshjoin.verify.truth import Truth, Variant
-from tests.outside.outages import NOT_SAMPLING, Outages
+from meshjoin.verify.truth import Truth
+from tests.outside.outages import Outages
 from tests.outside.record import Row
 
 
@@ -110,8 +110,7 @@ class Answers:
         self.without = cache(self._without)
 
     def _without(self, question: Question, start_ms: int, *excluded: int) -> list[Row]:
-        until_ms = np.where(np.isin(self._truth.ids, excluded), -1, start_ms + question.size_ms)
-        return self._truth.window_rows(self._meaning_of(question), start_ms, Variant(until_ms))
+        return self._truth.window_rows_without(self._meaning_of(question), start_ms, excluded)
 
 
 def _fate(outages: Outages) -> str:

@@ -43,6 +43,7 @@ DRY_SEASON = [(0, 40)] * 20
 CROWD = "rain " * 10 + "soil " * 10
 
 
+@pytest.mark.slow
 def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on():
     mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(battery_j=12_000)).running(FLASH_FLOOD)
     refusal = submit(mesh, EVERYTHING)
@@ -120,12 +121,14 @@ def test_a_burst_that_no_relay_could_queue_is_refused_whatever_the_season(ram_by
 def test_a_burst_is_priced_for_the_whole_window_that_a_tuple_holds():
     def needed_bytes(size_s):
         mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=90, hardware=Hardware(ram_bytes=1_280))
-        return numbers("would need # bytes", submit(mesh.running(until_s=1), query(size_s=size_s)).reason)[0]
+        decision = submit(mesh.running(strategy="path", until_s=1), query(size_s=size_s))
+        return numbers("would need # bytes", decision.reason)[0]
 
     assert needed_bytes(60) == pytest.approx(2 * needed_bytes(30), abs=1)
     assert needed_bytes(300) == needed_bytes(30)  # it is joined at the base, round by round
 
 
+@pytest.mark.slow
 def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_time():
     mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=60, hardware=Hardware(ram_bytes=1_280))
     mesh.bursting(300, 420).noisy(30).running(FLASH_FLOOD).measure(**STORM)
@@ -138,6 +141,7 @@ def test_relays_with_less_than_the_smallest_memory_are_refused_any_query():
     assert "1,280 bytes of RAM" in submit(mesh.running(until_s=1), FLASH_FLOOD).reason
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("ram_bytes", "least_burst"), [(SMALLEST_RAM_BYTES, 30), (3_072, 60)])
 def test_the_largest_burst_that_small_relays_are_admitted_for_is_reported_on_time(ram_bytes, least_burst):
     def mesh_for(burst):
@@ -155,6 +159,7 @@ def test_the_largest_burst_that_small_relays_are_admitted_for_is_reported_on_tim
     assert mesh.reports(330) and not any(report.missing for report in mesh.reports())
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize(("burst", "is_warned"), [(10, False), (40, False), (90, True)])
 def test_a_burst_is_reported_on_time_unless_admission_has_warned_of_the_air(burst, is_warned):
     mesh = mesh_with([(9, 97)], CROWD, must_last=False, burst=burst, hardware=Hardware(ram_bytes=4_096))
@@ -176,6 +181,7 @@ def test_a_window_longer_than_the_log_is_refused_and_the_length_that_it_names_fi
     assert submit(mesh, query(size_s=int(fitting_s))).admitted
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize(("weather", "warned"), [({}, False), (STORM, True)])
 def test_a_season_wetter_than_history_brings_a_warning(weather, warned):
     mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, seconds=1_200, hardware=Hardware(battery_j=7_000))

@@ -6,6 +6,7 @@ from meshjoin.planner.compiler import compile_plan
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
+from meshjoin.wire.fitted import Code
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, queries_of
@@ -14,7 +15,7 @@ from tests.stories.mesh import FLASH_FLOOD, TOTAL, deployment_of, query
 
 def compiled(*statements, previous=b"", workload=WORKLOAD):
     placed = place(workload, queries_of(*statements), Strategy.PATH, 60_000)
-    return compile_plan(workload, placed, 60_000, (), previous)
+    return compile_plan(workload, placed, 60_000, previous)
 
 
 def loaded(log):
@@ -64,3 +65,15 @@ def test_a_log_that_outgrows_the_flash_is_written_afresh_and_at_worst_has_everyt
     log, serves = compiled(TOTAL, workload=with_flash(4 * len(compiled(TOTAL).log)))
     assert [loaded(log).running[number].mode for number in serves[1, 0]] == [Mode.FILTER] * 2
     assert compiled(TOTAL, workload=with_flash(64)) == (b"", {})
+
+
+def test_a_new_series_code_waits_for_the_next_change_of_plan():
+    def with_codes(sql, previous, *codes):
+        placed = place(WORKLOAD, queries_of(sql), Strategy.PATH, 60_000)
+        return compile_plan(WORKLOAD, placed, 60_000, previous, codes).log
+
+    old, new = Code(((0, 1),)), Code(((1, 4),))
+    first = with_codes(FLASH_FLOOD, b"", old, old)
+    assert with_codes(FLASH_FLOOD, first, new, None) == first
+    plan = loaded(with_codes(TOTAL, first, new, None))
+    assert (plan.shape_of(0).code, plan.shape_of(plan.size - 1).code) == (new, old)

@@ -40,12 +40,18 @@ def test_in_a_storm_tuples_are_held_for_their_partners_unless_the_base_joins_the
     assert not any(load(TOTAL, strategy=Strategy.AT_BASE).partners)
 
 
+def test_digests_that_the_base_joins_go_all_the_way():
+    in_mesh, at_base = (load(FLAGS, strategy=strategy) for strategy in (Strategy.PATH, Strategy.AT_BASE))
+    assert not in_mesh.base_bits[PROBES].any() and at_base.base_bits[PROBES].all()
+
+
 def test_a_sum_costs_once_for_each_group_and_not_for_each_source():
     by_column = query(select="r.x, count(*)", where="r.mm > 8 GROUP BY r.x")
     assert [len(load(sql).groups) for sql in (TOTAL, by_column)] == [1, 4]
     assert not load(TOTAL).base_bits.any() and load(FLAGS).base_bits[GAUGES].all()
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize(("sql", "strategy"), [(FLASH_FLOOD, "ship-all"), (FLAGS, "auto")])
 def test_a_round_costs_about_what_was_foreseen(sql, strategy):
     mesh = columns_of("base", "relay relay", *["rain soil " * 2] * 3, seconds=1_800).noisy(20)

@@ -1,5 +1,6 @@
 import numpy as np
 
+from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.planner.mesh import NO_PARENT, WEAK, Mesh, depths, route
 from meshjoin.wire.messages import Hello
 from tests.stories.mesh import deployment_of
@@ -43,3 +44,20 @@ def test_routes_and_depths():
         NO_PARENT,
         NO_PARENT,
     ]
+
+
+def test_links_to_a_node_whose_hello_was_lost_are_ranked_by_its_neighbours_counts_but_trusted_less():
+    quality = surveyed({0: {1: 16}, 1: {0: 16, 2: 16}, 3: {2: 8}}).quality
+    assert np.float32(WEAK) < quality[3, 2] < quality[1, 2] == quality[2, 1] < 0.7 * quality[0, 1]
+
+
+def test_a_mast_is_not_linked_to_the_many_that_only_hear_it():
+    def linked_to_the_far(count):
+        deployment = deployment_of("base", "relay", "relay", "rain " * count)
+        hellos = {node: Hello(node, True, ((0, 16), (2, 16))) for node in range(3, 3 + count)}
+        hellos |= {0: Hello(0, True, ((1, 16),)), 1: Hello(1, True, ((0, 16), (2, 16)))}
+        quality = Mesh.surveyed(deployment, hellos).quality
+        assert quality[0, 1] > 0.9
+        return np.count_nonzero(quality[0, 3:])
+
+    assert (linked_to_the_far(MOST_LISTED), linked_to_the_far(MOST_LISTED + 1)) == (MOST_LISTED, 0)

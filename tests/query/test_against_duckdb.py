@@ -63,6 +63,7 @@ def test_the_base_and_the_nodes_find_the_matches_that_duckdb_finds(predicate, me
     assert matches_on_a_node(join, measured) == truth
 
 
+@pytest.mark.slow
 @thorough
 @given(predicates, measurements)
 def test_bounds_never_rule_out_a_match(predicate, measured):
@@ -76,6 +77,7 @@ def test_bounds_never_rule_out_a_match(predicate, measured):
     assert join.may_pass(0, boxes)[a].all() and join.may_pass(1, boxes)[b].all()
 
 
+@pytest.mark.slow
 @thorough
 @given(predicates, measurements)
 def test_bounds_that_are_points_give_the_exact_answer(predicate, measured):

@@ -53,12 +53,14 @@ def exit_codes(folder):
     return verified.returncode, reported.returncode
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stop_s", [100, 1_000.2, 1e6], ids=["in warm-up", "stopped", "to its end"])
 def test_both_commands_pass_an_honest_run(stop_s, tmp_path):
     operated_until(stop_s, tmp_path)
     assert exit_codes(tmp_path) == (0, 0)
 
 
+@pytest.mark.slow
 def test_both_miss_a_window_that_was_due_before_the_stop(tmp_path):
     operated_until(1_000.2, tmp_path)
     reports = pq.read_table(path := tmp_path / "run" / "reports.parquet")
@@ -67,6 +69,7 @@ def test_both_miss_a_window_that_was_due_before_the_stop(tmp_path):
     assert "window to 900 s: never reported" in (tmp_path / "run" / "report.html").read_text()
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("node", [0, 3])
 @pytest.mark.parametrize("kind", ["crash", "sleep", "partition", "wipe", "rollback"])
 def test_a_run_may_be_stopped_in_the_middle_of_a_fault(kind, node, tmp_path):

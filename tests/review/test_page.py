@@ -13,6 +13,7 @@ from meshjoin.wire.messages import Message
 from tests.cli.test_scenario import meshjoin
 
 
+@pytest.mark.slow
 def test_both_accounts_of_the_joules_add_up_to_the_total(run):
     played = as_played(run, None)
     energy = verify(played, run).energy
@@ -22,6 +23,7 @@ def test_both_accounts_of_the_joules_add_up_to_the_total(run):
     assert next(iter(kinds)) == "wave"
 
 
+@pytest.mark.slow
 def test_the_page_stands_alone_and_judges_the_run_as_it_was_played(run, tmp_path):
     assert meshjoin("report", run, "--out", tmp_path / "page.html").returncode == 0
     page = (tmp_path / "page.html").read_text()
@@ -29,6 +31,7 @@ def test_the_page_stands_alone_and_judges_the_run_as_it_was_played(run, tmp_path
     assert not re.findall(r'(?:src|href)="(?!#|data:)', page)
 
 
+@pytest.mark.slow
 def test_a_broken_promise_is_on_the_page_and_in_the_exit_code(run, tmp_path):
     """Without the record of the storm, the run's rows are false."""
     moved = shutil.copytree(run, tmp_path / "moved", ignore=shutil.ignore_patterns("readings"))

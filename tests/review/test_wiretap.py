@@ -1,5 +1,7 @@
 import json
 
+import pytest
+
 from meshjoin.review.played import as_played
 from meshjoin.review.wiretap import BatchReader, Role, Wiretap, frame_log
 from meshjoin.wire.messages import Wave
@@ -37,6 +39,7 @@ def test_every_wave_can_be_opened_unless_it_rests_on_one_that_was_never_sent(run
     assert {station.node for station in deployment.stations if station.kind == "rain"} <= covered
 
 
+@pytest.mark.slow
 def test_a_trace_keeps_to_its_node_and_its_time(run):
     def traced(*options):
         return list(map(json.loads, meshjoin("trace", run, "--json", *options).stdout.splitlines()))

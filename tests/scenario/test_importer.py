@@ -226,6 +226,7 @@ GAPPY = {
 }
 
 
+@pytest.mark.slow
 def test_a_flagged_gap_is_null_to_every_query(tmp_path):
     lines = [
         f"{station},2026-03-01T14:05:{10 * n:02}Z,{n + 1},{'' if n == 1 else hpa}"

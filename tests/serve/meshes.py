@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import httpx
 
@@ -20,6 +21,7 @@ from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.service import serve
+from meshjoin.serve.tls import pinned
 
 PATIENCE_S = 120  # only a failing test waits this long
 WARMUP_S = 180
@@ -63,6 +65,7 @@ class Served:
             **dict(headers),
         }
         url = self.access.url + path
+        options |= {"verify": pinned(self.access.tls_cert)} if self.access.tls_cert else {}
         return httpx.request(method, url, headers=headers, trust_env=False, timeout=PATIENCE_S, **options)
 
     def is_up(self):
@@ -79,8 +82,9 @@ class VirtualMesh(Served):
         self._loop = ThreadPoolExecutor(1)
         scenario = change(dry_basin(folder))
         self._simulation = self._loop.submit(Simulation, scenario, folder, strategy).result()
-        self.deployment, self.store_path = scenario.deployment, self._simulation.store_path
-        self.calls = 0
+        self.deployment, self.store = scenario.deployment, self._simulation.store_path
+        self._origin = scenario.origin
+        self.calls = 0  # on the base's loop, for the sake of requests
         self._port = reserve_port(LOOPBACK, 0)
         self.access = Access.new(*self._port.getsockname())
         self.advance(1)
@@ -91,11 +95,17 @@ class VirtualMesh(Served):
         return self._simulation.now_ms
 
     def call(self, function):
-        self.calls += 1
+        self.calls += threading.current_thread().name not in ("alarms", "history")  # which look regardless
         return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
 
     def advance(self, seconds):
         self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
+
+    def rain_on(self, station, mm, for_s):
+        """On that gauge alone, with all the soil saturated."""
+        storm, until_ms = self._simulation.world.storm, self.now_ms + for_s * 1000
+        storm(0, 0, 1e6, until_ms, {"soil": {0: 990}})
+        storm(station.x, station.y, 1, until_ms, {"rain": {0: 10 * mm}})
 
     def rain(self):
         self._simulation.world.storm(0, 0, 1e6, 10**9, {"rain": {0: 250}, "soil": {0: 990}})
@@ -116,6 +126,9 @@ class VirtualMesh(Served):
     def emulator(self):
         return self
 
+    def warnings(self):
+        return []
+
     def observe(self):
         """Enough of an emulator for the console."""
         motes = self._simulation.world.motes
@@ -124,10 +137,11 @@ class VirtualMesh(Served):
     def start_service(self):
         self._stop = threading.Event()
         self._service = threading.Thread(
-            target=serve, args=[self, self.access, ORIGIN, self._broker, self._stop]
+            target=serve, args=[self, self.access, self._origin, self._broker, self._stop]
         )
         self._service.start()
         eventually(self.is_up)
+        self.calls, self.gateway = 0, SimpleNamespace(trouble=None, damaged_packets=0)
 
     def stop_service(self):
         self._stop.set()
@@ -146,9 +160,9 @@ class LiveMesh(Served):
 
 
 @contextmanager
-def live_mesh(folder, *options):
+def live_mesh(folder, *options, change=lambda scenario: scenario):
     """`meshjoin run`, as a user starts it."""
-    scenario, run = dry_basin(folder / "scenario"), folder / "run"
+    scenario, run = change(dry_basin(folder / "scenario")), folder / "run"
     write_scenario(scenario)
     command = [
         sys.executable,

@@ -2,13 +2,14 @@
 
 import os
 import shutil
+from collections.abc import Sequence
 
 import pytest
 
 
-def program(name: str) -> str:
+def program(name: str, package: str = "", folders: Sequence[str] = ("/usr/sbin",)) -> str:
     """Its path. Without it the test is skipped, except in CI, where nothing may be."""
-    if path := shutil.which(name, path=os.pathsep.join([os.environ["PATH"], "/usr/sbin"])):
+    if path := shutil.which(name, path=os.pathsep.join([os.environ["PATH"], *folders])):
         return path
     complain = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-    complain(f"{name} is not installed: apt-get install {name}")
+    complain(f"{name} is not installed: apt-get install {package or name}")

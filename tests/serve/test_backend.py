@@ -3,21 +3,38 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from queue import Queue
+from types import SimpleNamespace
 
 import pytest
 
 from meshjoin.base import explanation
 from meshjoin.serve import backend
-from meshjoin.serve.backend import Recent
+from meshjoin.serve.backend import Prompt, Recent
 from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
 
 
-def test_many_readers_cost_the_base_one_call_a_second(mesh, client):
+def test_many_readers_cost_the_base_two_calls_a_second(mesh, client):
     started_s = time.monotonic()
     with ThreadPoolExecutor(8) as pool:
         statuses = list(pool.map(lambda _: client.status(), range(200)))
     assert len(statuses[-1].nodes) == 20
-    assert 1 <= mesh.calls <= 1 + (time.monotonic() - started_s) / backend.STATUS_KEPT_S
+    assert 1 <= mesh.calls <= 1 + 2 * (time.monotonic() - started_s) / backend.STATUS_KEPT_S
+
+
+def test_an_answer_in_steady_demand_is_renewed_without_holding_up_its_readers(monkeypatch):
+    now_s, answers = [100.0], Queue()
+    monkeypatch.setattr(backend, "time", SimpleNamespace(monotonic=lambda: now_s[0]))
+    status = Prompt(1, answers.get)
+    answers.put("first")
+    assert status.get() == "first"
+    now_s[0] += 0.9
+    assert [status.get(), status.get()] == ["first"] * 2
+    answers.put("second")
+    eventually(lambda: status.get() == "second")
+    now_s[0] += 1
+    answers.put("third")
+    assert status.get() == "third"
 
 
 def test_a_slow_answer_is_not_worked_out_again_until_the_base_has_rested():

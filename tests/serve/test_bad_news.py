@@ -12,8 +12,8 @@ from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit
 from tests.base.disk import Disk, files_limited_to
 from tests.cli.test_scenario import meshjoin
+from tests.serve.console.browser import browsing, open_query, press, tile
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
-from tests.serve.test_console import browsing, press, tile
 
 
 @pytest.fixture
@@ -42,6 +42,7 @@ def with_a_long_season(scenario, must_last=True):
     return replace(scenario, deployment=replace(scenario.deployment, settings=settings))
 
 
+@pytest.mark.slow
 def test_sensors_that_have_stopped_are_never_shown_as_dry_weather(tmp_path, command):
     with closing(VirtualMesh(tmp_path, change=with_stopped_gauges, strategy="ship-all")) as mesh:
         mesh.advance(WARMUP_S + 170)
@@ -65,12 +66,13 @@ def test_sensors_that_have_stopped_are_never_shown_as_dry_weather(tmp_path, comm
             page.goto(mesh.access.console_url)
             expect(tile(page, "Picture")).to_have_text("Blind spots")
             expect(tile(page, "Matches")).to_have_text("Unknown")
-            page.locator("button.query").click()
+            open_query(page)
             expect(page.get_by_role("region", name="Window")).to_contain_text("No reading from")
             expect(page.locator("#panel .clear")).to_have_count(0)
             expect(page.get_by_text("Every source is accounted for")).to_have_count(0)
 
 
+@pytest.mark.slow
 def test_a_suspended_query_shows_its_reason_and_can_be_resumed(mesh, client, command):
     mesh.call(lambda base, now_ms: base.desk.suspend(now_ms, "flood", "it took too long"))
     mesh.strike_base("crash", for_s=1)
@@ -79,12 +81,13 @@ def test_a_suspended_query_shows_its_reason_and_can_be_resumed(mesh, client, com
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
         expect(page.locator("#banner")).to_contain_text("flood is suspended: it took too long")
-        page.locator("button.query").click()
+        open_query(page)
         press(page, "Resume")
         expect(page.locator("#panel .state")).to_have_text("running")
     assert client.query("flood").suspended is None
 
 
+@pytest.mark.slow
 def test_an_energy_refusal_can_be_overridden_for_one_query_and_on_the_record(tmp_path, command):
     with closing(VirtualMesh(tmp_path, change=with_a_long_season)) as mesh, mesh.client() as client:
         with pytest.raises(Refused, match=r"^energy: node .* can override"):
@@ -102,6 +105,7 @@ def test_an_energy_refusal_can_be_overridden_for_one_query_and_on_the_record(tmp
 
         with browsing(mesh) as page:
             page.goto(mesh.access.console_url)
+            press(page, "Queries")
             press(page, "New query")
             page.get_by_label("SQL").fill(flood("by_console"))
             expect(page.get_by_text("It would be refused")).to_be_visible()
@@ -125,6 +129,7 @@ def test_explain_does_not_say_that_a_query_fits_beside_a_warning_that_it_does_no
     assert "Warning  energy: node" in explained and "fits its budgets" not in explained
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
 def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh, client, command, kind):
     mesh.advance(1_000)
@@ -140,8 +145,8 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
 
     notice, *others = client.status().notices
     assert ["plan that this store does not know" in other.text for other in others] in ([], [True])
-    last_write = f"after {kept[-1].reported_at_ms // 1000} s" if kept else "no queries or reports"
-    assert "started at 1,021 s" in notice.text and last_write in notice.text
+    last_write = f"after {kept[-1].reported_at:%F %T}" if kept else "no queries or reports"
+    assert "started at 2026-03-01 22:17:01+00:00" in notice.text and last_write in notice.text
     eventually(lambda: notice.text in [line.get("text") for line in lines_of(mesh.folder / LOG_NAME)])
     assert notice.text in command(mesh, "status").stdout
     watched = command(mesh, "query", "watch", f"--after={before[-1].report}", "--count=1")

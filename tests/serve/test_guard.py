@@ -1,34 +1,42 @@
 """Who may do what, what is turned away, and what is written down."""
 
+import asyncio
 import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from meshjoin.serve.guard import LARGEST_BODY_BYTES
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME
-from tests.serve.meshes import flood
+from tests.serve.meshes import WARMUP_S, eventually, flood
 
 JSON = {"Content-Type": "application/json"}
 
 
 def operations(mesh):
     for path, methods in mesh.http("GET", "/openapi.json").json()["paths"].items():
-        yield from ((method.upper(), path.format(name="flood", number=1)) for method in methods)
+        yield from (
+            (method.upper(), re.sub("{.*?}", "1", path.replace("{name}", "flood"))) for method in methods
+        )
 
 
 def lines(path):
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
-def test_only_the_health_check_is_open_without_a_token(mesh):
+@pytest.mark.slow
+def test_only_the_health_check_and_signing_in_are_open_without_a_token(mesh):
     for token in ("", "wrong", mesh.access.operator_token[:-1]):
-        opened = [
-            path for method, path in operations(mesh) if mesh.http(method, path, token).status_code != 401
-        ]
-        assert opened == ["/healthz"]
+        opened = {each for each in operations(mesh) if mesh.http(*each, token).status_code != 401}
+        assert opened == {("GET", "/healthz"), ("POST", "/api/v1/session")}
 
 
 def test_a_viewer_may_read_and_may_change_nothing(mesh, client):
     viewer = mesh.access.viewer_token
-    changes = [(method, path) for method, path in operations(mesh) if method != "GET"]
+    changes = [
+        (method, path) for method, path in operations(mesh) if method != "GET" and "/session" not in path
+    ]
     assert len(changes) >= 9
     assert {mesh.http(*change, viewer, json={"sql": flood("other")}).status_code for change in changes} == {
         403
@@ -70,3 +78,23 @@ def test_changes_are_audited_and_no_log_holds_a_token(mesh, client):
     assert not any(
         token in str(audit + log) for token in (mesh.access.operator_token, mesh.access.viewer_token)
     )
+
+
+def test_a_request_that_a_stop_overtakes_is_told_to_try_again(monkeypatch, flooded, client):
+    begun = []
+
+    async def for_ever(*_):
+        begun.append(True)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("meshjoin.serve.renderers.Renderers.render", for_ever)
+    flooded.advance(WARMUP_S + 90)
+    with ThreadPoolExecutor(1) as pool:
+        asked = pool.submit(flooded.http, "GET", f"/api/v1/reports/{next(client.reports()).report}/download")
+        eventually(lambda: begun)
+        flooded.stop_service()
+        assert (asked.result().status_code, asked.result().text) == (
+            503,
+            '{"reason": "the base is stopping"}',
+        )
+    assert "Traceback" not in (flooded.folder / LOG_NAME).read_text()

@@ -1,3 +1,4 @@
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from meshjoin.serve import backend
@@ -11,6 +12,7 @@ def scrape(mesh):
     }
 
 
+@pytest.mark.slow
 def test_counters_agree_with_the_reports_even_after_a_restart(revised, flooded, client):
     flooded.stop_service()
     flooded.start_service()
@@ -21,7 +23,7 @@ def test_counters_agree_with_the_reports_even_after_a_restart(revised, flooded, 
     )
     assert figures["window_end_seconds", "flood"] == max(report.window_end_ms for report in reports) / 1000
     assert 0 < figures["report_delay_seconds", "1"] <= 60
-    assert figures[("store_bytes",)] >= flooded.store_path.stat().st_size
+    assert figures[("store_bytes",)] >= flooded.store.stat().st_size
     assert figures[("disk_free_bytes",)] > 0
 
 

@@ -8,11 +8,14 @@ import subprocess
 from contextlib import closing
 from itertools import islice
 
+import pytest
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
+from meshjoin.base.store import Database
+from meshjoin.base.store.store import state_of
 from meshjoin.serve.access import LOOPBACK, reserve_port
-from meshjoin.serve.mqtt import CURSOR_NAME
+from meshjoin.serve.mqtt import CURSOR_KEY
 from tests.emulator.processes.test_driver import pid_of
 from tests.serve.meshes import eventually, live_mesh
 from tests.serve.programs import program
@@ -66,6 +69,7 @@ class Consumer:
         self._client.loop_stop()
 
 
+@pytest.mark.slow
 def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwhile(tmp_path):
     with (
         closing(Mosquitto(tmp_path)) as broker,
@@ -79,7 +83,9 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
             so_far = list(client.reports())
             return len([*so_far, *islice(client.watch(after=so_far[-1].report), 3)])
 
-        eventually(lambda: consumer.messages and (mesh.run / CURSOR_NAME).exists())
+        eventually(
+            lambda: consumer.messages and state_of(Database(mesh.run / "base.sqlite").rows, CURSOR_KEY)
+        )
         for kill_base in (False, True):
             broker.stop()
             wait_for_more_reports()

@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.serve.meshes import DOWNPOUR, eventually
 
 # Half of all requests name things that exist. Faults spare the base, which would take the server down.
@@ -27,6 +29,7 @@ def before_call(context, case, kwargs):
 """
 
 
+@pytest.mark.slow
 def test_the_api_keeps_to_its_description(live, tmp_path):
     with live.client() as client:
         client.storm(0, 0, 1e6, 1e6, DOWNPOUR)
@@ -41,7 +44,7 @@ def test_the_api_keeps_to_its_description(live, tmp_path):
         "--phases=coverage,fuzzing",
         "--request-timeout=120",
     ]
-    token = f"--header=Authorization: Bearer {live.access.operator_token}"
+    token = f"--header=Authorization: Bearer {live.access.administrator_token}"
     ran = subprocess.run(
         [*command, *options, token], cwd=tmp_path, capture_output=True, text=True, check=False
     )

@@ -3,7 +3,7 @@
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import QueryRecord, Store
 from meshjoin.serve.tally import RECENT_WINDOWS, Tally
-from tests.base.test_store import publish
+from tests.base.store.test_store import publish
 from tests.stories.mesh import deployment_of
 
 

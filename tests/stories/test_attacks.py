@@ -18,10 +18,12 @@ from meshjoin.wire import messages as m
 from meshjoin.wire import plan as wire
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
+from meshjoin.wire.digest import digest_of
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
+from meshjoin.wire.sets import members
 from tests.node.census import overdrafts
-from tests.stories.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
 
 REJECTED, REPEATED = (1, 0), (0, 1)
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")
@@ -69,6 +71,7 @@ def is_fresh(mesh, sent_ms):
     return sent_ms >= (mesh.simulation.now_ms - FRESH_MS) // EPOCH_MS * EPOCH_MS
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_frames_from_an_outsider_are_dropped_and_counted_and_change_nothing(attack):
     mesh, untouched, random = stormy_mesh(), stormy_mesh(), Random(1)
@@ -129,7 +132,13 @@ class Insider:
         times_ms = [random.choice([0, 5_000, 30_000, 30_000, 30_000]) for _ in range(2)]
         codes = [b"\x2b", b"\x2b", b"", b"\x7c\x02\x13"]  # true, empty, and a field that no row has
         fragment = wire.Fragment(
-            random.choice([*wire.Mode]), (0, 1), 0, (0, 1), self.number(), 1, times_ms[0]
+            random.choice([*wire.Mode]),
+            (0, 1),
+            0,
+            (0, 1),
+            self.number(),
+            1,
+            wire.Window(times_ms[0], times_ms[0]),
         )
         records = (
             wire.Directory(((3, 4), (5, self.number()))),
@@ -262,6 +271,7 @@ class Insider:
         return m.Dispatch(now_ms, number() % 16, self.flag(), branch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(12), 105, 107])
 def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
     mesh = stormy_mesh(("auto", "path", "region")[seed % 3], queries=(FLASH_FLOOD, WETNESS)[: 1 + seed % 2])
@@ -276,3 +286,40 @@ def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
     mesh.run_to(660)
     assert [found for node in nodes[1:] if (found := overdrafts(mesh.node(node)))] == []
     assert mesh.reports(540), "the base has stopped reporting"
+
+
+class DigestInsider(Insider):
+    """Its nonsense is about digests, the requests for them, and the sets that answer a roll call."""
+
+    def packed(self, now_ms):
+        random, plan = self.random, fragments.load(self.mesh.base.controller.log, self.settings)
+        batch = Batch(self.end_ms(now_ms), random.getrandbits(plan.size))
+        for slot, kind in plan.slots(batch.end_ms):
+            bag = digest_of([(self.value(),) for _ in range(3)], kind.keep)
+            bag = tuple((values, count << random.choice([0, 0, 0, 8])) for values, count in bag)
+            batch.digests[slot] = dict.fromkeys(members(batch.covered & kind.sources), bag)
+        write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+        return m.Packed(self.number(), batch.end_ms, plan.checksum, out.to_bytes())
+
+    def facts(self, now_ms):
+        return [self.packed(now_ms), m.Present(self.number(), self.number() << self.number() % 99)]
+
+    def dispatch(self, now_ms):
+        end_ms = self.end_ms(now_ms) + self.random.choice([0, 0, 7])
+        request = m.Request(end_ms - (1 + self.number()) * 30_000, end_ms, self.band(), as_batches=True)
+        return m.Dispatch(now_ms, self.number() % 16, False, m.Branch(m.Order(request=request), {}))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_nor_does_nonsense_about_digests(seed):
+    sliding = "HOPPING (SIZE 2 MINUTES, ADVANCE BY 30 SECONDS)"
+    queries = tuple(sql.replace("TUMBLING (SIZE 30 SECONDS)", sliding) for sql in (FLAGS, WETNESS))
+    mesh = stormy_mesh("path", queries=queries)
+    insider, nodes = DigestInsider(mesh, seed), range(len(mesh.deployment.stations))
+    assert mesh.base.controller.edition.plan.digests
+    while mesh.now_s < 480:
+        mesh.run_to(mesh.now_s + insider.random.random() / 2)
+        insider.say(*insider.random.sample(nodes, 2), insider.nonsense())
+        assert [found for node in nodes[1:] if (found := overdrafts(mesh.node(node)))] == []
+    assert mesh.run_to(720).reports(540), "the base has stopped reporting"

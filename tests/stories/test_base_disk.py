@@ -8,6 +8,7 @@ from tests.stories.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete,
 FIELD = "base", "relay relay relay", "rain soil soil rain", "soil rain soil soil", "rain soil rain soil"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("asleep", [(4, 5), (6, 9), (1, 8, 13)])
 def test_an_empty_base_never_publishes_one_nodes_readings_as_anothers(asleep):
     mesh = columns_of(*FIELD, seconds=1200).noisy(tenths=20).running(FLASH_FLOOD)
@@ -19,6 +20,7 @@ def test_an_empty_base_never_publishes_one_nodes_readings_as_anothers(asleep):
     assert mesh.reports(900)[0].status == "complete"
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("strategy", ["auto", "filter-only"])
 def test_silence_within_a_band_that_an_old_store_never_knew_proves_nothing(strategy):
     """The backup is from when the gauge had to report 8 mm. Since then it has been told to report only 20."""
@@ -34,6 +36,7 @@ def test_silence_within_a_band_that_an_old_store_never_knew_proves_nothing(strat
     assert sum(r.rows for r in mesh.reports(1890) if r.query == "again") == 9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
 def test_paths_of_an_earlier_life_change_no_answer(kind):
     mesh = columns_of(*FIELD, seconds=1500).noisy(tenths=100).running(WETTER, strategy="path")

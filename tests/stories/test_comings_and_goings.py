@@ -15,6 +15,7 @@ def speakers(said):
     return {frame.src for frame, message in said if isinstance(message, Wave)}
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("sql", [FLASH_FLOOD, FLAGS], ids=["listing", "flags"])
 def test_a_gauge_wakes_its_probes_and_they_sleep_again_after_the_rain(sql):
     mesh = columns_of("base", "relay", "rain", "soil soil", seconds=1_800, radio=Radio(loss=0)).running(sql)
@@ -34,6 +35,7 @@ def test_a_gauge_wakes_its_probes_and_they_sleep_again_after_the_rain(sql):
     assert {report.status for report in mesh.reports()} == {"complete"} and mesh.reports(570)[0].rows
 
 
+@pytest.mark.slow
 def test_every_node_is_heard_from_hourly_even_if_it_is_dormant_or_relays_nothing():
     mesh = columns_of("base", "relay relay", "rain relay", "soil soil", "relay soil", seconds=3 * HOUR_S)
     mesh.running(FLASH_FLOOD)
@@ -48,6 +50,7 @@ def test_every_node_is_heard_from_hourly_even_if_it_is_dormant_or_relays_nothing
     assert gaps_s[8] > HOUR_S / 2, "a node that no query needs should be nearly silent"
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("late", [(5,), (6,), (3, 4), (3, 4, 5, 6)], ids=["gauge", "probe", "bridge", "all"])
 def test_a_node_that_is_switched_on_late_joins_the_mesh(late):
     mesh = columns_of("base", "relay relay", "relay relay", "rain soil", seconds=1_200)
@@ -58,6 +61,7 @@ def test_a_node_that_is_switched_on_late_joins_the_mesh(late):
     assert speakers(said) >= {5, 6}, "it is still being asked, instead of speaking by itself"
 
 
+@pytest.mark.slow_after(2)
 @pytest.mark.parametrize("absent", [(6,), (3, 4), (3, 4, 5, 6)], ids=["probe", "bridge", "all"])
 @pytest.mark.parametrize("kind", ["sleep", "partition"])
 def test_so_does_one_that_was_running_but_could_not_be_heard_during_the_survey(kind, absent):
@@ -68,6 +72,7 @@ def test_so_does_one_that_was_running_but_could_not_be_heard_during_the_survey(k
     assert all(mesh.story_of(start_s) == [complete(rows=9)] for start_s in range(270, 720, 30))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dead", [3, 7, 8], ids=["relay", "gauge", "probe"])
 def test_a_dead_node_soon_costs_almost_nothing(dead):
     def spent_mj(is_dead):
@@ -83,6 +88,7 @@ def test_a_dead_node_soon_costs_almost_nothing(dead):
     assert spent_mj(is_dead=True) < 1.2 * spent_mj(is_dead=False)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_raining", [True, False], ids=["awake", "dormant"])
 def test_a_probe_that_has_long_been_cut_off_is_not_named_once_it_is_back(is_raining):
     mesh = columns_of("base", "relay relay", "rain soil soil", seconds=4_200).running(FLASH_FLOOD)

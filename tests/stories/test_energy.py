@@ -25,6 +25,7 @@ def first_empty_s(mesh):
     return mesh.now_s + mesh.status()["days_left"] * DAY_S
 
 
+@pytest.mark.slow
 def test_the_forecast_stays_within_a_fifth_where_it_is_the_radio_that_empties_a_relay():
     mesh = relayed_storm({1: 1, 2: 2, 3: 2}, seconds=21_600, idle_mw=0.02)
     forecasts_s = [first_empty_s(mesh.run_to(WARMUP_S + after_s)) for after_s in (1_800, 3_600, 5_400)]
@@ -32,6 +33,7 @@ def test_the_forecast_stays_within_a_fifth_where_it_is_the_radio_that_empties_a_
     assert forecasts_s == pytest.approx([mesh.now_s] * 3, rel=0.2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("weak", RELAYS)
 def test_load_moves_off_a_weak_relay_and_the_first_empty_battery_is_forecast_within_a_fifth(weak):
     mesh = relayed_storm({relay: 3 if relay == weak else 6 for relay in RELAYS})
@@ -46,6 +48,7 @@ def test_load_moves_off_a_weak_relay_and_the_first_empty_battery_is_forecast_wit
     mesh.keeps_every_promise()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("weather", [Weather.DRY, Weather.STEADY])
 def test_a_misleading_history_costs_energy_only_for_minutes(tmp_path, weather):
     recipe = Recipe(nodes=40, queries=4, warmup_s=300, duration_s=2_400, weather=weather)

@@ -29,6 +29,7 @@ def test_a_storm_is_reported_complete_and_dry_weather_empty():
     assert mesh.story_of(390) == [complete(rows=0)]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("relay", [1, 2, 3, 4])
 def test_a_dead_relay_is_routed_around(relay):
     mesh = columns_of("base", "relay relay", "relay relay", "rain soil").running(FLASH_FLOOD)
@@ -56,6 +57,7 @@ def test_catching_up_adds_only_the_rows_that_were_lacking():
     assert set(mesh.archive.rows(mesh.reports(330)[1])["probe"].to_pylist()) == {4}
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
 def test_a_node_never_vouches_for_readings_that_its_flash_has_lost(kind):
     mesh = stormy_line(seconds=900).run_to(300)
@@ -94,6 +96,7 @@ def test_a_window_with_a_hole_is_closed_for_good_even_if_the_base_restarts():
     assert mesh.story_of(330) == [(0, {RAIN: "unreachable"}), (0, {RAIN: "hole"})]
 
 
+@pytest.mark.slow
 def test_a_storm_too_large_for_the_air_is_reported_on_time_as_late_and_completed_afterwards():
     mesh = columns_of(
         "base", "relay", "rain " * 12 + "soil", seconds=1200, burst=20, radio=Radio(bitrate=2_400)
@@ -119,6 +122,7 @@ def it_fetches_or_serves_the_plan(frame, message, victim):
     return isinstance(message, Chunk) and (frame.src + 1) // 2 >= (victim - 1) // 2
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("strategy", ["auto", "path"])
 @pytest.mark.parametrize("victim", [0, 1, 3, 5])
 @pytest.mark.parametrize(

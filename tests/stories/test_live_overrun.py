@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from meshjoin.base.catalog.queries import INSTALL_MS
 from tests.serve.meshes import eventually, live_mesh
 
@@ -13,6 +15,7 @@ MEDIAN = "CREATE QUERY middle AS SELECT median(mm) FROM rain WINDOW TUMBLING (SI
 WINDOW_MS, DEADLINE_MS = 30_000, 60_000
 
 
+@pytest.mark.slow
 def test_a_query_that_overruns_is_suspended_and_the_others_are_on_time_meanwhile(tmp_path):
     with live_mesh(tmp_path) as mesh, mesh.client() as client:
         assert client.submit(MEDIAN).admitted

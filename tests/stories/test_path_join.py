@@ -72,6 +72,7 @@ def test_what_does_not_match_ends_on_the_path_even_in_a_burst(strategy):
     assert mesh.story_of(300) == mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("declared_burst", [1, 20])
 @pytest.mark.parametrize("strategy", ["path", "region"])
 def test_where_no_node_has_room_for_a_burst_both_operands_go_on_unjoined(strategy, declared_burst):
@@ -82,19 +83,28 @@ def test_where_no_node_has_room_for_a_burst_both_operands_go_on_unjoined(strateg
 
 
 def test_a_sum_overflows_its_path_in_a_burst_and_after_the_storm_is_joined_in_the_mesh_again():
-    mesh = cluster("path", TOTAL, ram_bytes=8_192).run_to(329)
+    """One relay hears more gauges than it has room for, with all that it can borrow. Their probes come to it
+    last, by a long way round."""
+    gauges, wet_probe, dry_probe, way_round = range(2, 18), 18, 19, (20, 21, 22, 23)
+    columns = "base", "relay", "rain " * len(gauges) + "soil soil" + " relay" * len(way_round)
+    mesh = Mesh(deployment_of(*columns, burst=20, hardware=Hardware(ram_bytes=8_192))).bursting(*BURST_S)
+    kept = {*((1, gauge) for gauge in gauges), *pairwise((1, *way_round, wet_probe)), (23, dry_probe)}
+    mesh.with_links({link: 0.85 * bool({link, link[::-1]} & kept) for link in permutations(range(1, 24), 2)})
+    mesh.running(TOTAL, strategy="path").measure(rain=9.0)
+    mesh.measure(at=[wet_probe], soil=97.0)
+    mesh.run_to(329)
     went_on = overflows(mesh)
     mesh.run_to(359)
     held_further = set().union(*(sources for _, sources in went_on))
-    assert held_further & set(GAUGES), "no node overflowed"
-    assert all(mesh.has_reached_base(node, 300, 330) for node in (*held_further & set(GAUGES), WET_PROBE))
+    assert held_further & set(gauges), "no node overflowed"
+    assert all(mesh.has_reached_base(node, 300, 330) for node in (*held_further & set(gauges), wet_probe))
     mesh.run_to(539)
     went_on.clear()
     mesh.run_to(719)
-    assert not went_on and not any(mesh.has_reached_base(node, 480, 660) for node in (*GAUGES, WET_PROBE))
+    assert not went_on and not any(mesh.has_reached_base(node, 480, 660) for node in (*gauges, wet_probe))
     mesh.keeps_every_promise()
-    assert mesh.answers(300) == mesh.answers(330) == [total_of(pairs=3 * 63 * len(GAUGES))]
-    assert mesh.answers(510) == [total_of(pairs=9 * len(GAUGES))]
+    assert mesh.answers(300) == mesh.answers(330) == [total_of(pairs=3 * 63 * len(gauges))]
+    assert mesh.answers(510) == [total_of(pairs=9 * len(gauges))]
 
 
 def total_of(pairs):
@@ -136,6 +146,7 @@ def bytes_of_tuples(mesh, count):
     return Batch(0, covered=(1 << count) - 1, tuples=dict.fromkeys(range(count), readings)).size_bytes
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 @pytest.mark.parametrize("hops_from_base", [1, 2])
 @pytest.mark.parametrize("strategy", STRATEGIES)
@@ -148,6 +159,7 @@ def test_a_match_survives_the_crash_of_a_relay_on_its_way(strategy, hops_from_ba
     assert mesh.story_of(480) == mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
 
 
+@pytest.mark.slow_after(2)
 @pytest.mark.parametrize("gauges_held", [1, len(GAUGES)])
 @pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 @pytest.mark.parametrize("hops_from_base", [1, 2])
@@ -171,6 +183,7 @@ def test_a_match_survives_the_crash_of_the_relay_that_holds_its_tuple(
     assert mesh.story_of(480) == mesh.story_of(510) == [complete(rows=9 * len(GAUGES))]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("is_last", [False, True])
@@ -187,6 +200,7 @@ def test_a_sensor_that_crashes_as_it_joins_loses_no_row_and_is_named_only_for_it
     assert mesh.story_of(510) in ([complete(rows)], [(rows, {victim: "hole"})])
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("ram_bytes", [2_900, 32_768])
 def test_readings_that_the_base_cannot_decode_settle_nothing(monkeypatch, ram_bytes):
     mesh, spoilt = cluster("path", ram_bytes=ram_bytes).run_to(359), []
@@ -228,6 +242,7 @@ def check_sums(mesh):
     assert {mesh.archive.rows(report)["pairs"][0].as_py() for report in totals} == {FIELD_PAIRS}
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("sql", [TOTAL, FLAGS], ids=["sum", "flags"])
 def test_only_the_result_reaches_the_base(sql):
     mesh, _ = summing(sql=sql)
@@ -235,6 +250,7 @@ def test_only_the_result_reaches_the_base(sql):
     mesh.keeps_every_promise()
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("hop", range(4))
 def test_a_sum_is_not_counted_twice_when_its_acknowledgements_are_lost(hop):
     """The parent has the wave, but the child gives it up and sends a copy another way."""
@@ -249,6 +265,7 @@ def test_a_sum_is_not_counted_twice_when_its_acknowledgements_are_lost(hop):
     check_sums(mesh)
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("hop", range(4))
 def test_a_sum_is_not_dropped_when_its_link_fails_and_it_takes_a_detour(hop):
     mesh, path = summing()
@@ -258,6 +275,7 @@ def test_a_sum_is_not_dropped_when_its_link_fails_and_it_takes_a_detour(hop):
     check_sums(mesh)
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("kind", ["crash", "pause"])
 @pytest.mark.parametrize("moment", ["src", "dst"], ids=["as it sends", "as it hears"])
 @pytest.mark.parametrize("hops_from_base", [1, 2])
@@ -270,6 +288,7 @@ def test_a_sum_is_neither_dropped_nor_counted_twice_when_its_relay_fails(hops_fr
     check_sums(mesh)
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("behind", [(7,), (5, 6), (7, 8), (5, 6, 7, 8), (3, 4, 5, 6, 7, 8)], ids=str)
 @pytest.mark.parametrize("size_s", [30, 20], ids=["same round", "shorter round"])
 def test_nor_when_partners_speak_under_different_query_plans(size_s, behind):
@@ -284,6 +303,7 @@ def test_nor_when_partners_speak_under_different_query_plans(size_s, behind):
     assert any(isinstance(fact, Packed) and fact.checksum == old for facts in words for fact in facts)
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("hop", range(3))
 def test_nor_when_a_node_is_given_a_new_parent_in_mid_round(hop):
     mesh, path = summing()

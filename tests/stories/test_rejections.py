@@ -9,6 +9,7 @@ from meshjoin.deployment import Radio
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("seed", [1, 2])
 def test_long_packets_over_lossy_links_are_repeated_and_no_frame_is_rejected(seed):
     field = " ".join(["rain soil"] * 8)

@@ -43,6 +43,7 @@ def state_of(mesh, name):
     return mesh.base.catalog.latest(name).state
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("struck_s", [800, 900, 1210], ids=["all lost", "change lost", "nothing lost"])
 def test_after_a_rollback_each_window_has_the_table_that_was_confirmed_for_it(struck_s):
     mesh = counting_over("1.5")
@@ -56,6 +57,7 @@ def test_after_a_rollback_each_window_has_the_table_that_was_confirmed_for_it(st
     ]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("struck_s", [610, 900], ids=["just after a change", "long after"])
 @pytest.mark.parametrize("again", [None, "crash", *LOSSES])
 def test_after_a_wipe_a_query_runs_on_the_newest_table_even_if_it_equals_an_older_one(struck_s, again):

@@ -47,6 +47,7 @@ def test_a_restarted_base_knows_that_the_air_is_harsh_from_its_store_or_its_neig
     assert mesh.node(GAUGE)._transport.is_harsh(mesh.simulation.now_ms), "its roll call has said otherwise"
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("deaf_s", [130, 400, 1_500])
 def test_a_base_that_hears_no_hello_in_its_first_minutes_finds_the_mesh_later_and_loses_no_row(deaf_s):
     mesh = columns_of(*FIELD, seconds=2_400).running(FLASH_FLOOD, until_s=0)
@@ -58,6 +59,7 @@ def test_a_base_that_hears_no_hello_in_its_first_minutes_finds_the_mesh_later_an
     assert all(mesh.story_of(start_s) == [complete(rows=9)] for start_s in range(1_560, 2_640, 30))
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize(
     "sleepers", [(GAUGE,), (PROBE,), (3, 4), (1, 2)], ids=["gauge", "probe", "bridge", "gate"]
 )
@@ -70,6 +72,7 @@ def test_a_node_that_sleeps_through_the_survey_and_the_roll_call_is_found_and_gi
     assert all(mesh.node(node).collection.parent is not None for node in (*sleepers, GAUGE, PROBE))
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("wakes_s", [391, 400, 409, 418])
 def test_a_sleeper_whose_only_link_is_not_on_the_map_makes_itself_known_before_it_is_named(wakes_s):
     unlike_the_map = {(GAUGE, 3): 0.0, (GAUGE, 4): 0.0, (GAUGE, PROBE): 0.0, (GAUGE, 1): 0.85}

@@ -40,6 +40,7 @@ def test_a_relay_that_reboots_under_a_request_costs_no_answer():
     assert mesh.story_of(390) == [complete(rows=9)]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("kind", ["crash", "sleep"])
 @pytest.mark.parametrize(
     ("hops", "first_s", "gap_s"), [(1, 3, 1), (6, 5, 2), (6, 8, 2), (12, 6, 1), (12, 8, 2)]
@@ -102,6 +103,7 @@ def test_a_mast_that_everyone_hears_but_nobody_reaches_draws_no_traffic():
     assert {frame.src for frame in frames if frame.dst == 0} <= {1, 2}
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("is_up", [True, False], ids=["up", "down"])
 def test_a_link_that_becomes_one_way_is_given_up(is_up):
     mesh = columns_of("base", "relay relay", "relay relay", "relay", "rain soil", seconds=1_500)

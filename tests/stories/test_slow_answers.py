@@ -59,6 +59,7 @@ def work_to_the_end(mesh, workers):
     mesh.keeps_every_promise()
 
 
+@pytest.mark.slow
 def test_what_arrives_while_a_window_is_being_answered_goes_into_its_next_revision(workers):
     """The other query's reports put the second probe's readings into the store in the meantime."""
     mesh = storm(FLASH_FLOOD, TOTAL)

@@ -19,6 +19,7 @@ def gauges(sql, strategy="auto", seconds=900):
     return mesh
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("strategy", ["auto", "at-base"])
 @pytest.mark.parametrize(("sql", "each"), [(TOTAL, 9), (ALL_RAIN, 3)], ids=["join", "one table"])
 def test_a_summary_excludes_a_gauge_that_is_cut_off_and_is_revised_when_it_returns(sql, each, strategy):
@@ -36,6 +37,7 @@ def test_one_dead_gauge_does_not_put_anothers_total_in_doubt():
     assert mesh.answers(330) == [([(FIRST, Decimal(27), False)], (SECOND,))]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
 @pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
 def test_a_gauge_that_was_only_paused_is_named_for_its_hole_but_what_it_saved_counts(sql, outage_s):
@@ -48,6 +50,7 @@ def test_a_gauge_that_was_only_paused_is_named_for_its_hole_but_what_it_saved_co
     assert mesh.story_of(330)[-1][1] == {SECOND: "hole"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
 @pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
 def test_a_gauge_that_has_only_crashed_is_excluded_from_just_the_windows_that_touch_its_gap(sql, outage_s):
@@ -63,6 +66,7 @@ def test_a_gauge_that_has_only_crashed_is_excluded_from_just_the_windows_that_to
     assert mesh.story_of(330)[-1][1] == {SECOND: "hole"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["rollback", "wipe"])
 @pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
 def test_a_gauge_whose_flash_has_lost_readings_stays_excluded(sql, kind):
@@ -74,6 +78,7 @@ def test_a_gauge_whose_flash_has_lost_readings_stays_excluded(sql, kind):
     assert mesh.reports(930)[-1].final and mesh.answers(870)[-1][1] == ()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["pause", "crash", "rollback"])
 def test_an_hourly_total_excludes_only_a_gauge_that_has_rebooted_across_a_restart_of_the_base(kind):
     hourly = summary("hourly", "SELECT count(*) AS readings FROM rain", "TUMBLING (SIZE 1 HOUR)")
@@ -85,6 +90,7 @@ def test_an_hourly_total_excludes_only_a_gauge_that_has_rebooted_across_a_restar
     assert (readings, excluded) == ((710, ()) if kind == "pause" else (360, (SECOND,)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("window", "pane_s"),
     [("TUMBLING (SIZE 1 HOUR)", 3_600), ("HOPPING (SIZE 1 HOUR, ADVANCE BY 10 MINUTES)", 600)],
@@ -103,6 +109,7 @@ def test_an_hourly_total_costs_one_small_message_for_each_pane(window, pane_s):
     assert [report.status for report in mesh.reports(7_200)] == ["complete"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_late_starter", [False, True], ids=["long crash", "switched on late"])
 def test_a_base_that_restarts_never_takes_a_long_silence_for_proof_that_nothing_was_saved(is_late_starter):
     """The gauge may have been running unheard, and have lost those readings from its flash."""
@@ -117,6 +124,7 @@ def test_a_base_that_restarts_never_takes_a_long_silence_for_proof_that_nothing_
     assert mesh.answers(1_140)[-1] == ([(6, False)], ())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["rollback", "wipe"])
 def test_a_base_that_may_have_forgotten_hearing_a_gauge_takes_its_log_to_be_lost(kind):
     """The store goes back to when the gauge was away. It has since run, saved readings and lost them."""

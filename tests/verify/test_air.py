@@ -27,6 +27,7 @@ FORGERIES = {
 }
 
 
+@pytest.mark.slow_after(6)
 @pytest.mark.parametrize("saying", FORGERIES)
 def test_a_frame_that_no_radio_could_carry_is_caught(run, saying):
     run.frames += FORGERIES[saying]

@@ -12,6 +12,7 @@ THREE_SIDES = """SELECT DISTINCT r.node, a.node, b.node
     WHERE b.saturation > 90"""
 
 
+@pytest.mark.slow_after(8)
 @pytest.mark.parametrize(
     ("select", "rows"),
     [

@@ -90,6 +90,7 @@ def write_what_the_emulator_would(scenario, run):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("workload", "seed"), [(Workload.EVERYDAY, 1), (Workload.NEIGHBOURS, 2)])
 def test_the_base_and_the_verifier_agree(tmp_path, workload, seed):
     scenario = build_scenario(replace(RECIPE, workload=workload, seed=seed), Path())

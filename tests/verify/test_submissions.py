@@ -118,6 +118,7 @@ def test_an_operator_may_knowingly_shorten_the_season(run):
     assert run.holds()
 
 
+@pytest.mark.slow
 def test_an_honest_run_of_the_engine_with_live_changes_holds(tmp_path):
     scenario = generate(replace(PRESETS["small"], nodes=16, queries=1), tmp_path / "scenario")
     (query,), simulation = scenario.queries, Simulation(scenario, tmp_path / "run")

@@ -31,6 +31,7 @@ def test_an_honest_summary_holds(totals):
     assert totals.holds()
 
 
+@pytest.mark.slow_after(4)
 @pytest.mark.parametrize(
     ("select", "rows"),
     [

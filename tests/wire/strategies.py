@@ -6,8 +6,8 @@ from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 
 from meshjoin.deployment import MAX_NODE_ID, VALUE_MAX, VALUE_MIN
+from meshjoin.wire import fitted, series
 from meshjoin.wire import messages as m
-from meshjoin.wire import series
 from meshjoin.wire.codec import PAGE_BITS
 from meshjoin.wire.facts import BATTERY_STEP_MJ
 from meshjoin.wire.series import Shape
@@ -27,6 +27,12 @@ spans = st.tuples(times_ms, times_ms).map(sorted)
 seconds_ms = st.integers(-100, 5).map(lambda seconds: END_MS + 1000 * seconds)
 dues_ms = st.integers(0, 750).map(lambda steps: steps * m.DUE_STEP_MS)
 stamps_ms = st.integers(0, 500).map(lambda steps: (NOW_MS // m.STAMP_STEP_MS - steps) * m.STAMP_STEP_MS)
+
+
+def codes(columns):
+    orders = st.integers(0, 3) | st.integers(0, fitted.MOST_ORDER)
+    column = st.tuples(st.integers(0, len(fitted.PREDICTORS) - 1), orders)
+    return st.builds(fitted.Code, st.tuples(*[column] * columns), st.none() | orders)
 
 
 @st.composite
@@ -58,13 +64,14 @@ notes = st.one_of(
     st.builds(m.Degraded, nodes, nodes, qualities),
     st.builds(m.Battery, nodes, st.integers(0, 10**8).map(lambda steps: steps * BATTERY_STEP_MJ)),
     st.builds(m.Alive, nodes),
+    st.builds(m.Present, st.just(0), st.integers(0, 2**900 - 1)),
     st.builds(m.Spell, nodes),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
 )
 facts = st.lists(notes | packed, max_size=6)
 
-requests = st.builds(lambda span, band: m.Request(*span, band), spans, bands)
+requests = st.builds(lambda span, *rest: m.Request(*span, *rest), spans, bands, st.booleans())
 maybe = st.none()
 orders = st.builds(
     m.Order,
@@ -74,6 +81,7 @@ orders = st.builds(
     maybe | requests,
     st.booleans(),
     st.booleans(),
+    maybe | spans.map(tuple),
 )
 branches = st.recursive(
     st.builds(m.Branch, orders, st.just({})),
@@ -99,7 +107,7 @@ MESSAGES = {
     m.Beacon: st.builds(
         m.Beacon,
         small,
-        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small),
+        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small, st.booleans()),
         versions,
         st.binary(max_size=30),
     ),
@@ -110,13 +118,20 @@ MESSAGES = {
     m.FloodedRequest: st.builds(
         lambda cost, flood, number, span, *rest: m.FloodedRequest(cost, flood, number, *span, *rest),
         small,
-        st.tuples(stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.booleans()).map(
-            lambda parts: m.Flood(*parts)
+        st.builds(
+            lambda stamp_ms, is_harsh, is_thorough, call: m.Flood(
+                stamp_ms // 1000, is_harsh, is_thorough, *call
+            ),
+            stamps_ms,
+            st.booleans(),
+            st.booleans(),
+            st.just(()) | st.tuples(st.integers(1, 1_023), small, st.booleans()),
         ),
         st.integers(0, (1 << PAGE_BITS) - 1),
         spans,
         st.lists(maybe | bands, max_size=3).map(tuple),
         st.integers(0, 2**900 - 1),
+        st.booleans(),
     ),
 }
 messages = st.one_of(*MESSAGES.values())

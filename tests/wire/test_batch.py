@@ -6,7 +6,8 @@ import pytest
 from meshjoin.node.join import merge
 from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.series import Series
+from meshjoin.wire.fitted import Code
+from meshjoin.wire.series import Series, is_anchored
 from tests.node.basin import PERIOD_MS, ROUND_MS, SELECTS, SOURCES, WINDOWS, batch_of, compiled, logs, weather
 from tests.wire.strategies import damaged, noise
 
@@ -23,12 +24,16 @@ def steady(end_ms, levels):
     return {node: tuple((ts, (level,)) for ts in times) for node, level in levels.items()}
 
 
+@pytest.mark.slow_after(15)
 @pytest.mark.parametrize("names", MIXES)
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize(("sizes_s", "round_ms"), WINDOWS, ids=str)
-def test_round_after_round_a_parent_reads_what_its_child_had(names, seed, sizes_s, round_ms):
+@pytest.mark.parametrize(
+    "codes", [(), (Code(((0, 2),), time_order=3), Code(((2, 1),)))], ids=["general", "fitted"]
+)
+def test_round_after_round_a_parent_reads_what_its_child_had(names, seed, sizes_s, round_ms, codes):
     """Sources come and go, rounds are skipped, and now and then a batch is sent in full."""
-    plan, random = compiled(*names, sizes_s=sizes_s, round_ms=round_ms).plan, Random(seed)
+    plan, random = compiled(*names, sizes_s=sizes_s, round_ms=round_ms, codes=codes).plan, Random(seed)
     childs = parents = None
     at_base = {}  # by source and the end of the round
     end_ms, anchored, taken = 0, 0, logs(random, 80 * round_ms, round_ms)
@@ -46,26 +51,28 @@ def test_round_after_round_a_parent_reads_what_its_child_had(names, seed, sizes_
         childs, parents = batch.as_context(), arrived.as_context()
         for number, kept in arrived.tuples.items():
             if isinstance(kept, Series):
-                before = at_base[number, end_ms - round_ms] if kept.anchored else ()
+                continues = is_anchored(kept, plan.shape_of(number))
+                before = at_base[number, end_ms - round_ms] if continues else ()
                 arrived.tuples[number] = decode_tuple(kept, plan, number, end_ms, before)
-                anchored += kept.anchored
+                anchored += continues
             if arrived.wanted >> number & 1:
                 at_base[number, end_ms] = arrived.tuples[number]
         assert (arrived, source.left) == (batch, 0)
     assert anchored or "listing" not in names or sizes_s[0] == 2 * round_ms // 1000  # not due twice in a row
 
 
-def test_a_branch_in_which_nothing_has_changed_takes_two_bits():
-    plan, dry = compiled("flags").plan, dict.fromkeys(range(1, SOURCES + 1), 0)
+@pytest.mark.parametrize(("name", "bits"), [("totals", 2), ("flags", 3)], ids=["readings", "digests"])
+def test_a_branch_in_which_nothing_has_changed_takes_two_bits_and_one_more_for_digests(name, bits):
+    plan, dry = compiled(name).plan, dict.fromkeys(range(1, SOURCES + 1), 0)
     before, batch = (batch_of(plan, end_ms, steady(end_ms, dry)) for end_ms in (ROUND_MS, 2 * ROUND_MS))
-    assert written(batch, plan, before, is_relative=True).length == 2 < written(batch, plan).length
+    assert written(batch, plan, before, is_relative=True).length == bits < written(batch, plan).length
 
 
 @pytest.mark.parametrize("name", ["flags", "totals"])
 def test_results_and_held_tuples_that_stay_as_they_were_cost_under_half_as_much(name):
     plan, wet = compiled(name).plan, {node: 90 if node % 2 else 990 for node in range(1, 11)}
     before, batch = (batch_of(plan, end_ms, steady(end_ms, wet)) for end_ms in (ROUND_MS, 2 * ROUND_MS))
-    assert batch.held and (batch.flags or batch.totals)
+    assert (batch.held or batch.digests) and (batch.flags or batch.totals)
     assert written(batch, plan, before, is_relative=True).length < 0.5 * written(batch, plan).length
 
 
@@ -86,13 +93,14 @@ def test_a_relay_that_passed_the_first_round_on_unread_still_leaves_it_out_of_th
     before = Batch(30_000, covered=1, wanted=1)
     out = written(Batch(60_000, covered=1, wanted=1, tuples={0: log}), plan, before)
     coded = read_batch(BitReader(out.bits, out.length), 60_000, plan, None).tuples[0]
-    assert coded.anchored and decode_tuple(coded, plan, 0, 60_000, log[:3]) == log
+    assert is_anchored(coded, plan.shape_of(0)) and decode_tuple(coded, plan, 0, 60_000, log[:3]) == log
 
 
-def test_peaks_that_continue_nothing_spend_no_bits_on_their_times():
-    plan = compiled("flags", sizes_s=(60,), round_ms=30_000).plan
-    peaks, empty = ((0, (90,)), (30_000, (90,))), written(Batch(60_000, covered=1, held=1), plan)
-    assert written(Batch(60_000, covered=1, held=1, tuples={0: peaks}), plan).length - empty.length <= 21
+def test_digests_that_continue_nothing_spend_no_bits_on_their_times():
+    plan, empty = compiled("flags").plan, Batch(ROUND_MS, covered=1)
+    slots = [slot for slot, kind in plan.slots(ROUND_MS) if kind.sources & 1]
+    batch = Batch(ROUND_MS, covered=1, digests={slot: {0: (((90,), 1),)} for slot in slots})
+    assert len(slots) == 2 and written(batch, plan).length - written(empty, plan).length <= 21
 
 
 @pytest.mark.parametrize("reading", [(ROUND_MS, (1,)), (5, (40_000,)), (5, (1, 2))])

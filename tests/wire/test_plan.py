@@ -8,7 +8,9 @@ from hypothesis import strategies as st
 
 from meshjoin.wire import plan as wire
 from meshjoin.wire.bits import Malformed
+from meshjoin.wire.digest import Keep
 from tests.node.basin import SELECTS, compiled
+from tests.wire import strategies
 from tests.wire.strategies import damaged, nodes, noise, patiently
 
 
@@ -21,12 +23,13 @@ numbers = tuples_of(small)
 directories = st.builds(wire.Directory, tuples_of(tuples_of(nodes)))
 columns = st.builds(wire.Column, tuples_of(st.integers(-(2**63), 2**63)))
 codes = st.builds(wire.Code, numbers, st.binary(max_size=20))
+windows = st.builds(wire.Window, spans_ms, spans_ms) | spans_ms.map(lambda ms: wire.Window(ms, ms))
 fragments = st.builds(
-    wire.Fragment, st.sampled_from(wire.Mode), numbers, small, numbers, small, small, spans_ms, small,
-    numbers, tuples_of(st.tuples(small, small)),
+    wire.Fragment, st.sampled_from(wire.Mode), numbers, small, numbers, small, small, windows, small,
+    numbers, tuples_of(st.tuples(small, small)), tuples_of(st.integers(0, 31).map(Keep)), st.booleans(),
 )  # fmt: skip
-peaks = tuples_of(st.builds(wire.Peak, small, st.sampled_from([-1, 1]), spans_ms))
-selections = st.builds(wire.Selection, spans_ms, st.sets(small).map(sorted).map(tuple), peaks)
+series_codes = tuples_of(st.none() | st.integers(1, 3).flatmap(strategies.codes))
+selections = st.builds(wire.Selection, spans_ms, st.sets(small).map(sorted).map(tuple), series_codes)
 
 
 @patiently
@@ -49,3 +52,11 @@ def test_any_bytes_are_a_plan_or_malformed():
     for _ in range(1_500):
         with suppress(Malformed):
             wire.decode(random.choice([damaged(log, random), noise(random), log + noise(random)]))
+
+
+@given(st.integers(1, 200), st.integers(1, 200), st.integers(1, 70))
+def test_each_window_is_due_in_exactly_the_round_in_which_it_ends(size_ms, advance_ms, round_ms):
+    window, ends_ms = wire.Window(size_ms, advance_ms), range(round_ms, 30 * round_ms + 1, round_ms)
+    due = [(start_ms, end_ms) for end_ms in ends_ms for start_ms in window.due(round_ms, end_ms)]
+    assert [start_ms for start_ms, _ in due] == [*range(0, ends_ms[-1] - size_ms + 1, advance_ms)]
+    assert all(end_ms - round_ms < start_ms + size_ms <= end_ms for start_ms, end_ms in due)

@@ -8,6 +8,7 @@ from functools import cached_property, partial
 from typing import Any, Protocol
 
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
+from meshjoin.base.control.branches import Delivery
 from meshjoin.base.explanation import Explainer, Study
 from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.planner.admission import Objection, objections
@@ -28,6 +29,9 @@ class Knowledge(Protocol):
     def surveyed_mesh(self) -> Mesh | None: ...
 
     def snapshot(self, now_ms: int) -> Snapshot: ...
+
+    def deliveries(self, query_id: int) -> tuple[Delivery, ...]:
+        """The batches of the query's latest round whose wave is in."""
 
     def overview(self, now_ms: int) -> Overview: ...
 
@@ -51,18 +55,25 @@ class Desk(CatalogApi):
         record = self.record_of(sql, now_ms)
         try:
             entry = self.catalog.draft(record)
-            overruns = base_objections(entry, self.beside(record.name))
         except QueryError as error:
-            mistake = {"problem": error.problem, "line": error.line, "column": error.column}
-            refusal = Decision(record.name, False, str(error))
-            return lambda: refusal._asdict() | {"error": mistake}
-        decision = decide(record.name, overruns, self.enforces_season) if overruns else None
-        return self._begin(now_ms, entry, decision)
+            return partial(_mistake, record.name, error)
+        others, study = self.beside(record.name), self._study(now_ms, entry, None)
+
+        def finish() -> dict[str, Any]:
+            try:
+                overruns = base_objections(entry, others)
+            except QueryError as error:
+                return _mistake(record.name, error)
+            decision = decide(record.name, overruns, self.enforces_season) if overruns else None
+            return self._explainer.finish(replace(study, decision=decision))
+
+        return finish
 
     def begin_explaining(self, now_ms: int, name: str) -> Unfinished:
         """A query that has been admitted, on the paths that the mesh has now."""
         record = self.admitted(name)
-        return self._begin(now_ms, self.catalog.entry(record.id), decision_on(record))
+        study = self._study(now_ms, self.catalog.entry(record.id), decision_on(record))
+        return partial(self._explainer.finish, study)
 
     def status(self, now_ms: int) -> dict[str, Any]:
         return describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
@@ -78,10 +89,13 @@ class Desk(CatalogApi):
         mesh = self._knowledge.surveyed_mesh() or self._mapped_mesh
         return objections(self._workload, mesh, [*others, query], self._strategy)
 
-    def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
+    def _study(self, now_ms: int, entry: Entry, decision: Decision | None) -> Study:
         queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
-        study = Study(
-            snapshot, entry.record.id, decision, self.enforces_season, entry in self.catalog.running
-        )
-        return partial(self._explainer.finish, study)
+        deliveries = self._knowledge.deliveries(entry.record.id) if entry in self.catalog.running else ()
+        return Study(snapshot, entry.record.id, decision, self.enforces_season, deliveries)
+
+
+def _mistake(name: str, error: QueryError) -> dict[str, Any]:
+    mistake = {"problem": error.problem, "line": error.line, "column": error.column}
+    return Decision(name, False, str(error))._asdict() | {"error": mistake}

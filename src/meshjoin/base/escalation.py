@@ -57,19 +57,26 @@ class Escalation:
         was_probed = (detector.state >= DOWN) & self.monitor.topology.is_known
         return self.monitor.reach.cut_off & (was_probed | has_ignored)
 
-    def lost_district(self, needs: Needs) -> set[int]:
-        """To probe each of many silent sources that lie together would fill the air around them."""
+    def crowd(self, needs: Needs) -> tuple[set[int], set[int]]:
+        """Silent sources, if they are too many to probe one by one: first those that lie together, so that a
+        flood can name them, and then those that are scattered, and need a roll call."""
         reach = self.monitor.reach
         silent = [station for station in needs if not reach.reachable[station]]
         is_large = len(silent) > 2 * FEW_SOURCES and reach.border[silent].sum() > FEW_SOURCES
-        return set(silent) if is_large and self.flooded.is_compact(silent, reach.reachable) else set()
+        if not is_large:
+            return set(), set()
+        return (
+            (set(silent), set()) if self.flooded.is_compact(silent, reach.reachable) else (set(), set(silent))
+        )
 
     def step(self, now_ms: int, needs: Needs, lacking: Lacking, urgency: Urgency, district: set[int]) -> None:
         flooded, reach, detector = self.flooded, self.monitor.reach, self.monitor.detector
         if not self._may_flood(now_ms):
             return
         is_harsh, is_last_chance = self.monitor.air.is_harsh, urgency == Urgency.LAST_CHANCE
-        probing_ms = self.radio.timing.give_up_ms(is_harsh, is_probe=True) * (not is_last_chance)
+        probing_ms = self.radio.timing.give_up_ms(is_harsh, is_probe=True) * (
+            not (is_last_chance or is_harsh)
+        )
         since_ms = now_ms - self._stalled_ms - probing_ms
         overdue = [station for station, ms in self._silent_ms.items() if station in needs and ms < since_ms]
         called = self._out_of_reach(now_ms, needs, district) + self._in_reach(
@@ -79,7 +86,9 @@ class Escalation:
         causes = [*district, *(station for station in called if reach.cut_off[station] and is_stalled)]
         if is_stalled or urgency >= Urgency.LATE:
             was_down = detector.found_down_since()
-            causes += [s for s in set(overdue).intersection(called) if is_last_chance or not was_down[s]]
+            causes += [
+                s for s in set(overdue).intersection(called) if is_last_chance or is_harsh or not was_down[s]
+            ]
         if flooded.is_worth_calling(now_ms, detector.heard_ms, self.round.end_ms)[causes].any():
             flood = self.radio.next_flood(now_ms, is_harsh, flooded.needs_care(causes, detector.returned_ms))
             self.flood(now_ms, flood, {s: needs[s] for s in (*called, *district)}, lacking)

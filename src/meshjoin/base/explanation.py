@@ -12,20 +12,24 @@ from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
 from typing import Any, Protocol
 
+import numpy as np
+
 from meshjoin.base.catalog import Decision, decide
+from meshjoin.base.control.branches import Delivery, describe_branches
 from meshjoin.base.control.runner import new_pool, with_workload
 from meshjoin.deployment import Deployment
 from meshjoin.planner.admission import objections
+from meshjoin.planner.alternatives import weigh
 from meshjoin.planner.explain import (
     describe_blocks,
     describe_paths,
     expected_operands,
-    measured_operands,
     price_strategies,
     season_mj,
 )
 from meshjoin.planner.forecast import season_days
 from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.placed import Placement
 from meshjoin.planner.plan import Snapshot, make_plan
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -39,7 +43,7 @@ class Study:
     query_id: int
     decision: Decision | None  # if it has been made already
     enforces_season: bool
-    is_running: bool
+    deliveries: tuple[Delivery, ...]  # of its latest round, if it is running
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
@@ -54,8 +58,8 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     plan = make_plan(workload, replace(snapshot, quality=mesh.quality))
     assert plan.parent
     placements = [plan.placed[study.query_id, at] for at in range(len(query.blocks))]
-    blocks = describe_blocks(workload, placements)
-    measured = measured_operands(workload, placements, snapshot.observed)
+    reasons = weigh(workload, snapshot.queries, strategy, plan.round_ms, study.query_id)
+    blocks = [block | why for block, why in zip(describe_blocks(workload, placements), reasons, strict=True)]
     in_mesh = [block["in_mesh"] for block in blocks]
 
     def days_of(queries: Mapping[int, Query]) -> float:
@@ -70,12 +74,20 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
         "notes": list(query.notes),
         "blocks": blocks,
         "operands": expected_operands(workload, placements),
-        "measured": {"operands": measured} if study.is_running and snapshot.observed.spoke.any() else None,
+        "measured": _measured(workload, study, placements) if study.deliveries else None,
         "prices": price_strategies(workload, mesh, query, plan.round_ms),
         "paths": describe_paths(workload, mesh, plan.parent, placements),
         "paths_are_laid": snapshot.parent is not None,
         "season_days_without": days_of(others),
         "season_days_with": days_of(snapshot.queries),
+    }
+
+
+def _measured(workload: Workload, study: Study, placements: list[Placement]) -> dict[str, Any]:
+    is_source = np.logical_or.reduce([workload.join(each.block).sources for each in placements])
+    return {
+        "round_end_ms": study.deliveries[0].coverage.end_ms,
+        "branches": describe_branches(workload.deployment, study.deliveries, study.query_id, is_source),
     }
 
 

@@ -9,8 +9,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.replays import Replays
+from meshjoin.base.control.branches import Branches
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
+from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
@@ -20,10 +23,12 @@ from meshjoin.base.radio import Arrival
 from meshjoin.base.results.batches import JoinedBatch
 from meshjoin.base.round import Round
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.planner.mesh import route
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.plan import Mode
+from meshjoin.wire.sets import members
 
 MOST_EARLY = 1_000
 FAILURE_MJ = 5.0  # that it takes to give a neighbour up
@@ -41,9 +46,13 @@ class Inbox:
     round: Round
     batteries: Batteries
     downlink: Downlink
+    replays: Replays
+    station_of: np.ndarray
+    """By a source's number in the directory."""
     malformed: int = 0
     joined: list[JoinedBatch] = field(default_factory=list)
     """Those that have yet to be saved."""
+    branches: Branches = field(default_factory=Branches)
     _early: list[m.Packed] = field(default_factory=list)
 
     def open_early(self, now_ms: int) -> None:
@@ -54,6 +63,7 @@ class Inbox:
     def take(self, now_ms: int, sender: int, arrival: Arrival) -> None:
         index_of = self.deployment.index_of
         self.roll_call.on_heard(now_ms)
+        self.downlink.delivered_ms[sender] = now_ms
         facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
         for station, fact in facts:
             if isinstance(fact, m.Confirm):  # first, because the batch may already rest on that band
@@ -61,16 +71,31 @@ class Inbox:
         heard = {sender, *(station for station, _ in facts)}
         for batch in [arrival.batch, *(fact for _, fact in facts if isinstance(fact, m.Packed))]:
             try:
-                heard.update(self._open(now_ms, batch))
+                heard.update(self._open(now_ms, sender, batch, arrival.is_detour))
             except Malformed:
                 self.malformed += 1
+        for _, fact in facts:
+            if isinstance(fact, m.Present):
+                heard.update(self.station_of[members(fact.sources % (1 << len(self.station_of)))].tolist())
         if arrival.is_detour:
-            if any(isinstance(fact, m.Status | m.Hello | m.Alive) for _, fact in facts):
+            self.roll_call.detoured_ms = now_ms
+            answers = (
+                (m.Present, m.Alive, m.Hello)
+                if self.roll_call.hellos.are_waited_for
+                else (m.Present, m.Alive)
+            )
+            if any(isinstance(fact, answers) for _, fact in facts):
                 self.roll_call.answered_ms = now_ms
             self.round.note_unrouted(
-                now_ms, sum(isinstance(f, m.Logged | m.Bounded | m.Alive) for _, f in facts)
+                now_ms,
+                sum(
+                    isinstance(f, m.Logged | m.Bounded | m.Alive | m.Packed) and f.node > 0 for _, f in facts
+                ),
             )
         if arrival.reply:
+            for station, fact in facts:
+                if isinstance(fact, m.Alive | m.Status):
+                    self.replays.note_nothing(station)
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
             heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
         rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
@@ -91,7 +116,7 @@ class Inbox:
             case m.Status(values=values):
                 fits = values and len(values) <= self.deployment.width
                 statistics.note_status(now_ms, station, values if fits else None)
-            case m.Alive():
+            case m.Alive() if station in self.station_of:
                 statistics.note_calm(now_ms, station)
             case m.Spell():
                 self.monitor.spell(now_ms, station)
@@ -108,32 +133,66 @@ class Inbox:
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
             self.downlink.answered(now_ms, station, fact)
 
-    def _open(self, now_ms: int, batch: Batch | m.Packed | None) -> list[int]:
+    def _open(self, now_ms: int, sender: int, batch: Batch | m.Packed | None, is_detour: bool) -> list[int]:
         """Returns the stations that it shows to be alive."""
         controller = self.controller
         if isinstance(batch, Batch) and controller.edition:
-            return self._take_batch(now_ms, batch, controller.edition)
+            return self._take_batch(now_ms, sender, batch, controller.edition)
         if isinstance(batch, m.Packed) and (edition := controller.editions.get(batch.checksum)):
             unpacked = read_batch(BitReader.of(batch.data), batch.end_ms, edition.plan, None)
-            return self._take_batch(now_ms, unpacked, edition)
+            if batch.node and unpacked.covered.bit_count() > 1:
+                return self._take_replay(now_ms, batch.node, unpacked, edition)
+            if batch.node:
+                return self._take_asked_batch(now_ms, unpacked, edition)
+            return self._take_batch(now_ms, sender, unpacked, edition, is_detour)
         if isinstance(batch, m.Packed) and not controller.editions:
             self._early = [*self._early[-MOST_EARLY:], batch]
         return []
 
-    def _take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> list[int]:
+    def _take_batch(
+        self, now_ms: int, sender: int, batch: Batch, edition: Edition, is_detour: bool = False
+    ) -> list[int]:
         taken = self.intake.take_batch(now_ms, batch, edition)
         coverage = taken.coverage
-        self.round.note_batch(now_ms, coverage.end_ms, len(coverage.covered))
-        modes = {key: mode for key, (mode, _) in coverage.blocks.items()}
-        joined = tuple(key for key, mode in modes.items() if mode >= Mode.MATCHES)
+        self.branches.note(sender, coverage)
+        self.round.note_batch(now_ms, coverage.end_ms, len(coverage.covered), is_detour)
+        self._note_joined(coverage, edition)
+        is_banded = any(ran.mode == Mode.BAND for ran in coverage.blocks.values())
+        self.controller.statistics.note_batch(taken, is_banded)
+        # Its sources were alive when its round ended, which may be old news.
+        suspected_ms, called_ms = self.monitor.detector.suspected_ms, self.roll_call.called_ms or 0
+        alive = {*coverage.covered, *(() if is_detour else self._relays_of(coverage.covered))}
+        return [station for station in alive if coverage.end_ms >= max(suspected_ms[station], called_ms)]
+
+    def _relays_of(self, covered: tuple[int, ...]) -> set[int]:
+        """A batch does not name its relays. But if it comes from behind one that was given up, that is
+        back."""
+        parent, reachable = self.controller.parent, self.monitor.reach.reachable
+        return {hop for s in covered if parent and not reachable[s] for hop in route(parent, s)[:-1]}
+
+    def _take_asked_batch(self, now_ms: int, batch: Batch, edition: Edition) -> list[int]:
+        """It says nothing of the wave, or of who speaks unasked."""
+        taken = self.intake.take_batch(now_ms, batch, edition, is_answer=True)
+        start_ms, end_ms, _, covered, *_ = taken.coverage
+        self.controller.statistics.note_digests(taken.coverage)
+        for station in covered:
+            self.downlink.answered(now_ms, station, m.Bounded(0, start_ms, end_ms, ()))
+        return list(covered)
+
+    def _take_replay(self, now_ms: int, node: int, batch: Batch, edition: Edition) -> list[int]:
+        """It is evidence like any batch, but says nothing of how its sources are now."""
+        self._note_joined(self.intake.take_batch(now_ms, batch, edition).coverage, edition)
+        self.replays.note_replayed(relay := self.deployment.index_of[node], batch.end_ms)
+        self.downlink.answered(now_ms, relay, m.Alive(node))
+        return []
+
+    def _note_joined(self, coverage: Coverage, edition: Edition) -> None:
+        blocks = coverage.blocks.items()
+        joined = tuple(key for key, ran in blocks if ran.mode >= Mode.MATCHES and not ran.is_at_base)
         if joined and len(coverage.covered) > 1:
             self.joined.append(
                 JoinedBatch.of(coverage.start_ms, edition.plan.checksum, joined, edition.serves)
             )
-        self.controller.statistics.note_batch(taken, is_banded=Mode.BAND in modes.values())
-        # Its sources were alive when its round ended, which may be old news.
-        suspected_ms, called_ms = self.monitor.detector.suspected_ms, self.roll_call.called_ms or 0
-        return [s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms)]
 
     def _take_answer(self, station: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
         controller, readings = self.controller, self.intake.take_fact(station, fact)

@@ -28,10 +28,12 @@ class Overview:
     presence: Presence
     activity: Activity
     gauges: Gauges
+    is_retired: np.ndarray
 
 
 def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
     now_ms, days, settings = overview.now_ms, overview.gauges.days_left, deployment.settings
+    days = np.where(overview.is_retired, np.inf, days)
     weakest, warnings = int(days.argmin()), []
     short = days[weakest] + now_ms / DAY_MS < settings.season_days
     if short and now_ms > settings.warmup_ms + FORECAST_AFTER_MS:
@@ -69,6 +71,7 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
             "days_left": round(float(gauges.days_left[i]), 1),
         }
         for i, station in enumerate(stations[1:], start=1)
+        if not overview.is_retired[i]
     ]
 
 

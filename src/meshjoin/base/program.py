@@ -5,6 +5,7 @@ decides what may be asked of the mesh in each.
 """
 
 import json
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,7 +14,10 @@ import numpy as np
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import NOTHING_LACKING, Need, Needs, Rechecks
+from meshjoin.base.backfill.replays import Replays
 from meshjoin.base.catalog import Catalog, Decision, Orders
+from meshjoin.base.catalog.rebinding import draft_change
+from meshjoin.base.control.branches import Delivery
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.desk import Desk
@@ -35,11 +39,12 @@ from meshjoin.base.results.windows import Standing, Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import HUSH_MS, Event, Phase, Round
 from meshjoin.base.scheduler import Scheduler
-from meshjoin.base.store import Store, StoreError
+from meshjoin.base.store import Database, Edit, FleetChange, Store, StoreError
+from meshjoin.base.store.retention import expire
 from meshjoin.deployment import BASE, Deployment, Lookup
-from meshjoin.net.ports import Outbox
+from meshjoin.net.ports import NEVER, Outbox
 from meshjoin.net.timing import Timing, next_multiple
-from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.mesh import NO_PARENT, Mesh
 from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
@@ -47,7 +52,7 @@ from meshjoin.planner.workload import Workload
 from meshjoin.wire.frame import Frame
 
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
-FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
+FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped, unless it is known to have run
 AWAY_MS = 8_000  # that it may take the base to notice that a node is back
 QUIET_TRIES = 12
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
@@ -62,31 +67,43 @@ class Base:
         self,
         deployment: Deployment,
         key: bytes,
-        store_path: Path,
+        location: Path | Database,
         strategy: str,
         now_ms: int,
         seed: int,
         durable: bool = True,
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
-        settings, size = deployment.settings, len(deployment.stations)
-        self._deployment, self._timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms)
+        self._installed, self._timing = deployment, Timing.of(deployment.settings)
+        self._strategy, self._durable = Strategy(strategy), durable
+        self.store = Store(location, durable, now_ms)
+        self.outbox, plan = Outbox(), self.store.state("query plan") or b""
+        self._radio = Radio(deployment.settings, key, self.outbox, now_ms, seed, plan, self._note_later_life)
+        self._assemble(now_ms, is_first_life=now_ms == 0)
+        self._orders, self._is_stale = Orders(self.desk), False
+        self.running_since_ms = NEVER
+        """A driver in real time keeps this up, since there a base that is only busy is late too."""
+
+    def _assemble(self, now_ms: int, is_first_life: bool) -> None:
+        """Makes, from the store, every part that depends on the fleet."""
+        store, strategy, durable = self.store, self._strategy, self._durable
+        self.catalog = Catalog(self._installed, store)
+        fleet = self.catalog.fleet
+        self._deployment = deployment = fleet.deployment
+        size = len(deployment.stations)
         self.workload = workload = Workload(deployment)
-        self.catalog = Catalog(deployment, store)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
-        self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer)
-        self._orders = Orders(self.desk)
+        self.desk = Desk(workload, self.catalog, strategy, self, explainer)
         self._workers: Workers = OnThreads() if durable else AtOnce()
-        publisher = Publisher(store, self.catalog, self._workers)
+        self._publisher = publisher = Publisher(store, self.catalog, self._workers)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
-        subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
+        subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life)
         runner = Subprocess(deployment) if durable else Delayed(workload)
-        self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
-        self.topology = Topology(deployment, store.state("hellos"))
+        self.controller = Controller(workload, store, self.catalog, strategy, runner, subscriptions)
+        self.topology = Topology(deployment, store.state("hellos"), fleet.retired)
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
-        self.batteries = Batteries(deployment, store.state("batteries"))
+        self.batteries = Batteries(deployment, store.state("batteries"), fleet.fitted_ms)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
             store,
@@ -97,20 +114,17 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
-        self.outbox = Outbox()
-        self._radio = radio = Radio(
-            settings, key, self.outbox, now_ms, seed, self.controller.log, self._note_later_life
-        )
-        self._round = Round(self._timing, size)
+        self._round = Round(self._timing, size, now_ms)
         self._downlink, self._flooded = Downlink(deployment), FloodedRequests(workload)
         self._roll_call = RollCall(deployment, self.monitor, max(now_ms, self._timing.surveyed_ms))
+        self._replays = Replays(self.windows.dossier.covered, self.controller.parent)
         self._inbox = Inbox(
             deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
-            self._round, self.batteries, self._downlink,
+            self._round, self.batteries, self._downlink, self._replays, workload.station_of,
         )  # fmt: skip
         self._scheduler = Scheduler(
             workload, self._round, self.controller, self.monitor, self.batteries, self._downlink,
-            self._flooded, Rechecks(size, now_ms), radio,
+            self._flooded, Rechecks(size, now_ms), self._radio, self._roll_call, self._replays,
         )  # fmt: skip
         self._is_commissioning = now_ms < self._timing.surveyed_ms
         self._step_at_ms = self.wake_at_ms = now_ms
@@ -146,16 +160,37 @@ class Base:
     def load_table(self, now_ms: int, name: str, as_json: str, loaded_ms: int) -> None:
         self._orders.load_table(now_ms, name, Lookup.of_json(json.loads(as_json)), loaded_ms)
 
+    def expire(self, before_ms: int) -> bool:
+        """Removes some of what is older, unless it is still needed. Returns whether there may be more."""
+        return expire(
+            self.store, before_ms, min([self.windows.dossier.ledger.floor_ms, *self.past.starts_ms])
+        )
+
+    def change_fleet(self, now_ms: int, as_json: str, recorded_ms: int) -> None:
+        edits = [Edit(**edit) for edit in json.loads(as_json)]
+        self._orders.change_fleet(now_ms, lambda at_ms: self._commit_fleet(at_ms, edits, recorded_ms))
+
+    def finish_orders(self, now_ms: int, try_now: bool) -> None:
+        self._orders.finish(now_ms, try_now)
+
+    def edit_fleet(self, now_ms: int, edits: Sequence[Edit]) -> FleetChange:
+        """To repeat the latest change changes nothing. Raises FleetRefused or StoreError."""
+        latest = self.catalog.fleet.change
+        if latest and latest.edits == tuple(edits) and any(edit.action != "battery" for edit in edits):
+            return latest
+        return self._commit_fleet(now_ms, edits, now_ms)
+
     def close(self) -> None:
-        self.desk.close()
-        self.controller.close()
-        self._workers.close()
+        self._close_parts()
         self.store.close()
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
+        if self._is_stale:
+            self._reassemble(now_ms)
         self._radio.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
-            if not (is_free := self._orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
+            was_stopped = min(now_ms, self.running_since_ms) - self._step_at_ms > FROZEN_MS
+            if not (is_free := self._orders.retry(now_ms)) or was_stopped:
                 self.windows.back_ms = now_ms
             step_ms = BUSY_STEP_MS if is_free and self._step(now_ms) else IDLE_STEP_MS
             self._step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
@@ -179,19 +214,68 @@ class Base:
             "The mesh runs a plan that this store does not know: the store is an old copy, or a new one."
         )
 
+    def _close_parts(self) -> None:
+        self.desk.close()
+        self.controller.close()
+        self._workers.close()
+
+    # A change to the fleet is one commit, and then a restart from the store of all but the radio.
+
+    def _commit_fleet(self, now_ms: int, edits: Sequence[Edit], recorded_ms: int) -> FleetChange:
+        store, before, parent = self.store, self.catalog.fleet, self.controller.parent
+        fleet, records = draft_change(self.catalog, store, edits, recorded_ms)
+        assert fleet.change
+        deployment, size = fleet.deployment, len(fleet.stations)
+        fitted = (deployment.index_of[node] for node, _ in fleet.fitted_ms.items() - before.fitted_ms.items())
+        with store.transaction(now_ms):
+            store.add_fleet_change(fleet.change)
+            for record in records:
+                store.put_query(record)
+            self._publisher.submit(now_ms, [], self.windows.dossier.unsaved())
+            store.put_state("hellos", self.topology.state_after(deployment))
+            store.put_state("batteries", self.batteries.state_after(size, fitted))
+            store.put_state("parents", parent and parent + [NO_PARENT] * (size - len(parent)))
+        self._is_stale = True
+        with suppress(StoreError):  # it is made, so it must be confirmed. The next timer tries again
+            self._reassemble(now_ms)
+        return fleet.change
+
+    def _reassemble(self, now_ms: int) -> None:
+        """The mesh runs on, so its batches must stay readable, and no deadline moves."""
+        editions, back_ms = self.controller.editions, self.windows.back_ms
+        self._close_parts()
+        self._assemble(now_ms, is_first_life=False)
+        self.controller.editions, self.windows.back_ms = editions, back_ms
+        self._orders.use(self.desk)
+        self._is_stale = False
+
     # What the desk is told
 
     def surveyed_mesh(self) -> Mesh | None:
         return self.topology.mesh if self.controller.parent and self.topology.hellos else None
 
     def snapshot(self, now_ms: int) -> Snapshot:
-        mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)
+        mesh = (
+            self._mesh_state(now_ms)
+            if self.surveyed_mesh()
+            else self._mesh_state(now_ms)._replace(quality=None)
+        )
         return self.controller.snapshot(now_ms, self._round.end_ms, mesh, Effort.KEEP)
+
+    def deliveries(self, query_id: int) -> tuple[Delivery, ...]:
+        return self._inbox.branches.latest(query_id, self._round.end_ms - self._round.is_collecting)
 
     def overview(self, now_ms: int) -> Overview:
         controller = self.controller
         known = self.monitor.presence(), controller.statistics.activity(), self.batteries.gauges(now_ms)
-        return Overview(now_ms, controller.strategy.value, controller.round_ms, controller.parent, *known)
+        return Overview(
+            now_ms,
+            controller.strategy.value,
+            controller.round_ms,
+            controller.parent,
+            *known,
+            self.topology.is_retired,
+        )
 
     # The round
 
@@ -203,6 +287,7 @@ class Base:
         self._plan(now_ms)
         if now_ms // controller.round_ms * controller.round_ms > round_.end_ms:
             self._begin_round(now_ms)
+        round_.note_frame(now_ms, self._radio.last_frame_ms)
         round_.note_part_of_batch(self._radio.batch_frame_ms)
         if round_.is_collecting and self._has_collected(now_ms):
             round_.apply(Event.WAVE_IS_IN)
@@ -219,9 +304,9 @@ class Base:
             windows.publish_answered(now_ms, self._standing(now_ms))
         is_waiting, is_roll_call = windows.next_deadline_ms is not None, self._roll_call.called_ms is not None
         lacking = windows.settle(now_ms, self._standing(now_ms)) if is_waiting else NOTHING_LACKING
-        if len(self.topology.hellos) <= 1:
+        if len(self.topology.hellos) <= 1 or (controller.plan is None and not self._is_commissioning):
             return True
-        self._scheduler.step(now_ms, lacking, lambda: self._backlog(now_ms), self._roll_call.called_ms)
+        self._scheduler.step(now_ms, lacking, lambda: self._backlog(now_ms))
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
         return is_busy or not self._downlink.is_idle
 
@@ -235,18 +320,22 @@ class Base:
                 return
             if not controller.is_planning:
                 controller.log = radio.log
-            controller.replan(now_ms, round_.end_ms, self._mesh_state(), Effort.KEEP)
+            controller.replan(now_ms, round_.end_ms, self._mesh_state(now_ms), Effort.KEEP)
         if controller.take_up_plan(now_ms, round_.end_ms, round_.is_collecting) and controller.edition:
             radio.publish(now_ms, controller.edition.plan, controller.log)
             self._inbox.open_early(now_ms)
         if round_.phase != Phase.REPAIRING or self._roll_call.called_ms is not None or controller.is_planning:
             return
         has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
-        is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
+        is_pressing = (controller.parent is None and self._is_surveyed(now_ms)) or (
+            controller.is_out_of_date and has_time
+        )
         if len(self.topology.hellos) > 1 and (
             self._replan_effort or is_pressing or self._scheduler.would_send_to_a_suspect
         ):
-            controller.replan(now_ms, round_.end_ms, self._mesh_state(), self._replan_effort or Effort.KEEP)
+            controller.replan(
+                now_ms, round_.end_ms, self._mesh_state(now_ms), self._replan_effort or Effort.KEEP
+            )
             self._replan_effort = None
 
     def _call_roll(self, now_ms: int) -> None:
@@ -255,6 +344,8 @@ class Base:
             if radio.heard_flood.is_harsh:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
+        if radio.is_broadcasting:
+            roll_call.note_held_back(now_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
             self._flooded.note_call(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
@@ -265,13 +356,16 @@ class Base:
             self._replan_effort = self._replan_effort or Effort.KEEP
         is_air_free = self._round.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
         left_ms = self.windows.urgent_deadline_ms - now_ms
-        if (outcome or left_ms > self._deployment.settings.deadline_ms // 3) and roll_call.is_due(
-            now_ms, is_air_free, self._scheduler.is_stuck(now_ms)
+        is_stuck = self._scheduler.is_stuck(now_ms)
+        has_time = outcome or is_stuck or left_ms > self._deployment.settings.deadline_ms // 3
+        if self._scheduler.wants_roll_call(now_ms) or (
+            has_time and roll_call.is_due(now_ms, is_air_free, is_stuck)
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
             self._scheduler.call_roll(
-                now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
+                now_ms,
+                roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms)), radio.has_heard_a_wave),
             )
         elif air.is_news(now_ms) and roll_call.has_ended_once and self._flooded.is_ready(now_ms):
             radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
@@ -285,6 +379,7 @@ class Base:
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
         self._downlink.begin_round()
+        self._replays.begin_round(round_.end_ms, round_ms, controller.parent)
         if controller.plan:
             self.batteries.charge(now_ms, controller.plan.energy_mj)
         joined, self._inbox.joined = self._inbox.joined, []
@@ -293,7 +388,7 @@ class Base:
             self.store.put_state("harsh air", self.monitor.air.state)
             if joined:
                 self.store.add_batches(min(joined).start_ms, round_.end_ms, pack_batches(joined))
-            if not self.topology.is_saved and self._roll_call.called_ms is None:
+            if not self.topology.is_saved:
                 self.store.put_state("hellos", self.topology.state)
                 self.topology.is_saved = True
 
@@ -350,11 +445,14 @@ class Base:
         past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}
         return past | {station: Need(*span, frozenset()) for station, span in anchors.items()} | backlog
 
-    def _mesh_state(self) -> MeshState:
-        is_surveyed = len(self.topology.hellos) > 1 and self._roll_call.called_ms is None
+    def _is_surveyed(self, now_ms: int) -> bool:
+        is_calling = self._roll_call.called_ms is not None or self._roll_call.hellos.are_trickling_in(now_ms)
+        return len(self.topology.hellos) > 1 and not is_calling
+
+    def _mesh_state(self, now_ms: int) -> MeshState:
         return MeshState(
-            self.topology.mesh.quality if is_surveyed else None,
-            self.monitor.detector.state == ALIVE,
+            self.topology.mesh.quality if self._is_surveyed(now_ms) else None,
+            (self.monitor.detector.state == ALIVE) & ~self.topology.is_retired,
             self.batteries.spent_mj,
             self.monitor.air.is_harsh,
         )

@@ -22,7 +22,7 @@ from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
 
 RAM_BYTES = 1 << 26
-FETCHING_MS = 40_000  # at most, for the plan that the mesh is running
+FETCHING_MS = 90_000  # at most, for the plan that the mesh is running
 
 
 class Arrival(NamedTuple):
@@ -76,6 +76,8 @@ class Radio:
         self._plan: Fragments | None = None
         self._on_later_life = on_later_life
         self._started_ms, self.timing = now_ms, transport.timing
+        self.has_heard_a_wave = False
+        """So the mesh has a tree, whatever the store says."""
         self.batch_frame_ms = 0
         """When a frame last came of a packet so long that it can only hold a batch."""
         self.heard_flood = m.Flood(0)
@@ -107,7 +109,15 @@ class Radio:
         return self._plans.read()
 
     def is_catching_up(self, now_ms: int) -> bool:
-        return self.is_soliciting or (self._plans.is_fetching and now_ms - self._started_ms < FETCHING_MS)
+        return self.is_soliciting or self.is_fetching(now_ms)
+
+    def is_fetching(self, now_ms: int) -> bool:
+        return self._plans.is_fetching and now_ms - self._started_ms < FETCHING_MS
+
+    @property
+    def is_broadcasting(self) -> bool:
+        """The air can hold a broadcast back for seconds, above all that of a base on a mast."""
+        return self._transport.is_busy(BROADCAST)
 
     def hello(self) -> m.Hello:
         return self._discovery.hello()
@@ -174,6 +184,7 @@ class Radio:
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> Arrival | None:
         src, plan = frame.src, self._plan
+        self.has_heard_a_wave |= isinstance(message, m.Wave | m.Enrol)
         match message:
             case m.Wave():
                 batch = self._children.on_wave(now_ms, src, message, plan, plan.checksum if plan else 0)
@@ -190,7 +201,7 @@ class Radio:
                 self._discovery.on_survey(src, message)
             case m.Solicit():
                 self._discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
-            case m.Fetch():
+            case m.Fetch() if plan:  # a stored plan has no stamp yet, so its chunks would only fill the air
                 self._plans.on_fetch(now_ms, message)
             case m.Chunk() if plan is None:
                 self._plans.on_chunk(now_ms, src, message)

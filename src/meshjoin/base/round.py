@@ -19,6 +19,7 @@ HUSH_MS = 2_000
 COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
 SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
 FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
+DRAINED_TRIES = 12  # with no frame, after which a jam is over
 USUAL_PERCENTILE = 90
 BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
 JAMMED_SOURCES, JAMMED_MS = (
@@ -49,7 +50,8 @@ TRANSITIONS = {
 
 
 class Round:
-    def __init__(self, timing: Timing, stations: int) -> None:
+    def __init__(self, timing: Timing, stations: int, started_ms: int = 0) -> None:
+        self._started_ms = started_ms
         self.phase = Phase.HUSHED
         self.end_ms, self.next_end_ms = -1, 0
         self.due = np.zeros(stations, bool)
@@ -63,6 +65,10 @@ class Round:
     def is_collecting(self) -> bool:
         return self.phase == Phase.COLLECTING
 
+    @property
+    def length_ms(self) -> int:
+        return self.next_end_ms - self.end_ms
+
     def apply(self, event: Event) -> None:
         self.phase = TRANSITIONS.get((self.phase, event), self.phase)
 
@@ -70,13 +76,14 @@ class Round:
         self.apply(Event.ROUND_ENDS)
         self.end_ms, self.next_end_ms, self.due = end_ms, end_ms + round_ms, due
         self._delays_ms = [*self._delays_ms[1:], []]
-        # One slow round is damage, and two are the load.
+        # One slow round is damage, and two are the load. After a silence, the first wave is a large one.
         self._usual_delay_ms = min(
-            int(np.percentile(each or [0], USUAL_PERCENTILE)) for each in self._delays_ms[:2]
+            int(np.percentile(each or [round_ms // 2], USUAL_PERCENTILE)) for each in self._delays_ms[:2]
         )
 
-    def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
-        self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
+    def note_batch(self, now_ms: int, end_ms: int, sources: int, is_detour: bool = False) -> None:
+        if end_ms >= self._started_ms and not is_detour:  # or it may have waited for a way, not for the air
+            self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
 
@@ -95,6 +102,11 @@ class Round:
     def is_backed_up(self, now_ms: int) -> bool:
         flowing_ms = FLOWING_TRIES * self._timing.crowded_ms
         return len(self._unrouted) == BACKED_UP_ANSWERS and now_ms - self._unrouted[0] < flowing_ms
+
+    def note_frame(self, now_ms: int, came_ms: int) -> None:
+        """When a frame for the base last came."""
+        if now_ms - came_ms > DRAINED_TRIES * self._timing.crowded_ms and self.is_jammed:
+            self._delays_ms = [[ms for ms in each if ms < JAMMED_MS] for each in self._delays_ms]
 
     @property
     def is_jammed(self) -> bool:

@@ -5,7 +5,7 @@
     orders that mend the tree     as soon as the wave is in                      a window of their own
     requests for live windows     the same; a few of them, at any time           that window, oldest first
     a flooded request             when those have stalled                        a few sources at a time
-    the backlog, other orders     with what is left, and at least once a round   what can drain in the round
+    the backlog, other orders     with what is left, and at least once a minute  what can drain in the round
 
 Nothing that cures an overload waits behind it, and nothing is asked for that is only slow.
 """
@@ -25,24 +25,29 @@ from meshjoin.base.backfill.needs import (
     Needs,
     Rechecks,
     Urgency,
+    joined_up,
     orders_for,
 )
+from meshjoin.base.backfill.replays import Replays
 from meshjoin.base.backlog import Backlog
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.escalation import Escalation
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roll_call import RollCall
+from meshjoin.base.patience import Patience
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import Phase, Round
-from meshjoin.net.timing import next_multiple
+from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.messages import Flood, Order
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
-MOST_CALLED = 300  # sources whose readings a roll call may ask for
+MOST_CALLED = 120  # sources whose readings a roll call may ask for
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
+MENDING_GAP_MS = 2_500  # in which a trickle of orders gathers, so that they share their frames
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
 
@@ -58,28 +63,32 @@ class Scheduler:
     flooded: FloodedRequests
     rechecks: Rechecks
     radio: Radio
+    roll_call: RollCall
+    replays: Replays
 
     def __post_init__(self) -> None:
         self.escalation = Escalation(
             self.round, self.monitor, self.downlink, self.flooded, self.rechecks, self.radio
         )
-        self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
-        self._roll_call_ms: int | None = None
+        self._backlog = Backlog(
+            self.workload, self.controller, self.monitor, self.rechecks, self.roll_call.hellos, self.replays
+        )
+        self._patience = Patience(self.round, self.controller, self.monitor, self.roll_call, self.radio)
+        self._mended_ms = self._staged_ms = 0  # when parents were last sent, and a part of a new tree
+        self._scattered: set[int] = set()  # silent sources that are left to a roll call
         self._wanted: tuple[Needs, Lacking] = {}, NOTHING_LACKING  # in the latest step
 
-    def step(
-        self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
-    ) -> None:
-        """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
+    def step(self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs]) -> None:
+        """`backlog` is called only when it is its turn."""
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
         is_planless = self._is_planless(lacking)
         if not is_planless:
             self._mend(now_ms)
-        self._roll_call_ms = roll_call_ms
+        self._scattered = set()
         self.escalation.suspect_the_deaf(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
-        needs = self._not_merely_slow(now_ms, lacking, urgency)
+        needs = self._patience.worth_asking(now_ms, lacking, urgency)
         self.escalation.keep_to(needs)
         within_reach = self._within_reach(needs)
         if within_reach > FEW_SOURCES and self.round.is_jammed:  # a window is given up, to save the rest
@@ -92,11 +101,18 @@ class Scheduler:
     def call_roll(self, now_ms: int, flood: Flood) -> None:
         """The call also asks for what is lacking, as routes that are known to work would come too late."""
         needs, lacking = self._wanted
+        needs = {station: need for station, need in needs.items() if station not in self._scattered}
         if 0 < len(needs) <= MOST_CALLED:
             self.escalation.flood(now_ms, flood, needs, lacking)
         else:
             self.flooded.note_roll_call(now_ms)
             self.radio.flood(now_ms, flood)
+
+    def wants_roll_call(self, now_ms: int) -> bool:
+        """Once for each round that lacks many scattered sources."""
+        ends_ms = [self._wanted[0][station].end_ms for station in self._scattered]
+        is_free = self.roll_call.called_ms is None and self.flooded.is_ready(now_ms)
+        return is_free and max(ends_ms, default=0) > self.roll_call.latest_call_ms
 
     def is_air_free(self, now_ms: int) -> bool:
         return self.flooded.is_ready(now_ms) and not (
@@ -123,23 +139,47 @@ class Scheduler:
     def _mend(self, now_ms: int) -> None:
         controller, reach = self.controller, self.monitor.reach
         mending = {s: order for s, order in controller.reconciler.mending.items() if reach.reachable[s]}
+        are_windows_due = self.round.next_end_ms > self.workload.deployment.settings.warmup_ms
+        if len(mending) > 2 * MANY_SOURCES and are_windows_due and not controller.reconciler.is_first_tree:
+            mending = self._next_stage(now_ms, mending)
         has_time = len(mending) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
         has_time |= now_ms - controller.reconciler.mending_since_ms > MENDING_PATIENCE_MS
-        is_pressing = bool(mending) and controller.reconciler.is_repairing(
-            self.monitor.detector.state == ALIVE
+        is_pressing = bool(mending) and bool(
+            controller.reconciler.orphans(self.monitor.detector.state == ALIVE)
         )
-        if not controller.is_planning and (is_pressing or (has_time and not self._is_wave_near(now_ms))):
-            self._send(now_ms, mending, self.downlink.mending_bytes())
+        if controller.is_planning or (
+            len(mending) < MANY_SOURCES and now_ms - self._mended_ms < MENDING_GAP_MS
+        ):
+            return
+        is_time = is_pressing or (has_time and not self._is_wave_near(now_ms))
+        if is_time and self._send(now_ms, mending, self.downlink.mending_bytes()):
+            self._mended_ms = now_ms
+
+    def _next_stage(self, now_ms: int, mending: dict[int, Order]) -> dict[int, Order]:
+        """A whole new tree would take the air of a round, and loop while its orders were on their way. So it
+        goes a part in each round, from the base outward. Orphans go first, with the nodes above them."""
+        reconciler = self.controller.reconciler
+        parent = reconciler.parent or []
+        orphans = reconciler.orphans(self.monitor.detector.state == ALIVE)
+        stage = {
+            hop for station in orphans & mending.keys() for hop in route(parent, station) if hop in mending
+        }
+        is_calm = self.round.phase == Phase.REPAIRING and self._within_reach(self._wanted[0]) <= FEW_SOURCES
+        if not stage and is_calm and self._staged_ms < self.round.end_ms and not self.controller.is_planning:
+            self._staged_ms = now_ms
+            stage = set(sorted(mending, key=lambda station: len(route(parent, station)))[: 2 * MANY_SOURCES])
+        return {station: mending[station] for station in sorted(stage)}
 
     def _serve_live_windows(
         self, now_ms: int, needs: Needs, lacking: Lacking, urgency: Urgency, is_planless: bool
     ) -> None:
-        district = self.escalation.lost_district(needs)
+        district, self._scattered = self.escalation.crowd(needs)
+        needs = {station: need for station, need in needs.items() if station not in self._scattered}
         if is_planless and self.flooded.sent_ms < self.round.end_ms:
             district = {station for station in needs if self.controller.leads[station]}
         is_air_taken = (
             self._is_wave_near(now_ms)
-            or self._roll_call_ms is not None
+            or (self.roll_call.called_ms is not None and not self.flooded.is_ready(now_ms))
             or self.round.is_backed_up(now_ms)
             or (is_planless and not self.flooded.is_ready(now_ms))
         )
@@ -171,18 +211,21 @@ class Scheduler:
     def _serve_backlog(
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_pressed: bool
     ) -> None:
-        round_, is_roll_call = self.round, self._roll_call_ms is not None
+        round_, is_roll_call = self.round, self.roll_call.called_ms is not None
         is_starved = self._backlog.is_starved(now_ms, is_pressed or is_roll_call)
-        is_starved &= not (self._is_wave_near(now_ms) or round_.is_jammed)
+        is_starved &= self.roll_call.has_ended_once and not (self._is_wave_near(now_ms) or round_.is_jammed)
+        if round_.is_collecting:
+            is_starved &= self._backlog.is_famished(now_ms)
         is_spare = round_.phase == Phase.REPAIRING and not is_roll_call
         is_spare &= self._within_reach(lacking.urgent) <= FEW_SOURCES
         if not (self._backlog.is_ready(now_ms) and (is_starved or is_spare)):
             return
-        orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused)
+        orders = self._backlog.take_turn(now_ms, joined_up(lacking.excused, backlog()), lacking.doubtful)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         if not orders and not awaited and left_ms >= MANY_ORDERS_MS:
             reachable = self.monitor.reach.reachable
             orders = {s: order for s, order in self.controller.reconciler.reminders.items() if reachable[s]}
+        self.downlink.keep_up(orders, self._backlog.share_due(now_ms))
         orders = {station: order for station, order in orders.items() if station not in awaited}
         self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
 
@@ -202,39 +245,22 @@ class Scheduler:
 
     def _is_wave_near(self, now_ms: int) -> bool:
         round_ = self.round
-        is_early = 3 * (now_ms - round_.end_ms) < round_.next_end_ms - round_.end_ms
+        is_early = 3 * (now_ms - round_.end_ms) < round_.length_ms
         return round_.phase == Phase.HUSHED or (round_.is_collecting and is_early)
-
-    def _not_merely_slow(self, now_ms: int, lacking: Lacking, urgency: Urgency) -> Needs:
-        """Without the many whose batches are probably still on their way."""
-        round_, needs, spoke_ms = self.round, lacking.urgent, self.controller.statistics.spoke_ms
-        round_ms = round_.next_end_ms - round_.end_ms
-        speaks = (
-            round_.due | (spoke_ms > max(round_.end_ms - 3 * round_ms, 0))
-        ) & self.monitor.reach.reachable
-        slow = {s for s, need in needs.items() if speaks[s] and spoke_ms[s] < need.end_ms}
-        ends_ms = {s: next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms) for s in slow}
-        flowing = {end_ms for end_ms in set(ends_ms.values()) if round_.is_wave_flowing(now_ms, end_ms)}
-        slow = {station for station in slow if ends_ms[station] in flowing}
-        if len(slow) <= MANY_SOURCES:  # then asking costs little
-            is_undamaged = round_.is_collecting and not self.monitor.new_failures
-            slow = {station for station in slow if is_undamaged and ends_ms[station] == round_.end_ms}
-        if urgency == Urgency.LAST_CHANCE:
-            slow -= lacking.earliest.keys()
-        return {station: need for station, need in needs.items() if station not in slow}
 
     def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
         """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""
         controller, reach, sent = self.controller, self.monitor.reach, set[int]()
         orders = controller.reconciler.added_to(orders)
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
-        if self._roll_call_ms is not None:  # whoever has yet to answer it may be dead
-            is_unheard = self.monitor.detector.heard_ms[reach.mesh.dst] < self._roll_call_ms
+        if self.roll_call.called_ms is not None:  # whoever has yet to answer it may be dead
+            is_unheard = self.monitor.detector.heard_ms[reach.mesh.dst] < self.roll_call.called_ms
             reach = reach._replace(link_etx=reach.link_etx * np.where(is_unheard, UNHEARD_PRICE, 1))
         plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0
         for outgoing in self.downlink.send(now_ms, orders, reach, price, plan_check, spare_bytes):
             controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
             self.rechecks.note_try(now_ms, list(outgoing.orders))
+            self.replays.note_sent(outgoing.orders)
             self.batteries.charge(now_ms, outgoing.spent_mj)
             self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
             sent |= outgoing.orders.keys()

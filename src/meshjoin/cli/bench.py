@@ -19,8 +19,12 @@ def bench(
     strategy: Annotated[list[Strategy] | None, Option(help="May be repeated.", show_default="all")] = None,
     seeds: Annotated[int, Option(min=1, help="How many seeds. Each has its own map and weather.")] = 1,
     first_seed: Annotated[int, Option(min=1)] = 1,
-    nodes: Annotated[int | None, Option(min=20, help="Shrink every larger mesh to this size.")] = None,
-    minutes: Annotated[int | None, Option(min=3, help="Measure no longer, after the warm-up.")] = None,
+    nodes: Annotated[
+        int | None, Option(min=20, help="Shrink every larger mesh to this size; the mixtures grow to it too.")
+    ] = None,
+    minutes: Annotated[
+        int | None, Option(min=3, help="Measure no longer, after the warm-up; the mixtures, exactly so long.")
+    ] = None,
     quick: Annotated[bool, Option("--quick", help="Tiny runs, which only show that it all works.")] = False,
     out: Annotated[Path, Option(help="The Markdown file, rewritten as runs end.")] = Path("runs/bench.md"),
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,

@@ -1,4 +1,4 @@
-"""`meshjoin explain`: where a query is joined, along which paths, and what each strategy would cost."""
+"""`meshjoin explain`: where a query is joined and why, its paths, and what each strategy would cost."""
 
 from __future__ import annotations
 
@@ -12,13 +12,13 @@ from typer import Argument, Option
 
 from meshjoin.cli.query import read_statements
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import print_json, print_table
+from meshjoin.cli.text import clock, print_json, print_table
 from meshjoin.deployment import BASE
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.statements import NAME
 
 if TYPE_CHECKING:
-    from meshjoin.serve.schemas import Explanation, Operand, Plan
+    from meshjoin.serve.schemas import Block, Explanation, Measured, Operand, Plan
 
 MOST_PATHS = 10
 
@@ -89,19 +89,18 @@ def _show(explanation: Explanation, analyze: bool) -> None:
     if not (plan := explanation.plan):
         return
     for block in plan.blocks:
-        pairs = "" if block.pairs is None else f", {block.pairs:,} pairs of sources"
-        print(f"Block    {' and '.join(block.tables)}{pairs}. {block.how}")
+        _show_block(block)
     for note in plan.notes:
         print(f"Note     {note}")
     print(f"Rounds   {plan.round_ms / 1000:g} s")
     print(f"Battery  {plan.season_days_with:,.0f} days with it, {plan.season_days_without:,.0f} without")
     _show_paths(plan)
-    _show_operands("Expected over the season, for this query alone", plan.operands)
+    _show_operands(plan.operands)
     _show_prices(plan)
     if analyze and plan.measured:
-        _show_operands("Measured in the latest round", plan.measured.operands)
+        _show_measured(plan.measured)
     elif analyze:
-        print("\nNothing has been measured yet: the query has not run for a round.")
+        print("\nNothing has been measured yet: no batch has come for a window of the query.")
 
 
 def _verdict(explanation: Explanation) -> str:
@@ -112,6 +111,28 @@ def _verdict(explanation: Explanation) -> str:
     return "over its budget, and admitted with a warning" if explanation.warning else "fits its budgets"
 
 
+def _show_block(block: Block) -> None:
+    pairs = "" if block.pairs is None else f", {block.pairs:,} pairs of sources"
+    print(f"Block    {' and '.join(block.tables)}{pairs}. {block.how}")
+    print(f"Why      {block.why}")
+    if len(block.alternatives) > 1:
+        rows = ((each.where, f"{each.bits:,}", each.verdict) for each in block.alternatives)
+        print_table(("it could run", "bits a round, all queries", ""), rows, indent=" " * 9)
+
+
+def _show_measured(measured: Measured) -> None:
+    print(
+        f"\nMeasured at the base, from the batches of the round that ended at {clock(measured.round_end_ms)}"
+    )
+    print_table(
+        ("branch through", "sources covered", "readings out", "digests out", "results out"),
+        ((b.node or "?", b.covered, b.readings, b.digests, b.results) for b in measured.branches),
+        indent="  ",
+    )
+    print("  Readings and digests are counted by source. The readings may have come for another query.")
+    print("  No node reports on the paths within a branch, and what the base asked for later is left out.")
+
+
 def _show_paths(plan: Plan) -> None:
     if not plan.paths:
         return
@@ -119,15 +140,16 @@ def _show_paths(plan: Plan) -> None:
     unjoined = sum(path.tuples_out for path in plan.paths if path.nodes[-1] == BASE)
     print(
         f"\nPaths: {len(plan.paths)}, {'as laid' if plan.paths_are_laid else 'sketched on the map'}. "
-        f"Of {joined + unjoined:,} sources' tuples, {joined:,} are finished on them and {unjoined:,} go on "
-        "to the base" + (f". The {MOST_PATHS} busiest:" if len(plan.paths) > MOST_PATHS else "")
+        f"If all {joined + unjoined:,} sources have a tuple, {joined:,} are finished on them and "
+        f"{unjoined:,} go on to the base"
+        + (f". The {MOST_PATHS} busiest:" if len(plan.paths) > MOST_PATHS else "")
     )
     rows = ((p.tuples_in, p.tuples_out, " > ".join(map(str, p.nodes))) for p in plan.paths[:MOST_PATHS])
     print_table(("tuples in", "out", "nodes"), rows, indent="  ")
 
 
-def _show_operands(title: str, operands: list[Operand]) -> None:
-    print(f"\n{title}")
+def _show_operands(operands: list[Operand]) -> None:
+    print("\nExpected over the season, for this query alone")
     print_table(
         ("operand", "sources", "pass filter", "match", "sent"),
         (

@@ -7,7 +7,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json
+from meshjoin.cli.text import listed, print_json, start_of, when
 from meshjoin.scenario.model import FAULT_KINDS
 
 HEAL = "heal"
@@ -40,13 +40,14 @@ def fault(
         if kind == HEAL:
             healed = mesh.heal()
             return print_json(healed) if as_json else print(f"Healed {healed.faults} faults.")
-        struck = list(nodes or [])
+        struck, deployment = list(nodes or []), mesh.deployment()
         if area:
-            stations = mesh.deployment().stations[1:]
+            stations = deployment.stations[1:]
             struck += [s.node for s in stations if math.dist((s.x, s.y), area[:2]) <= area[2]]
         if not struck:
             raise typer.BadParameter("name some, or give an --area that holds some", param_hint="NODES")
         begun = mesh.inject(kind, struck, duration_s, back_s)
-    until = "healed" if begun.end_ms is None else clock(begun.end_ms)
-    text = f"{kind} of {listed(begun.nodes)} from {clock(begun.start_ms)} until {until}"
+    start = start_of(deployment)
+    until = "healed" if begun.end_ms is None else when(begun.end_ms, start)
+    text = f"{kind} of {listed(begun.nodes)} from {when(begun.start_ms, start)} until {until}"
     return print_json(begun) if as_json else print(text)

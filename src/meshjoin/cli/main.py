@@ -9,19 +9,28 @@ import sys
 
 import typer
 
-from meshjoin.base.errors import StoreError, UnreadableStore
+from meshjoin.base.errors import LeaseLost, StoreError, UnreadableStore
 from meshjoin.cli import (
+    alarm,
     bench,
+    channel,
+    emulate,
     explain,
+    export,
     fault,
+    fleet,
+    load,
     query,
     review,
     run,
     scenario,
+    serve,
     soak,
     status,
+    store,
     swarm,
     table,
+    users,
     verify,
 )
 from meshjoin.lab.spread import use_one_thread_for_arrays
@@ -34,17 +43,31 @@ EXIT_CODES: dict[type[Exception], int] = {
     ApiError: 2,
     ScenarioError: 2,
     OSError: 2,
+    LeaseLost: 2,
     StoreError: 2,
     UnreadableStore: 2,
 }
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app.command()(serve.init)
+app.command()(serve.serve)
+app.command()(store.backup)
+app.command()(store.restore)
 app.add_typer(scenario.app, name="scenario")
 app.command()(run.run)
 app.command()(run.simulate)
+app.command()(emulate.emulate)
 app.add_typer(query.app, name="query")
 app.add_typer(table.app, name="table")
+app.add_typer(fleet.app, name="fleet")
+app.add_typer(users.user_app, name="user")
+app.add_typer(users.token_app, name="token")
+app.command()(users.audit)
+app.add_typer(alarm.app, name="alarm")
+app.add_typer(channel.app, name="channel")
 app.command()(explain.explain)
+app.command()(export.export)
+app.command()(export.mirror)
 app.command()(status.status)
 app.command()(fault.fault)
 app.command()(verify.verify)
@@ -53,6 +76,7 @@ app.command()(review.trace)
 app.command()(swarm.swarm)
 app.command()(soak.soak)
 app.command()(bench.bench)
+app.command()(load.load)
 
 
 @app.callback()

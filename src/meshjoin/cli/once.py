@@ -6,19 +6,19 @@ import re
 import sys
 import time
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json, print_table
+from meshjoin.cli.text import listed, print_json, print_table, start_of, when
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
-    from meshjoin.serve.questions import Question, QuestionCost
+    from meshjoin.serve.schemas.questions import Question, QuestionCost
 
 POLL_S = 0.5
 BASE_AWAY_S = 120.0
@@ -41,16 +41,17 @@ def once(
     as_json: Json = False,
 ) -> None:
     """Answer a SELECT over a past span, from the store and the nodes' logs. Exits 1 unless it is complete."""
-    from meshjoin.serve.questions import Asking
+    from meshjoin.serve.schemas.questions import Asking
 
     with connect(run) as mesh:
-        now_ms, began = mesh.status().now_ms, mesh.deployment().start
+        now_ms, began = mesh.status().now_ms, start_of(mesh.deployment())
         from_ms, to_ms = time_ms(start, now_ms, began), time_ms(end, now_ms, began)
         asking = Asking(sql=sql, from_ms=from_ms, to_ms=to_ms, patience_s=patience, override_energy=override)
         preview = mesh.preview_question(asking)
         if preview.cost:
             _say(
-                _cost(preview.cost, from_ms, to_ms) + (f" Warning: {preview.warning}" * bool(preview.warning))
+                _cost(preview.cost, from_ms, to_ms, began)
+                + (f" Warning: {preview.warning}" * bool(preview.warning))
             )
         if dry_run and as_json:
             print_json(preview)
@@ -86,7 +87,8 @@ def time_ms(text: str, now_ms: int, began: datetime | None) -> int:
         raise typer.BadParameter(f"{text} is none of: {TIMES}") from None
     if began is None:
         raise typer.BadParameter("this mesh has no calendar time: use its clock, or a time ago")
-    since_ms = (moment.replace(tzinfo=moment.tzinfo or began.tzinfo) - began) // timedelta(milliseconds=1)
+    moment = moment.replace(tzinfo=moment.tzinfo or began.tzinfo).astimezone(UTC)
+    since_ms = (moment - began) // timedelta(milliseconds=1)
     if not 0 <= since_ms <= now_ms:
         raise typer.BadParameter(f"{text} is not between the mesh's start, {began.isoformat()}, and now")
     return since_ms
@@ -112,8 +114,8 @@ def _follow(mesh: Client, question: Question) -> Question:
     return question
 
 
-def _cost(cost: QuestionCost, from_ms: int, to_ms: int) -> str:
-    span = f"From {clock(from_ms)} to {clock(to_ms)}"
+def _cost(cost: QuestionCost, from_ms: int, to_ms: int, began: datetime | None) -> str:
+    span = f"From {when(from_ms, began)} to {when(to_ms, began)}"
     text = f"{span}, {cost.sources:,} sources took about {cost.readings:,} readings."
     if cost.hottest_node is None:
         text += " None has to be fetched."
@@ -123,7 +125,7 @@ def _cost(cost: QuestionCost, from_ms: int, to_ms: int) -> str:
             f"{cost.radio_j:.3g} J, of which {cost.hottest_j:.2g} J at node {cost.hottest_node}."
         )
     if from_ms < cost.oldest_logged_ms:
-        text += f" The logs reach back only to {clock(cost.oldest_logged_ms)}, so expect holes."
+        text += f" The logs reach back only to {when(cost.oldest_logged_ms, began)}, so expect holes."
     return text
 
 

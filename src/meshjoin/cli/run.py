@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import signal
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -13,6 +14,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
+from meshjoin.cli.listening import AllowPlainHttp, TlsCert, TlsKey, secured
 from meshjoin.cli.text import clock
 from meshjoin.planner.strategy import Strategy
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
@@ -23,6 +25,7 @@ if TYPE_CHECKING:
     from meshjoin.emulator.processes.host import Machines
     from meshjoin.emulator.run_folder import Summary
     from meshjoin.scenario.model import Scenario
+    from meshjoin.station.loop import Service
 
 INTERRUPTED = 130
 NOTICEABLE_LAG_S = 2
@@ -42,7 +45,10 @@ Resume = Annotated[
     bool, Option("--resume", help="Carry on with the run in that folder, which was stopped or killed.")
 ]
 Speed = Annotated[
-    float | None, Option(min=0.01, help="Times real time.", show_default="what suits this machine")
+    float | None,
+    Option(
+        min=0.01, help="Times real time. At 1, nobody is waited for.", show_default="what suits this machine"
+    ),
 ]
 Mqtt = Annotated[
     str | None,
@@ -74,7 +80,7 @@ def simulate(
     loaded = _prepare(scenario, out, force)
     stops: list[bool] = []
     started_s = time.monotonic()
-    with _stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
+    with stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
 
         def progress(now_ms: int) -> None:
             display.show_time(now_ms)
@@ -97,9 +103,13 @@ def run(
         str | None, Option(help="Serve the console and the API on this IPv4 address.", show_default=LOOPBACK)
     ] = None,
     port: Annotated[int, Option(min=0, max=65_535, help="On this port.", show_default="any free one")] = 0,
+    tls_cert: TlsCert = None,
+    tls_key: TlsKey = None,
+    allow_plain_http: AllowPlainHttp = False,
     keep_serving: Annotated[
-        bool, Option("--keep-serving", help="Go on serving the console after the run, until Ctrl-C.")
-    ] = False,
+        bool | None,
+        Option(help="Go on serving the console after the run, until Ctrl-C.", show_default="in a terminal"),
+    ] = None,
     mqtt: Mqtt = None,
     cluster: Cluster = None,
     medium_port: MediumPort = 0,
@@ -107,29 +117,27 @@ def run(
     """Run a scenario with one process for each node. Serves the console, and shows results as they come."""
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
-    from meshjoin.emulator.processes.service import Service
+    from meshjoin.station.folder import copy_extras
 
-    broker, access = _broker(mqtt), None
+    broker, access = broker_of(mqtt), None
+    keep_serving = sys.stdout.isatty() if keep_serving is None else keep_serving
     if resume:
-        if force or cluster:
-            raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
-        speed, strategy, seed = _as_before(out, speed, strategy, seed)
+        speed, strategy, seed = as_before(out, force or bool(cluster), speed, strategy, seed)
         if (out / ACCESS_NAME).exists():
             access = Access.load(out)
             host, port = host or access.host, port or access.port
-    with reserve_port(host or LOOPBACK, port) as reserved, _machines(cluster, medium_port) as machines:
-        loaded = _prepare(scenario, out, force)
+    with reserve_port(host or LOOPBACK, port) as reserved, machines_of(cluster, medium_port) as machines:
         host, port = reserved.getsockname()
         access = replace(access, host=host, port=port) if access else Access.new(host, port)
-        service = Service(
-            "meshjoin.serve.service:serve", {"access": access, "origin": loaded.origin, "broker": broker}
-        )
+        access = secured(access, tls_cert, tls_key, allow_plain_http)
+        loaded = _prepare(scenario, out, force)
         nodes, seed = len(loaded.deployment.stations), loaded.seed if seed is None else seed
-        options = Options(
-            speed or default_speed(nodes), strategy, seed, service, machines=machines, resume=resume
-        )
+        speed = speed or default_speed(nodes)
+        service = _service(loaded, speed, access, broker)
+        options = Options(speed, strategy, seed, service, machines=machines, resume=resume)
         live = LiveRun(loaded, out, options)
         access.save(out)
+        copy_extras(scenario, out)
         if resume:
             print(f"Resuming at {clock(live.world.agenda.now_ms)}. To the mesh, every node has lost power.")
         print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
@@ -139,13 +147,13 @@ def run(
         def sum_up(summary: Summary) -> None:
             shown.append(summary)
             display.show_summary(summary, live.pace.achieved_speed)
-            _own_up(live)
+            own_up(live)
 
         def linger(summary: Summary) -> None:
             sum_up(summary)
             print(f"The console stays at {access.console_url} until you press Ctrl-C.", flush=True)
 
-        with _stopped_by_signals(live.stop), display:
+        with stopped_by_signals(live.stop), display:
             summary = live.run(display.show_time_and_results, linger if keep_serving else None)
     if not shown:
         sum_up(summary)
@@ -155,12 +163,25 @@ def run(
     raise typer.Exit(1 if live.failures else 0)
 
 
-def _as_before(
-    out: Path, speed: float | None, strategy: Strategy, seed: int | None
+def _service(scenario: Scenario, speed: float, access: Access, broker: Broker | None) -> Service:
+    """A scenario that has no calendar of its own is given today's, if it runs in real time."""
+    from meshjoin.station.folder import NOWHERE
+    from meshjoin.station.loop import Service
+
+    finds_start = speed == 1 and not scenario.origin
+    origin = NOWHERE if finds_start else scenario.origin
+    options = {"access": access, "origin": origin, "broker": broker, "finds_start": finds_start}
+    return Service("meshjoin.station.service:serve", options)
+
+
+def as_before(
+    out: Path, has_conflict: bool, speed: float | None, strategy: Strategy, seed: int | None
 ) -> tuple[float, Strategy, int]:
     """A resumed run may change its speed, but nothing else."""
     from meshjoin.emulator.run_folder import stopped_run
 
+    if has_conflict:
+        raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
     before = stopped_run(out)
     if seed not in (None, before["seed"]) or strategy not in (Strategy.AUTO, before["strategy"]):
         problem = f"the run began with --seed {before['seed']} and --strategy {before['strategy']}"
@@ -169,7 +190,7 @@ def _as_before(
 
 
 @contextmanager
-def _machines(cluster: str | None, medium_port: int) -> Iterator[Machines]:
+def machines_of(cluster: str | None, medium_port: int) -> Iterator[Machines]:
     from meshjoin.emulator.cluster.session import joined
     from meshjoin.emulator.processes.host import ThisMachine
 
@@ -184,10 +205,12 @@ def _machines(cluster: str | None, medium_port: int) -> Iterator[Machines]:
         yield fleet
 
 
-def _own_up(live: LiveRun) -> None:
+def own_up(live: LiveRun) -> None:
     from meshjoin.emulator.run_folder import FAILURES_NAME
 
-    if not live.pace.kept_up:
+    if live.pace.speed == 1 and live.pace.most_behind_s > NOTICEABLE_LAG_S:
+        print(f"The medium itself was up to {live.pace.most_behind_s:.0f} s late, which no real radio is.")
+    elif not live.pace.kept_up:
         print(
             f"The run could not keep up with --speed {live.pace.speed:g}, so the mesh's clock was slowed. "
             f"Most of the time went on {BOTTLENECKS[live.pace.bottleneck]}. "
@@ -201,7 +224,7 @@ def _own_up(live: LiveRun) -> None:
         print(f"Programs failed, which is a bug. Restarts: {live.failures}. See {FAILURES_NAME} in the run.")
 
 
-def _broker(url: str | None) -> Broker | None:
+def broker_of(url: str | None) -> Broker | None:
     try:
         return Broker.parse(url) if url else None
     except ValueError as error:
@@ -210,17 +233,19 @@ def _broker(url: str | None) -> Broker | None:
 
 def _prepare(folder: Path, out: Path, force: bool) -> Scenario:
     """An earlier run is removed only once the scenario is known to be good."""
+    from meshjoin.alarms.rules_file import read_rules
     from meshjoin.emulator.run_folder import clear
     from meshjoin.scenario.read import read_scenario
 
     scenario = read_scenario(folder)
+    read_rules(folder)
     if force:
         clear(out)
     return scenario
 
 
 @contextmanager
-def _stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
+def stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
     """Ask a run to stop between events, instead of breaking into one. Under nohup, SIGHUP stays ignored."""
     heeded = [n for n in STOP_SIGNALS if n != signal.SIGHUP or signal.getsignal(n) != signal.SIG_IGN]
     before = {number: signal.signal(number, lambda *_: stop()) for number in heeded}

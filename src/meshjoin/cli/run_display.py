@@ -14,6 +14,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.emulator.run_folder import STORE_NAME, Summary
 
 MOST_NAMED = 3  # queries or nodes, in one line
+FIRST_ADMISSIONS_MS = 1_000  # by when all the first queries are judged, so that they share a line
 CLOCK_LINE_EVERY_MS = 300_000  # where there is no terminal for a progress bar
 
 
@@ -50,7 +51,8 @@ class RunDisplay:
         if now_ms >= self._clock_line_due_ms and not self._console.is_terminal:
             self._clock_line_due_ms += CLOCK_LINE_EVERY_MS
             self._say(self._progress.tasks[0].description)
-        self._show_admissions()
+        if now_ms >= FIRST_ADMISSIONS_MS:
+            self._show_admissions()
         self._show_joins()
         windows: dict[tuple[int, bool], list[Report]] = defaultdict(list)
         for report in self._archive.reports(after=self._last_report):

@@ -55,6 +55,7 @@ def new(
     ram_bytes: Annotated[int | None, _map("Each node's memory.")] = None,
     battery_j: Annotated[float | None, _map("Each node's battery.")] = None,
     battery_spread: Annotated[float | None, _map("Batteries are up to this share emptier.")] = None,
+    named: Annotated[bool | None, _map("Name the stations, and draw catchments and rivers.")] = None,
     warmup_s: Annotated[int | None, _time("No window is owed before this.")] = None,
     duration_s: Annotated[int | None, _time("The last window ends here.")] = None,
     deadline_s: Annotated[int | None, _time("How soon after its end a window is due.")] = None,
@@ -142,10 +143,12 @@ def check(
     as_json: Annotated[bool, Option("--json", help="Print the findings as JSON.")] = False,
 ) -> None:
     """Validate a scenario, and find its weak points. Exits 1 if a node cannot reach the base."""
+    from meshjoin.alarms.rules_file import read_rules
     from meshjoin.scenario.read import read_scenario
     from meshjoin.scenario.topology import survey
 
     scenario = read_scenario(folder)
+    read_rules(folder)
     found, overload = survey(scenario), _overload(scenario)
     if as_json:
         print(json.dumps(asdict(found) | {"overload": overload}))

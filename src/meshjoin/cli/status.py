@@ -5,15 +5,16 @@ from collections import Counter
 import typer
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json
+from meshjoin.cli.text import listed, print_json, start_of, when
 
 HOTTEST_SHOWN = 3
+NOTICE_SHOWN_MS = 86_400_000  # older ones are still in --json
 
 
 def status(run: Run = None, as_json: Json = False) -> None:
     """Show the mesh's health. Exits 1 for an unreachable node, a dead sensor or a warning."""
     with connect(run) as mesh:
-        now = mesh.status()
+        now, start = mesh.status(), start_of(mesh.deployment())
     unreachable = [node.node for node in now.nodes if node.state == "unreachable"]
     blind = [node.node for node in now.nodes if node.sensor == "no readings"]
     if as_json:
@@ -22,7 +23,7 @@ def status(run: Run = None, as_json: Json = False) -> None:
         states = Counter(node.state for node in now.nodes).most_common()
         hottest = sorted(now.nodes, key=lambda node: -node.radio_mw)[:HOTTEST_SHOWN]
         rounds = f"rounds of {now.round_ms / 1000:g} s" if now.commissioned else "still surveying its links"
-        print(f"Clock    {clock(now.now_ms)}, strategy {now.strategy}, {rounds}")
+        print(f"Clock    {when(now.now_ms, start)}, strategy {now.strategy}, {rounds}")
         print("Nodes   ", ", ".join(f"{count} {state}" for state, count in states))
         print(f"Cut off  {listed(unreachable) or 'none'}")
         sensors = Counter(node.sensor for node in now.nodes if node.sensor in ("ok", "unknown"))
@@ -39,5 +40,6 @@ def status(run: Run = None, as_json: Json = False) -> None:
         for warning in now.warnings:
             print(f"Warning  {warning}")
         for notice in now.notices:
-            print(f"Notice   {notice.text}")
+            if now.now_ms - notice.at_ms < NOTICE_SHOWN_MS:
+                print(f"Notice   {notice.text}")
     raise typer.Exit(1 if unreachable or blind or now.warnings else 0)

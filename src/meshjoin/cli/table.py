@@ -7,7 +7,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, print_json, print_rows, print_table
+from meshjoin.cli.text import print_json, print_rows, print_table, start_of, when
 
 app = typer.Typer(no_args_is_help=True, help="Read, load and change the lookup tables of a running mesh.")
 
@@ -27,11 +27,12 @@ def load(
     with connect(run) as mesh:
         is_geojson = file.suffix.lower() in (".geojson", ".json")
         change = mesh.load_table(name or file.stem, text, "geojson" if is_geojson else "csv")
+        start = start_of(mesh.deployment())
     if as_json:
         return print_json(change)
     print(f"Loaded {change.name}.")
     for query, start_ms in change.first_windows_ms.items():
-        print(f"{query} uses it from the window that starts at {clock(start_ms)}.")
+        print(f"{query} uses it from the window that starts at {when(start_ms, start)}.")
     return None
 
 
@@ -39,10 +40,12 @@ def load(
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List the tables, each with its columns."""
     with connect(run) as mesh:
-        tables = mesh.tables()
+        tables, start = mesh.tables(), start_of(mesh.deployment())
     if as_json:
         return print_json(tables)
-    rows = ((each.name, len(each.rows), clock(each.loaded_ms), ", ".join(each.columns)) for each in tables)
+    rows = (
+        (each.name, len(each.rows), when(each.loaded_ms, start), ", ".join(each.columns)) for each in tables
+    )
     return print_table(("table", "rows", "loaded at", "columns"), rows)
 
 

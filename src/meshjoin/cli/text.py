@@ -1,7 +1,15 @@
 """How every command writes JSON, tables, lists and times."""
 
+from __future__ import annotations
+
 import json
 from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import TYPE_CHECKING
+from zoneinfo import ZoneInfo
+
+if TYPE_CHECKING:
+    from meshjoin.serve.schemas import Deployment
 
 MOST_LISTED = 8
 
@@ -33,6 +41,20 @@ def print_rows(header: Sequence[str], rows: Iterable[Iterable[object]], indent: 
 def listed(names: Sequence[object], most: int = MOST_LISTED) -> str:
     more = f" and {len(names) - most} more" if len(names) > most else ""
     return ", ".join(map(str, names[:most])) + more
+
+
+def start_of(deployment: Deployment) -> datetime | None:
+    """When mesh time began, in the deployment's zone."""
+    start, zone = deployment.start, deployment.time_zone
+    return start.astimezone(ZoneInfo(zone)) if start and zone else start
+
+
+def when(time_ms: int, start: datetime | None) -> str:
+    """The real time, if the mesh has a calendar."""
+    if start is None:
+        return clock(time_ms)
+    time = start.astimezone(UTC) + timedelta(milliseconds=time_ms)
+    return time.astimezone(start.tzinfo).isoformat(timespec="seconds")
 
 
 def clock(time_ms: int) -> str:

@@ -4,7 +4,7 @@ The store is SQLite with a write-ahead log. A *generation* is one full copy of i
 bytes as they were committed, each piece stamped with mesh time. To restore is to put back the copy and
 the log up to a moment, and to let SQLite recover as it would after a crash. A new generation begins
 whenever the log starts afresh, so no commit can be missed, and the rest of the time a backup costs only
-as much as was written. Nobody may be writing to the store during a call.
+as much as was written. Nobody may be writing to the store during a wipe or a rollback.
 """
 
 import os
@@ -35,6 +35,15 @@ class Backups:
 
     def update(self, now_ms: int) -> None:
         """Record whatever has been committed since the last call."""
+        self._copy(now_ms)
+        while self._log_has_restarted():  # in the middle of that, by a base that runs in real time
+            self._copy(now_ms)
+
+    def _log_has_restarted(self) -> bool:
+        with self._open_log() as log:
+            return log.read(_LOG_HEADER.size) not in (b"", self._identity)
+
+    def _copy(self, now_ms: int) -> None:
         with self._open_log() as log:
             identity = log.read(_LOG_HEADER.size) or self._stamp_of_store()
             if identity != self._identity:

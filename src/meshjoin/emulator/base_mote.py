@@ -70,7 +70,7 @@ class BaseMote(Mote):
 
     def _stored_orders(self) -> list[Order]:
         archive = self._folder.archive()
-        return list(orders_behind(archive.queries(), archive.table_versions()))
+        return list(orders_behind(archive.queries(), archive.table_versions(), archive.fleet_changes()))
 
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():

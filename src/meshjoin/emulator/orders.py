@@ -13,16 +13,17 @@ from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
-from meshjoin.base.store import QueryRecord, TableVersion
+from meshjoin.base.store import FleetChange, QueryRecord, TableVersion
 
 
 class Order(NamedTuple):
-    """Made of plain values, so that it can be logged, and sent to another process."""
+    """Made of plain values, so that it can be logged, and sent to another process. `action` is a method
+    of the base."""
 
-    action: Literal["submit", "submit_with_override", "drop", "pause", "load_table"]  # a method of the base
+    action: Literal["submit", "submit_with_override", "drop", "pause", "load_table", "change_fleet"]
     name: str  # of the query or the table
     first_tried_ms: int
-    text: str | None = None  # the query's SQL, or the table as JSON
+    text: str | None = None  # the query's SQL, or the table or the edits as JSON
     submitted_ms: int | None = None  # with the SQL, it says which text of a query a repeated end belongs to
 
     @property
@@ -45,13 +46,17 @@ class Order(NamedTuple):
                 return self.text, self.first_tried_ms
 
 
-def orders_behind(queries: Sequence[QueryRecord], tables: Sequence[TableVersion]) -> Iterator[Order]:
-    """Both come oldest first."""
-    unloaded = deque(tables)
+def orders_behind(
+    queries: Sequence[QueryRecord], tables: Sequence[TableVersion], changes: Sequence[FleetChange] = ()
+) -> Iterator[Order]:
+    """All come oldest first."""
+    unloaded, unmade = deque(tables), deque(changes)
     newest = {query.name.lower(): query for query in queries if query.admitted}
     for query in queries:
         while unloaded and unloaded[0].version <= query.tables_version:
             yield _loading(unloaded.popleft())
+        while unmade and unmade[0].first_query_id <= query.id:
+            yield _changing(unmade.popleft())
         yield Order(
             "submit_with_override" if query.overridden else "submit",
             query.name,
@@ -64,6 +69,7 @@ def orders_behind(queries: Sequence[QueryRecord], tables: Sequence[TableVersion]
                 "pause" if is_paused else "drop", query.name, query.dropped_ms, query.sql, query.submitted_ms
             )
     yield from map(_loading, unloaded)
+    yield from map(_changing, unmade)
 
 
 def without(orders: Iterable[Order], done: Sequence[Order]) -> Iterator[Order]:
@@ -97,3 +103,9 @@ def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
 
 def _loading(table: TableVersion) -> Order:
     return Order("load_table", table.name, table.loaded_ms, json.dumps(table.lookup.as_json()))
+
+
+def _changing(change: FleetChange) -> Order:
+    return Order(
+        "change_fleet", "", change.recorded_ms, json.dumps([edit.as_json() for edit in change.edits])
+    )

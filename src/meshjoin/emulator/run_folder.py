@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from meshjoin.base.store import Database
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
@@ -135,6 +136,8 @@ class RunFolder:
         path.mkdir(parents=True, exist_ok=True)
         self.path = path
         self.store_path = path / STORE_NAME
+        self.other_store: Path | str | None = None
+        """Of a base that runs by itself, and so goes on after the scenario's last window."""
         self._deployment, self._software, self._facts = deployment, software, facts
         self.write_ahead: Callable[[], None] = lambda: None
         """Called before anything is done that a resumed run would have to know of."""
@@ -142,6 +145,10 @@ class RunFolder:
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
         self.found = Found(path / "found.bin")
+
+    def note_facts(self, **facts: object) -> None:
+        self._facts |= facts
+        self._write_facts({"finished": False})
 
     def keep_key(self, key: bytes) -> None:
         """For the run's owner alone. With it, the frame log can be read."""
@@ -189,8 +196,11 @@ class RunFolder:
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
         write_faults(self.path / "outages.csv", outages)
-        archive = self.archive()
-        archive.export(self.path)
+        if self.other_store:
+            archive = resolve_name(self._software.archive)(Database(self.other_store), self._deployment)
+            archive.export(self.path, min(now_ms, self._deployment.settings.duration_ms))
+        else:
+            (archive := self.archive()).export(self.path)
         hottest = min(accounts, key=lambda account: account.days)
         summary = Summary(
             ended_ms=now_ms,

@@ -59,13 +59,17 @@ class Simulation:
         strategy: str = "auto",
         seed: int = 1,
         software: Software = MESHJOIN,
+        start_ms: int = 0,
     ) -> None:
+        """Every node is switched on at `start_ms`."""
         deployment = scenario.deployment
         folder = RunFolder(out, deployment, software, strategy=str(strategy), seed=seed, speed=None)
         self.key = blake2s(f"key/{seed}".encode(), digest_size=16).digest()
         folder.keep_key(self.key)
         self.store_path = folder.store_path
         self.world = World(scenario, folder, seed)
+        if start_ms:
+            self.world.begin_at(start_ms)
         self.nodes: dict[int, Any] = {}
         """The program of each node that has power, the base's included."""
         firmware = Firmware(software, deployment.settings, self.key, seed, scenario.longest_back_ms)

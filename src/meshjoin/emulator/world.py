@@ -65,7 +65,14 @@ class World:
         """The outages that an operator has injected with no end."""
         self.storms: list[Storm] = []
 
-    def resume(self, stopped_ms: int, outages: Sequence[Fault], storms: Sequence[Storm]) -> None:
+    def begin_at(self, time_ms: int) -> None:
+        """Before `start`: leave out all that is earlier."""
+        self.agenda.now_us = time_ms * 1000
+        self._skip_sensors_past(time_ms)
+
+    def resume(
+        self, stopped_ms: int, outages: Sequence[Fault], storms: Sequence[Storm], not_before_ms: int = 0
+    ) -> None:
         """Before `start`: take up a run that stopped then. The stop is an outage, a crash of every node.
 
         It ends whatever else had gone wrong with processes and machines. A battery that is empty is
@@ -78,7 +85,8 @@ class World:
             self._faults.append(
                 replace(outage, end_ms=max(stopped_ms, outage.start_ms + 1)) if is_over else outage
             )
-        self._faults.append(Fault(stopped_ms, stopped_ms + RESUME_AFTER_MS, "crash", tuple(self.motes)))
+        back_ms = max(stopped_ms, not_before_ms) + RESUME_AFTER_MS
+        self._faults.append(Fault(stopped_ms, back_ms, "crash", tuple(self.motes)))
         for storm in storms:
             self._skip_sensors_past(storm.from_ms)
             self._raise(storm)

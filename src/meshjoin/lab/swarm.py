@@ -16,6 +16,7 @@ from random import Random
 from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import simulate
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
+from meshjoin.lab.alarms import alarm_problems
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.rehearsal import Rehearsal
@@ -67,13 +68,14 @@ class Outcome:
 
     @property
     def reason(self) -> str:
-        """One line: the first broken promise, or the exception that ends a traceback."""
+        """One line: a broken promise, or the exception that ends a traceback. A wrong answer is chosen
+        before any other, as hundreds of late reports could hide it."""
         if self.ok:
             return ""
-        lines, more = self.problems[0].strip().splitlines(), len(self.problems) - 1
-        return (lines[-1] if lines[0].startswith("Traceback") else lines[0]) + f" (and {more} more)" * bool(
-            more
-        )
+        worst = next((problem for problem in self.problems if problem.startswith("exact")), self.problems[0])
+        lines, more = worst.strip().splitlines(), len(self.problems) - 1
+        line = lines[-1] if lines[0].startswith("Traceback") else lines[0]
+        return f"{line} (and {more} more)" if more else line
 
 
 def swarm(seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False) -> Iterable[Outcome]:
@@ -115,10 +117,11 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
         scenario = read_scenario(prepare())
         simulate(scenario, run, notes.strategy, seed)
         verdict = verify(scenario, run)
+        about_alarms = alarm_problems(scenario.deployment, run, seed)
     except Exception:
         problems = [traceback.format_exc()]
     else:
-        problems = [str(violation) for violation in verdict.violations]
+        problems = [str(violation) for violation in verdict.violations] + about_alarms
         windows, complete_at_first = verdict.delivery.windows, verdict.delivery.complete_at_first
     took_s = time.monotonic() - began_s
     return Outcome(seed, notes.full_size, notes.summary, tuple(problems), windows, complete_at_first, took_s)

@@ -12,7 +12,7 @@ from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST
-from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Hello, Solicit, Survey
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, QUALITY_STEPS, Beacon, Hello, Solicit, Survey
 
 COUNT_LISTS = 4  # times that a node broadcasts its counts
 MOST_LISTED = 26
@@ -24,6 +24,7 @@ LATE_LOOKING_MS = 1_200_000  # for which one that starts late keeps that up: it 
 SECOND_LOOK_TRIES = 40  # after the first route, by when the other neighbours will have one too
 PROOF_WAIT_TRIES = 50  # for a flood to come over a proven link, before an unproven one is tried
 MOST_PROOFS = 3
+FAR_ETX = 5  # no neighbour of a node that the base can hear costs as much
 TAIL_WAIT_TRIES = 5
 BASE_REPEATS = 4  # of a new version, which nobody else can tell of
 ENOUGH_COPIES = 3  # a node that has heard an advertisement from fewer neighbours sends its own once more
@@ -34,8 +35,7 @@ class Discovery:
         self._transport, self._neighbours, self._flooding = transport, transport.neighbours, flooding
         self._surveyed = now_ms < transport.timing.survey_ms // QUALITY_STEPS
         self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
-        self.is_base_deaf = False
-        """The base is on a mast: it is heard well here, but hears neither this node nor its neighbours."""
+        self._is_far_from_base = False  # as the survey showed
         self._surveys = 0
         self._survey_at_ms = self._survey_time_ms() if self._surveyed else NEVER
         self._solicits_left, self._solicit_at_ms, self._rested_ms = 0, NEVER, 0
@@ -60,6 +60,15 @@ class Discovery:
     @property
     def is_surveyed(self) -> bool:
         return self._surveyed
+
+    def is_base_deaf(self) -> bool:
+        """Whether the base must be on a mast, if it is heard here: it hears neither this node nor its
+        neighbours, or the way to it is many hops long."""
+        known = self._neighbours.table.get(BASE)
+        if known and known.is_proven:
+            return False
+        costs = (each.cost for node, each in self._neighbours.table.items() if node != BASE)
+        return self._is_far_from_base or FAR_ETX * COST_STEPS < min(costs, default=0) < NO_ROUTE
 
     def hello(self) -> Hello:
         self._is_introduced = True
@@ -138,7 +147,7 @@ class Discovery:
             there = dict(survey.heard).get(self._transport.node, unlisted)
             if src == BASE:
                 near = {self._transport.node, *self._neighbours.table} & dict(survey.heard).keys()
-                self.is_base_deaf = bool(survey.heard) and not near and 2 * known.heard > QUALITY_STEPS
+                self._is_far_from_base = bool(survey.heard) and not near and 2 * known.heard > QUALITY_STEPS
             known.etx = min(QUALITY_STEPS**2 / max(there * known.heard, 1), WORST_ETX)
 
     def on_solicit(self, now_ms: int, src: int, solicit: Solicit, is_for_this_node: bool) -> None:
@@ -185,6 +194,8 @@ class Discovery:
         """It offers a route or a flood that no proven neighbour has brought, and has seldom failed."""
         neighbours, known = self._neighbours, self._neighbours.table.get(node)
         if not known or known.is_proven or known.failures >= MOST_PROOFS or known.cost == NO_ROUTE:
+            return False
+        if node == BASE and self.is_base_deaf():
             return False
         has_more = known.flood_s > neighbours.flood_s or neighbours.best(now_ms)[0] == NO_ROUTE
         return has_more and self._transport.node != BASE and not self._transport.is_busy(node)

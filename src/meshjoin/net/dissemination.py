@@ -46,7 +46,7 @@ def _header_of(version: Version) -> bytes:
 class Dissemination:
     def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
         self.wake_at_ms = self.serve_at_ms = self._handed_ms = NEVER
-        self._rested_ms = 0
+        self._rested_ms = self._pressing_until_ms = 0
         self._transport, self._flash = transport, flash
         self._room_bytes = plan_room_bytes(flash_bytes)
         self._chunk_bytes = transport.payload_bytes - CHUNK_HEADER_BYTES
@@ -135,7 +135,10 @@ class Dissemination:
             self.wake_at_ms = now_ms + min(self._pause_ms() * self._idle_fetches, LONGEST_PAUSE_MS)
             self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
 
-    def on_fetch(self, now_ms: int, fetch: Fetch) -> None:
+    def on_fetch(self, now_ms: int, fetch: Fetch, is_pressing: bool = False) -> None:
+        """It `is_pressing` for a base that has lost its store, and can read no batch without the plan."""
+        if is_pressing:
+            self._pressing_until_ms, self._rested_ms = now_ms + LONGEST_PAUSE_MS, 0
         chunks = -(-self.newest.size_bytes // self._chunk_bytes)
         self._requested |= (fetch.chunks << fetch.first) % (1 << chunks)
         self.serve(now_ms)
@@ -177,7 +180,8 @@ class Dissemination:
         transport, self.serve_at_ms = self._transport, NEVER
         if transport.is_busy(BROADCAST):
             return
-        if self._handed_ms != NEVER and transport.node != BASE:
+        is_pressing = now_ms < self._pressing_until_ms
+        if self._handed_ms != NEVER and transport.node != BASE and not is_pressing:
             held_ms = (
                 min(now_ms - self._handed_ms, LONGEST_PAUSE_MS) - SERVED_AT_ONCE * transport.timing.try_ms
             )
@@ -186,7 +190,7 @@ class Dissemination:
         if now_ms < self._rested_ms:
             self.serve_at_ms = self._rested_ms if self._requested else NEVER
             return
-        for _ in range(SERVED_AT_ONCE):
+        for _ in range(SERVED_AT_ONCE * (1 + 3 * is_pressing)):
             if not (ready := self._requested & ~self._lacking & ~self._assumed):
                 return
             ahead = ready >> self._served << self._served or ready
@@ -210,7 +214,7 @@ class Dissemination:
         """Much longer on a poor link, so that a better one has time to turn up."""
         etx = self._transport.neighbours.entry(self._server).etx
         gap_ms = int(FETCH_GAP_TRIES * self._transport.timing.try_ms * max(etx / GOOD_ETX, 1) ** 2 / 2)
-        gap_ms = min(gap_ms, LONGEST_PAUSE_MS // 2)
+        gap_ms = min(gap_ms, LONGEST_PAUSE_MS // (16 if self._transport.node == BASE else 2))
         return gap_ms + self._transport.random.randrange(gap_ms)
 
     def _is_intact(self, version: Version) -> bool:

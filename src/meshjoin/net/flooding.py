@@ -103,7 +103,7 @@ class Flooding:
     def _adopt(self, flood: Flood) -> None:
         self._release_pages()
         self.flood, self._pages_seen, self.wake_at_ms = flood, 0, NEVER
-        self._copies_left, self._told_cost = MOST_COPIES, NO_ROUTE
+        self._copies_left, self._told_cost = MOST_COPIES * (1 + flood.is_harsh), NO_ROUTE
         self._may_keep_quiet = not flood.is_thorough and self._neighbours.is_crowded
         self._neighbours.begin_flood(flood.stamp_s)
         self._transport.harsh_until_ms = (1000 * flood.stamp_s + HARSH_MS) * flood.is_harsh

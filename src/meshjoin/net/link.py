@@ -25,9 +25,10 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
-FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
+FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 8
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
-HARSH_PAUSE_MS = 250  # at most, where spells are known to end
+HARSH_PAUSE_MS = 130  # at most, where spells are known to end
+HARSH_RETRY_FRAMES = 2  # at each try, since the spell may have silenced only the acknowledgements
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
 SPELL_ETX = 2.4  # unless its link is so poor that it fails by chance
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
@@ -47,6 +48,7 @@ class _Packet:
     tries: int
     expires_ms: int
     in_order: bool
+    gives_way: bool
     unacknowledged: list[Frame] = field(default_factory=list)  # once it is in flight
 
 
@@ -93,15 +95,32 @@ class Link:
         self._assemblies: dict[_Key, _Assembly] = {}  # oldest first
 
     def send(
-        self, now_ms: int, dst: int, data: bytes, about: object, tries: int = TRIES, in_order: bool = False
+        self,
+        now_ms: int,
+        dst: int,
+        data: bytes,
+        about: object,
+        tries: int = TRIES,
+        in_order: bool = False,
+        gives_way: bool = False,
     ) -> bool:
         """False if there is no room for it. `about` is handed back if the neighbour has to be given up.
-        Only a packet `in_order` is sure not to overtake those before it."""
+
+        Until it is in flight, a packet that `gives_way` is passed by any that does not. Of the others, only
+        one that is `in_order` is sure not to overtake those before it."""
         fits = len(data) <= MAX_FRAMES * (self.payload_bytes - 1)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.setdefault(dst, _Flow())
-        flow.packets.append(_Packet(data, about, tries, now_ms + PACKET_LIFE_MS, in_order))
+        at = len(flow.packets)
+        while (
+            at
+            and not gives_way
+            and flow.packets[at - 1].gives_way
+            and not flow.packets[at - 1].unacknowledged
+        ):
+            at -= 1
+        flow.packets.insert(at, _Packet(data, about, tries, now_ms + PACKET_LIFE_MS, in_order, gives_way))
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True
@@ -223,8 +242,9 @@ class Link:
         return given_up
 
     def _go_on(self, now_ms: int, dst: int, flow: _Flow) -> list:
-        while flow.packets and flow.packets[0].expires_ms <= now_ms:
-            self._release(flow, flow.packets[0])
+        # One that has given way may be older than all before it. Sent now, its times could be misread.
+        for packet in [packet for packet in flow.packets if packet.expires_ms <= now_ms]:
+            self._release(flow, packet)
         if not flow.packets:
             del self._flows[dst]
             return []
@@ -233,7 +253,8 @@ class Link:
         if flow.failures <= 1:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
-            train = [older[flow.failures % len(older)]]
+            turn = min(len(older), HARSH_RETRY_FRAMES if self.is_harsh(now_ms) else 1)
+            train = [older[(flow.failures * turn + at) % len(older)] for at in range(turn)]
         for frame in train[:FRAMES_IN_FLIGHT]:
             self._transmit(frame)
         return []

@@ -8,7 +8,7 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     neighbours   link estimates, replay windows, expected children   the worst or oldest is forgotten
     reassembly   packets that are partly received                    it borrows; then the oldest goes
     queue        packets, facts, and frames that wait for the radio  a packet borrows; then it is dropped
-    tuples       the batch that is being joined                      it goes on, to be held further along
+    tuples       the batch that is being joined                      it borrows; then it goes on unjoined
     contexts     the previous batch on each link                     batches are sent in full
 
 The query plan lies in flash, and is read from there.
@@ -58,6 +58,12 @@ class Pool:
         if memory.used_bytes > memory.peak_bytes:
             memory.peak_bytes = memory.used_bytes
         return True
+
+    def take_idle(self, size_bytes: int) -> bool:
+        """Beyond its own capacity, it gets what no pool is using, so long as half of the queue stays free."""
+        memory = self._memory
+        idle_bytes = memory.ram_bytes - memory.used_bytes - memory.queue.capacity_bytes // 2
+        return self.take(size_bytes) or (size_bytes <= idle_bytes and self.take(size_bytes, may_borrow=True))
 
     def give_back(self, size_bytes: int) -> None:
         self.used_bytes -= size_bytes

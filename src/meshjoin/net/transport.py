@@ -7,10 +7,10 @@ from meshjoin.net.link import TRIES, Link
 from meshjoin.net.neighbours import Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Mac
-from meshjoin.net.timing import Timing, usual_shape
+from meshjoin.net.timing import PACKET_LIFE_MS, Timing, usual_shape
 from meshjoin.wire import codec
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Enrol, Message
+from meshjoin.wire.messages import Detour, Enrol, Fact, Message, Packed, Reply
 from meshjoin.wire.seal import COUNT_BITS, Seal
 
 FRESH_TRIES = 240  # a slow radio's frames wait longer, and so must stay good for longer
@@ -31,6 +31,7 @@ class Transport(Link):
     ) -> None:
         self.node, self.memory, self.random = node, memory, random
         self.timing, self.shape = Timing.of(settings), usual_shape(settings)
+        self._deadline_ms = settings.deadline_ms
         self.neighbours = Neighbours(node, memory.neighbours)
         seal = Seal(
             node,
@@ -44,12 +45,18 @@ class Transport(Link):
 
     def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:
         """With acknowledgements. False if there is no room for it."""
-        return self.send(
-            now_ms, dst, codec.encode(message, now_ms), message, tries, isinstance(message, Enrol)
-        )
+        data = codec.encode(message, now_ms)
+        return self.send(now_ms, dst, data, message, tries, isinstance(message, Enrol), _gives_way(message))
 
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
         return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)
+
+    def overdue_ms(self, end_ms: int) -> int:
+        """After which a batch of that round is too late for any first report, and only delays later ones."""
+        return end_ms + max(self._deadline_ms, PACKET_LIFE_MS)
+
+    def is_overdue(self, now_ms: int, end_ms: int) -> bool:
+        return now_ms > self.overdue_ms(end_ms)
 
     def mention(self, now_ms: int, dst: int, message: Message) -> list[Frame]:
         """Once, with no acknowledgement."""
@@ -57,3 +64,16 @@ class Transport(Link):
 
     def broadcast(self, now_ms: int, message: Message) -> None:
         self.mention(now_ms, BROADCAST, message)
+
+
+def is_batch(fact: Fact) -> bool:
+    """Of a round, and not in answer to a request."""
+    return isinstance(fact, Packed) and not fact.node
+
+
+def _gives_way(message: Message) -> bool:
+    """Answers do, to the rounds. A batch speaks for ten times as many sources in the same bytes, and if it
+    were held up, the base would ask for all of those too."""
+    if isinstance(message, Detour):
+        return not any(map(is_batch, message.facts))
+    return isinstance(message, Reply)

@@ -17,12 +17,14 @@ from meshjoin.node.detours import Detours
 from meshjoin.node.enrolment import Enrolment, Told
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.notes import Notes, can_wait
+from meshjoin.node.recorder import FEWEST_SOURCES, REPLAY_BYTES, Recorder
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
 from meshjoin.node.waves import Context, SentWave, pack, relative
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader
+from meshjoin.wire.facts import size_bytes
 from meshjoin.wire.messages import Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
@@ -30,16 +32,20 @@ NACKING_TRIES = 14  # that a parent spends on NACKs before it polls
 LARGEST_BATCH_FRAMES = 28
 SILENT_PARENT_MS = 900_000  # after which the child makes sure that it is still there
 LONGEST_ROUTE_HOPS = 64
+CROWD, TURN_TRIES = 10, 3  # sources that may share a relay, and the turn of each for one frame
 
 
 class Collection:
-    def __init__(self, transport: Transport, source: Source | None, detours: Detours, now_ms: int) -> None:
+    def __init__(
+        self, transport: Transport, source: Source | None, detours: Detours, recorder: Recorder, now_ms: int
+    ) -> None:
         self.wake_at_ms = NEVER
         self.parent: int | None = None
         self.health_at_ms = NEVER
         self.children = Children(transport)
         self.round = Round(transport.memory, now_ms)
         self._transport, self._source, self._detours = transport, source, detours
+        self._recorder = recorder
         self._plan: Fragments | None = None
         self._enrolment = Enrolment(transport, self.children, now_ms)
         self._notes = Notes(transport.memory.queue)
@@ -51,6 +57,17 @@ class Collection:
         self._plan = plan
         self._context.forget()
         self.reschedule(now_ms)
+
+    def start_afresh(self) -> None:
+        """The base has missed some rounds. Like a key frame of a video, the next wave will need none of
+        them."""
+        self._context.forget()
+        if self._source:
+            self._source.repeat_news()
+
+    def replay(self, start_ms: int, end_ms: int) -> list[Packed]:
+        most_bytes = min(REPLAY_BYTES, self._largest_bytes)
+        return self._recorder.replay(start_ms, end_ms, self._plan.round_ms, most_bytes) if self._plan else []
 
     def reschedule(self, now_ms: int) -> None:
         """The parent, the children or the source's rounds have changed."""
@@ -107,7 +124,7 @@ class Collection:
         for packed in (fact for fact in upward.facts if isinstance(fact, Packed)):
             if plan and packed.checksum == plan.checksum and self.round.is_gathering_for(packed.end_ms):
                 self._add(now_ms, read_batch(BitReader.of(packed.data), packed.end_ms, plan, None), hops)
-            else:
+            elif not self._transport.is_overdue(now_ms, packed.end_ms):
                 self._send_up(now_ms, [packed], hops)
         if notes:
             self.note(now_ms, notes, hops)
@@ -176,7 +193,17 @@ class Collection:
             own, notes = self._source.end_round(now_ms, end_ms)
             if own:
                 self._add(now_ms, own, 0)
-            self.note(now_ms, notes)
+            self._volunteer(now_ms, notes)
+
+    def _volunteer(self, now_ms: int, facts: list[Fact]) -> None:
+        """Its neighbours may be in the same burst. If no relay could hold all their readings, they take
+        turns."""
+        transport, total_bytes = self._transport, sum(map(size_bytes, facts))
+        if CROWD * total_bytes <= transport.memory.queue.capacity_bytes:
+            self.note(now_ms, facts)
+            return
+        turn_ms = TURN_TRIES * transport.timing.try_ms * (total_bytes // transport.payload_bytes + 1)
+        self._detours.post(now_ms, facts, wait_ms=min(transport.node % CROWD * turn_ms, PACKET_LIFE_MS // 3))
 
     def _add(self, now_ms: int, batch: Batch, hops: int) -> None:
         assert self._plan
@@ -193,6 +220,8 @@ class Collection:
         self.round.apply(Event.BATCH_IS_CLOSED)
         notes = [note for note in self._notes.take() if not _is_said_by(batch, plan, note)]
         self._context.keep(batch)
+        if self._recorder.has_room and batch.covered.bit_count() >= FEWEST_SOURCES:
+            self._recorder.record(pack(batch, plan, before), plan.round_ms)
         if parent is None or self._transport.neighbours.has_failed(now_ms, parent):
             self._detours.post(now_ms, [pack(batch, plan, before), *notes] if batch.covered else notes)
             return

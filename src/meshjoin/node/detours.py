@@ -10,19 +10,34 @@ from collections import deque
 from itertools import chain, islice
 from typing import NamedTuple
 
+from meshjoin.deployment import BASE
 from meshjoin.net.discovery import Discovery
-from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import PACKET_LIFE_MS
-from meshjoin.net.transport import Transport
+from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS
+from meshjoin.net.transport import Transport, is_batch
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Status
+from meshjoin.wire.messages import (
+    Alive,
+    Battery,
+    Bounded,
+    Detour,
+    Fact,
+    Hello,
+    Logged,
+    Packed,
+    Present,
+    Status,
+)
 
 MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
-PACKET_FRAMES = 6
+BASE_DOWN = (
+    9  # instead, at a node that has given the base itself up: its other neighbours will fare no better
+)
+PACKET_FRAMES, DETOURS_IN_FLIGHT = 6, 4
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
+PARKED_SHARE = 0.25  # of the queue, at most
 REST_MS = 5_000  # when every neighbour has failed
 
 
@@ -41,8 +56,11 @@ class Detours:
         self._packet_bytes = min(
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
         )
-        self._evidence: deque[_Waiting] = deque()
+        self._evidence: deque[_Waiting] = deque()  # batches first
         self._news: deque[_Waiting] = deque()  # of the nodes' health, which gives way to evidence
+        self._parked: list[Packed] = []
+        self.clear_at_ms = NEVER
+        """When the oldest of the parked batches is of no more use."""
         self._stalled_ms = 0  # from when the latest detour is not waited for
         self._is_rested = False
         self._company_ms = 0  # until when the facts that have just come wait for others
@@ -53,12 +71,21 @@ class Detours:
         if not (self._evidence or self._news):
             self._company_ms = ready_ms
         for fact in facts:
-            is_answer = isinstance(fact, Alive | Status | Hello | Logged | Bounded)
-            if setbacks <= (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS) and self._pool.take(
-                held_bytes(fact)
+            if isinstance(fact, Present):
+                fact = self._with_those_waiting(fact)
+            elif (
+                isinstance(fact, Packed)
+                and is_batch(fact)
+                and self._transport.is_overdue(now_ms, fact.end_ms)
             ):
-                queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
-                queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
+                continue
+            if setbacks > self._most_setbacks(now_ms, fact):
+                self._park(now_ms, fact)
+            elif self._pool.take(held_bytes(fact)):
+                is_news = isinstance(fact, Alive | Present | Status | Hello | Battery)
+                queue = self._news if is_news else self._evidence
+                at = sum(is_batch(each.fact) for each in queue) if is_batch(fact) else len(queue)
+                queue.insert(at, _Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
 
@@ -66,7 +93,17 @@ class Detours:
         neighbours = self._transport.neighbours
         neighbours.on_detour(now_ms, src, detour.cost)
         has_turned_back = neighbours.best(now_ms)[0] >= detour.cost
-        self.post(now_ms, detour.facts, detour.setbacks + TURN_BACK * has_turned_back)
+        setbacks = BASE_DOWN if neighbours.has_failed(now_ms, BASE) else TURN_BACK
+        self.post(now_ms, detour.facts, detour.setbacks + setbacks * has_turned_back)
+
+    def on_flood(self, now_ms: int, wait_ms: int) -> None:
+        """There is a way to the base again, and after so long this node will know the best."""
+        parked = self._parked
+        self._keep_parked(now_ms, [])
+        self.post(now_ms, list(parked), wait_ms=wait_ms)
+
+    def clear_overdue(self, now_ms: int) -> None:
+        self._keep_parked(now_ms, self._parked)
 
     def on_sent(self, now_ms: int) -> None:
         if (self._evidence or self._news) and not self._is_rested:
@@ -81,7 +118,8 @@ class Detours:
         transport, neighbours, self.wake_at_ms = self._transport, self._transport.neighbours, NEVER
         for queue in (self._evidence, self._news):
             while queue and queue[0].expires_ms <= now_ms:
-                self._pool.give_back(held_bytes(queue.popleft().fact))
+                self._pool.give_back(held_bytes(fact := queue.popleft().fact))
+                self._park(now_ms, fact)
         was_rested, self._is_rested = self._is_rested, False
         if not (self._evidence or self._news):
             return
@@ -104,10 +142,42 @@ class Detours:
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
 
+    def _most_setbacks(self, now_ms: int, fact: Fact) -> int:
+        is_called = now_ms < 1000 * self._transport.neighbours.flood_s + PACKET_LIFE_MS
+        is_answer = isinstance(fact, Present | Hello | Logged | Bounded)
+        is_answer |= is_called and isinstance(fact, Alive | Status)
+        return MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS
+
+    def _park(self, now_ms: int, fact: Fact) -> None:
+        """A batch that has found no way waits for the next flood, as its sources would cost far more to
+        ask."""
+        if isinstance(fact, Packed):
+            self._keep_parked(now_ms, [*self._parked, fact])
+
+    def _keep_parked(self, now_ms: int, batches: list[Packed]) -> None:
+        self._pool.give_back(sum(map(held_bytes, self._parked)))
+        parked = [each for each in batches if now_ms < self._useless_ms(each)]
+        while sum(map(held_bytes, parked)) > PARKED_SHARE * self._pool.capacity_bytes:
+            del parked[0]
+        self._parked = parked if self._pool.take(sum(map(held_bytes, parked))) else []
+        self.clear_at_ms = min(map(self._useless_ms, self._parked), default=NEVER)
+
+    def _useless_ms(self, batch: Packed) -> int:
+        """From when a flood would come too late for it, as it must first wait to learn the best way."""
+        return self._transport.overdue_ms(batch.end_ms) - ANSWER_TRIES * self._transport.timing.crowded_ms
+
+    def _with_those_waiting(self, present: Present) -> Present:
+        waiting = next((each for each in self._news if isinstance(each.fact, Present)), None)
+        if waiting is None or not isinstance(waiting.fact, Present):
+            return present
+        self._news.remove(waiting)
+        self._pool.give_back(held_bytes(waiting.fact))
+        return present._replace(sources=present.sources | waiting.fact.sources)
+
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""
         in_flight = self._transport.count(Detour)
-        if in_flight >= PACKETS_IN_FLIGHT:
+        if in_flight >= DETOURS_IN_FLIGHT:
             return NEVER
         ready_ms = max(now_ms, self._company_ms, 0 if self._evidence else self.news_held_until_ms)
         if not in_flight or self._waiting_bytes >= self._packet_bytes:
@@ -124,10 +194,16 @@ class Detours:
         """A fact that is about to be dropped travels apart, so that it takes no others with it."""
         packet: list[_Waiting] = []
         packet_bytes, turns = 0, (self._evidence or self._news)[0].setbacks // TURN_BACK
+        present = deque(each for each in self._news if isinstance(each.fact, Present) and self._evidence)
+        for each in present:  # it is small, and the base takes silence for failure
+            self._news.remove(each)
+            self._pool.give_back(held_bytes(each.fact))
+            packet.append(each._replace(setbacks=0))
+        riders = len(packet)
         for queue in (self._evidence, self._news):
             for _ in range(len(queue)):
                 each = queue.popleft()
-                fits = not packet or packet_bytes + size_bytes(each.fact) <= self._packet_bytes
+                fits = len(packet) == riders or packet_bytes + size_bytes(each.fact) <= self._packet_bytes
                 if fits and each.setbacks // TURN_BACK == turns:
                     packet.append(each)
                     packet_bytes += size_bytes(each.fact)

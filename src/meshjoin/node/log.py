@@ -15,6 +15,7 @@ from typing import NamedTuple
 from meshjoin.deployment import Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import Flash
+from meshjoin.node.recorder import recorded_bytes
 from meshjoin.wire.series import Reading
 
 _BOOT, _BLANK, _READING = 1, 2, 3
@@ -45,7 +46,7 @@ class _Ring:
         self._size = record_bytes(table)
         self._erased = bytes(self._size)
         self._start = plan_area_bytes(flash_bytes)
-        self.capacity = (flash_bytes - self._start) // self._size
+        self.capacity = _ring_bytes(flash_bytes) // self._size
 
     def write(self, position: int, record: _Record) -> None:
         body = self._body.pack(*divmod(record.ts << 2 | record.kind, 1 << 32), *record.values)
@@ -138,13 +139,17 @@ class Log:
                 stop = first
 
 
+def _ring_bytes(flash_bytes: int) -> int:
+    return flash_bytes - plan_area_bytes(flash_bytes) - recorded_bytes(flash_bytes)
+
+
 def record_bytes(table: Table) -> int:
     return 6 + 2 * len(table.columns) + _CHECK_BYTES
 
 
 def horizon_ms(table: Table, flash_bytes: int) -> int:
     """How long a reading stays in the log, at the table's usual rate."""
-    return (flash_bytes - plan_area_bytes(flash_bytes)) // record_bytes(table) * table.period_ms
+    return _ring_bytes(flash_bytes) // record_bytes(table) * table.period_ms
 
 
 def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:

@@ -1,7 +1,7 @@
 """The node: events in, frames out.
 
 It hands each event to the part that it concerns. What it keeps itself is its standing in the mesh: asking for
-a parent, answering a roll call, passing on an alert, and news of its health.
+a parent, passing on an alert, and news of its health.
 """
 
 from random import Random
@@ -22,7 +22,9 @@ from meshjoin.node.collection import Collection
 from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
 from meshjoin.node.notes import NOTES_WAIT_MS
+from meshjoin.node.recorder import Recorder
 from meshjoin.node.replies import Replies
+from meshjoin.node.roll_call import RollCall
 from meshjoin.node.source import Source
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
@@ -62,7 +64,8 @@ class Node:
         if table:
             log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
             self._source = Source(log, transport, table.period_ms, list(settings.tables).index(station.kind))
-        self.collection = Collection(transport, self._source, self._detours, now_ms)
+        recorder = Recorder(station.node, flash, settings.hardware.flash_bytes)
+        self.collection = Collection(transport, self._source, self._detours, recorder, now_ms)
         self._version = NO_PLAN
         # Orders may overtake each other.
         self._ordered_ms = dict.fromkeys(("parent", "awake", "band"), now_ms)
@@ -73,8 +76,8 @@ class Node:
         )
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
-        self._answer_at_ms = NEVER
-        self._owes_hello, self._compare_at_ms = False, now_ms
+        self._roll_call = RollCall(transport, self._discovery, self._detours, self.collection, self._source)
+        self._compare_at_ms = now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
         self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
@@ -102,7 +105,7 @@ class Node:
         self._do_what_is_due(now_ms)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        if self._discovery.is_base_deaf and (frame.src, frame.dst) == (BASE, BROADCAST):
+        if (frame.src, frame.dst) == (BASE, BROADCAST) and self._discovery.is_base_deaf():
             return  # or hundreds of nodes would try to answer it at once, and take the air that it hears by
         data = self._transport.on_frame(now_ms, frame)
         if data is None:
@@ -135,9 +138,10 @@ class Node:
             self._tell_of_spell(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
-        if self._answer_at_ms <= now_ms:
-            self._answer_at_ms, wants_hello, self._owes_hello = NEVER, self._owes_hello, False
-            self._detours.post(now_ms, [self._discovery.hello() if wants_hello else self._health(now_ms)])
+        if self._roll_call.wake_at_ms <= now_ms:
+            self._roll_call.on_timer(now_ms)
+        if self._detours.clear_at_ms <= now_ms:
+            self._detours.clear_overdue(now_ms)
         if self._alerts.wake_at_ms <= now_ms:
             self._alerts.on_timer(now_ms)
         if self.collection.health_at_ms <= now_ms:
@@ -164,9 +168,9 @@ class Node:
         self.wake_at_ms = min(
             self._transport.wake_at_ms, self._discovery.wake_at_ms, self._plans.wake_at_ms,
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
-            self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
+            self.collection.children.wake_at_ms, self._plead_at_ms, self._roll_call.wake_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
-            self._plans.serve_at_ms,
+            self._plans.serve_at_ms, self._detours.clear_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -216,7 +220,7 @@ class Node:
             case m.FloodedRequest():
                 self._on_page(now_ms, src, message)
             case m.Fetch():
-                self._plans.on_fetch(now_ms, message)
+                self._plans.on_fetch(now_ms, message, is_pressing=src == BASE)
 
     def _on_undelivered(self, now_ms: int, dst: int, message: object, broken: m.Broken) -> None:
         match message:
@@ -260,19 +264,8 @@ class Node:
         self._follow_plan(now_ms)
 
     def _on_flood(self, now_ms: int, flood: m.Flood) -> None:
-        """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
-        if not flood.roll_call or now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
-            return
-        transport, collection = self._transport, self.collection
-        wait_ms = transport.timing.turn_ms(
-            flood.roll_call - transport.neighbours.best(now_ms)[0] // m.COST_STEPS
-        )
-        self._detours.news_held_until_ms = now_ms + wait_ms
-        self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
-        self._owes_hello |= flood.hellos_over_s > 0 or (
-            self._discovery.owes_survey and collection.parent is None
-        )
-        collection.check_parent(now_ms)
+        self._detours.on_flood(now_ms, ANSWER_TRIES * self._transport.timing.crowded_ms)
+        self._roll_call.on_flood(now_ms, flood)
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_heard(now_ms, src, page.cost, page.flood):
@@ -330,6 +323,7 @@ class Node:
         if fresh:
             self.collection.reschedule(now_ms)
         facts = source.answer(now_ms, order.request) if source and order.request else []
+        facts += self.collection.replay(*order.replay) if order.replay else []
         facts += [self._discovery.hello()] if order.introduce else []
         return facts or ([self._health(now_ms)] if order.wants_reply else [])
 

@@ -106,11 +106,11 @@ class Round:
         belongs = self.is_gathering_for(other.end_ms) and not batch.covered & other.covered
         if not belongs or batch.air_bytes + other.air_bytes > largest_bytes:
             return other
-        if not pool.take(other_bytes := other.size_bytes):
+        if not pool.take_idle(other_bytes := other.size_bytes):
             return other
         merge(plan, batch, other)
         pool.give_back(self._batch_bytes + other_bytes)
-        if pool.take(merged_bytes := batch.size_bytes):
+        if pool.take_idle(merged_bytes := batch.size_bytes):
             self._batch_bytes = merged_bytes
             return None
         # The join's results have outgrown the pool, so the whole batch goes on.

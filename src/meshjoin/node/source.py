@@ -14,10 +14,22 @@ from meshjoin.net.transport import Transport
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log, Stretch
+from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.facts import size_bytes
-from meshjoin.wire.messages import Bounded, Confirm, Fact, FloodedRequest, Hole, Logged, Request, Status, Wake
+from meshjoin.wire.messages import (
+    Bounded,
+    Confirm,
+    Fact,
+    FloodedRequest,
+    Hole,
+    Logged,
+    Present,
+    Request,
+    Status,
+    Wake,
+)
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
@@ -26,6 +38,9 @@ ON_ITS_WAY_TRIES = (
     80  # besides the time to give a neighbour up, for which an answer is taken to be on its way
 )
 SHORT_SPAN_MS = 60_000
+SAMPLED_READINGS = 6
+MOST_BATCHES = 4  # in one answer
+SHARED_END_MS = 5_000  # answers that end at the same multiple of this share a heading
 PIECE_VALUES = 256  # so that any series fits a packet
 WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
 
@@ -66,18 +81,30 @@ class Source:
         self._awake_until_ms, self._woken_ms = NEVER, now_ms
 
     def sleep(self, now_ms: int) -> None:
-        """After the round that it has promised, unless a lead has woken it since the base decided.
-
-        The base has seen a round in which no lead needed it. A join of earlier readings may yet be due."""
+        """After the round that it has promised, unless a lead has woken it since the base decided."""
         round_ms = self._plan.round_ms if self._plan else 0
-        due_ms = self._plan.last_due_ms(self._number, now_ms - round_ms) if self._plan else 0
         if now_ms - self._woken_ms > round_ms:
-            self._awake_until_ms = min(self._awake_until_ms, max(now_ms + round_ms, due_ms))
+            self._awake_until_ms = min(self._awake_until_ms, now_ms + round_ms)
 
     def on_reboot(self, neighbour: int) -> None:
         """A follower that starts again is dormant."""
         if self._plan and neighbour in self._plan.number_of:
             self._woken &= ~(1 << self._plan.number_of[neighbour])
+
+    def repeat_news(self) -> None:
+        """The base no longer knows which followers this source needs."""
+        self._woken, self._needed = self._woken | self._needed, 0
+
+    def presence(self, now_ms: int) -> list[Fact]:
+        """For a roll call: one bit if it has a number in the directory, and word of a dead sensor."""
+        news: list[Fact] = [] if self._latest(now_ms) else [Status(self._node, None)]
+        return [Present(0, 1 << self._number), *news] if self._plan else news
+
+    def sample(self, now_ms: int) -> list[Fact]:
+        """Its latest few readings, if there is no query plan yet."""
+        end_ms = now_ms // 1000 * 1000
+        start_ms = max(end_ms - SAMPLED_READINGS * self._period_ms, 0)
+        return [] if self._plan else self._evidence(now_ms, Request(start_ms, end_ms, band.NOTHING))
 
     def take_band(self, issued_ms: int, new: band.Band) -> None:
         self._band, self._unconfirmed_ms = new, issued_ms // 1000 * 1000
@@ -95,43 +122,77 @@ class Source:
         """No batch if the log has a hole in what is due, or too many readings: then they go as they are."""
         plan, number = self._plan, self._number
         assert plan
-        start_ms, from_ms = end_ms - plan.round_ms, max(0, plan.log_start_ms(number, end_ms))
-        stretches = self.log.read(from_ms, end_ms, now_ms)
-        readings = tuple(reading for stretch in stretches for reading in stretch.readings)
-        latest = [values for ts, values in readings if ts >= start_ms]
+        stretches = self.log.read(self._log_start_ms(plan, end_ms), end_ms, now_ms)
+        latest = [values for s in stretches for ts, values in s.readings if ts >= end_ms - plan.round_ms]
         notes = self._news_of_followers(plan, latest)
         if self._unconfirmed_ms is not None:
             notes.append(Confirm(self._node, self._unconfirmed_ms, end_ms))
             self._unconfirmed_ms = None
-        if [stretch[:2] for stretch in stretches] == [(from_ms, end_ms)]:
-            is_banded = self._band is not None and any(
-                role.fragment.mode == Mode.BAND for role in plan.roles(number)
-            )
-            batch = start_batch(plan, number, end_ms, readings, self._band if is_banded else None)
-            if all(
-                len(kept) * plan.shape_of(number).columns <= self._tuple_values
-                for kept in batch.tuples.values()
-            ):
-                return batch, notes
+        is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
+        if batch := self._batch(plan, end_ms, stretches, self._band if is_banded else None):
+            return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
         return None, notes + self.answer(now_ms, request)
 
+    def _log_start_ms(self, plan: Fragments, end_ms: int) -> int:
+        return max(0, plan.log_start_ms(self._number, end_ms))
+
+    def _batch(
+        self, plan: Fragments, end_ms: int, stretches: list[Stretch], held_band: band.Band | None
+    ) -> Batch | None:
+        if [stretch[:2] for stretch in stretches] != [(self._log_start_ms(plan, end_ms), end_ms)]:
+            return None
+        batch = start_batch(plan, self._number, end_ms, tuple(stretches[0].readings), held_band)
+        tuples = [*batch.tuples.values(), *(bags[self._number] for bags in batch.digests.values())]
+        values = sum(map(len, tuples)) * plan.shape_of(self._number).columns
+        return batch if values <= self._tuple_values else None
+
     def status(self, now_ms: int) -> Status | None:
         """If there is more to say than that it is alive: it needs followers, or has read nothing lately."""
+        latest = self._latest(now_ms)
+        if latest and self._plan:
+            self._needed = self._plan.followers(self._number, latest)
+        return None if latest and not self._needed else Status(self._node, latest)
+
+    def _latest(self, now_ms: int) -> Values | None:
         stretches = self.log.read(now_ms - 6 * self._period_ms, now_ms, now_ms)
-        readings = [values for stretch in stretches for _, values in stretch.readings]
-        if readings and self._plan:
-            self._needed = self._plan.followers(self._number, readings[-1])
-        if readings and not self._needed:
-            return None
-        return Status(self._node, readings[-1] if readings else None)
+        return next((s.readings[-1][1] for s in reversed(stretches) if s.readings), None)
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
+        if request.as_batches and (batches := self._batches(now_ms, request)):
+            return batches
+        is_slow = self._plan is None or self._transport.is_harsh(now_ms)
+        if is_slow and now_ms - request.end_ms < SHORT_SPAN_MS:
+            # The base would soon ask for what has been measured since, and a round trip may take half a
+            # minute.
+            request = request._replace(end_ms=max(request.end_ms, now_ms - now_ms % SHARED_END_MS))
         facts = self._evidence(now_ms, request)
         logged = [fact for fact in facts if isinstance(fact, Logged)]
         if logged and len(logged) == len(facts):
             self._sent = logged[-1].start_ms, logged[0].end_ms, now_ms
+        return facts
+
+    def _batches(self, now_ms: int, request: Request) -> list[Fact]:
+        """None, unless every round of the span can be had. A source within the band needs only say so."""
+        plan, facts = self._plan, list[Fact]()
+        if (
+            not plan
+            or request.end_ms > now_ms
+            or request.end_ms - request.start_ms > MOST_BATCHES * plan.round_ms
+        ):
+            return []
+        for end_ms in range(
+            next_multiple(request.start_ms, plan.round_ms), request.end_ms + 1, plan.round_ms
+        ):
+            stretches = self.log.read(start_ms := self._log_start_ms(plan, end_ms), end_ms, now_ms)
+            if not (batch := self._batch(plan, end_ms, stretches, None)):
+                return []
+            readings = stretches[0].readings
+            if readings and band.contains(request.band, band.around(values for _, values in readings)):
+                facts.append(Bounded(self._node, start_ms, end_ms, request.band))
+            else:
+                facts.append(pack(batch, plan)._replace(node=self._node))
         return facts
 
     def _evidence(self, now_ms: int, request: Request) -> list[Fact]:
@@ -168,6 +229,8 @@ class Source:
         self._volunteered_ms = page.end_ms
         start_ms, end_ms, sent_ms = self._sent
         spans = [(page.start_ms, page.end_ms)]
+        if page.as_batches:
+            return self.answer(now_ms, Request(*spans[0], own_band, as_batches=True))
         if now_ms - sent_ms < ON_ITS_WAY_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(
             now_ms
         ):

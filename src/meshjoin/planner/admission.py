@@ -20,9 +20,9 @@ from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import plan_bytes
 from meshjoin.planner.forecast import Traffic, mixtures, season_days, traffic_of
-from meshjoin.planner.load import VALUE_BITS
 from meshjoin.planner.mesh import Mesh, depths, positions, route
 from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, place
+from meshjoin.planner.sizes import VALUE_BITS
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query

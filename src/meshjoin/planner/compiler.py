@@ -2,18 +2,22 @@
 
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
+from itertools import zip_longest
 from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.planner.abbreviations import abbreviated, joining
 from meshjoin.planner.placement import BlockKey, Placement
 from meshjoin.planner.workload import Workload
-from meshjoin.query.algebra import conjunction, conjuncts, fields, on_left
+from meshjoin.query.algebra import on_left
 from meshjoin.query.compile import compile_predicate, static_columns_of
+from meshjoin.query.digests import timeless
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Block, Flags, Matches, Totals
-from meshjoin.query.model import TRUE, Expr, Time
+from meshjoin.query.model import TRUE, Expr
 from meshjoin.wire import plan as wire
-from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
+from meshjoin.wire.fitted import Code as SeriesCode
+from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Record, Selection
 
 _encoded = lru_cache(maxsize=256, typed=True)(wire.encode)
 """A column takes milliseconds to code, and admission writes the whole plan afresh for each query."""
@@ -30,11 +34,11 @@ def compile_plan(
     workload: Workload,
     placed: Mapping[BlockKey, Placement],
     round_ms: int,
-    peaks: tuple[Peak, ...],
     previous: bytes,
+    codes: tuple[SeriesCode | None, ...] = (),
 ) -> Compiled:
     """If the log would outgrow the flash it is written afresh, and if need be with every reading sent."""
-    return _compile(workload, tuple(placed.items()), round_ms, peaks, previous)
+    return _compile(workload, tuple(placed.items()), round_ms, previous, codes)
 
 
 @lru_cache(maxsize=2)
@@ -42,8 +46,8 @@ def _compile(
     workload: Workload,
     placed: tuple[tuple[BlockKey, Placement], ...],
     round_ms: int,
-    peaks: tuple[Peak, ...],
     previous: bytes,
+    codes: tuple[SeriesCode | None, ...],
 ) -> Compiled:
     """Remembered, because after most rounds nothing has changed."""
     room_bytes = plan_room_bytes(workload.deployment.settings.hardware.flash_bytes)
@@ -54,7 +58,7 @@ def _compile(
             for key, each in placed
         }
         running = tuple(sorted({number for numbers in serves.values() for number in numbers}))
-        writer.select(Selection(round_ms, running, () if is_minimal else peaks))
+        writer.select(Selection(round_ms, running, codes))
         if len(writer.log) <= room_bytes:
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
@@ -63,7 +67,7 @@ def _compile(
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:
     """Of the query plan for these blocks, written afresh."""
     writer = _Writer(workload, b"")
-    writer.select(Selection(round_ms, tuple(sorted({writer.fragment(each) for each in placed.values()})), ()))
+    writer.select(Selection(round_ms, tuple(sorted({writer.fragment(each) for each in placed.values()}))))
     return len(writer.log)
 
 
@@ -74,6 +78,9 @@ class _Writer:
         self._workload, self._tables = workload, list(workload.deployment.settings.tables)
         stations = workload.deployment.stations
         directory = Directory(tuple(tuple(stations[i].node for i in table) for table in workload.directory))
+        log += (
+            joining(wire.decode(log).directory, directory) if log and workload.deployment.installed else b""
+        )
         plan = wire.decode(log) if log else None
         plan = plan if plan and plan.directory == directory else None
         self.log = bytearray(log if plan else wire.encode(directory))
@@ -81,19 +88,25 @@ class _Writer:
         lists: tuple[Sequence[Record], ...] = (
             (plan.columns, plan.codes, plan.fragments) if plan else ([], [], [])
         )
+        self._records: dict[type, list] = dict(zip((Column, Code, Fragment), map(list, lists), strict=True))
         self._numbers = {
             kind: {record: number for number, record in enumerate(records)}
-            for kind, records in zip((Column, Code, Fragment), lists, strict=True)
+            for kind, records in self._records.items()
         }
+        self._unwritten: list[Record] = []
 
     def select(self, selection: Selection) -> None:
-        if selection != self._selection:
-            self.log += wire.encode(selection)
+        """New series codes are not worth a new version, so they wait for one. Where there are none, the old
+        stay."""
+        before = self._selection or Selection(0, ())
+        if selection[:2] != before[:2]:
+            codes = tuple(new or old for new, old in zip_longest(selection.codes, before.codes))
+            self.log += wire.encode(selection._replace(codes=codes))
 
     def ship_tables(self, block: Block) -> tuple[int, ...]:
         true = self._number(Code((), compile_predicate(TRUE, ())))
         tables = (self._tables.index(name) for name in block.tables)
-        return tuple(self._number(Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables)
+        return tuple(self._write(Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables)
 
     def fragment(self, placement: Placement) -> int:
         block, mode = placement.block, placement.mode
@@ -103,12 +116,15 @@ class _Writer:
             mode,
             tuple(self._tables.index(name) for name in block.tables),
             self._code(join, block.static),
-            tuple(self._code(join, _timeless(each)) for each in own),
+            tuple(self._code(join, timeless(each)) for each in own),
             placement.lead,
         )
         if mode >= Mode.MATCHES:
             fragment = fragment._replace(
-                joint=self._code(join, _timeless(block.joint)), window_ms=placement.window_ms
+                joint=self._code(join, timeless(block.joint)),
+                window=placement.window,
+                keeps=placement.keeps,
+                is_at_base=placement.is_at_base,
             )
         if mode >= Mode.FLAGS and not isinstance(result, Matches):
             fragment = fragment._replace(side=result.side, keys=self._keys(join, result, placement.by_source))
@@ -116,7 +132,15 @@ class _Writer:
             fragment = fragment._replace(
                 terms=tuple((t.fold, self._code(join, t.expr)) for t in result.terms)
             )
-        return self._number(fragment)
+        return self._write(fragment)
+
+    def _write(self, fragment: Fragment) -> int:
+        """With the columns and codes that it has brought."""
+        number, records, self._unwritten = self._number(fragment), self._unwritten, []
+        if self._workload.deployment.installed:
+            records = abbreviated(records, *self._records.values())
+        self.log += b"".join(map(_encoded, records))
+        return number
 
     def _keys(self, join: Join, result: Flags | Totals, by_source: bool) -> tuple[int, ...]:
         if isinstance(result, Flags):
@@ -135,13 +159,9 @@ class _Writer:
         return self._number(Column(tuple(join.static_array(name)[self._workload.station_of].tolist())))
 
     def _number(self, record: Record) -> int:
-        numbers: dict = self._numbers[type(record)]
+        numbers, records = self._numbers[type(record)], self._records[type(record)]
         if record not in numbers:
-            numbers[record] = len(numbers)
-            self.log += _encoded(record)
+            numbers[record] = len(records)
+            records.append(record)
+            self._unwritten.append(record)
         return numbers[record]
-
-
-def _timeless(predicate: Expr) -> Expr:
-    """Nodes ignore a reading's time. A weaker predicate only sends more, and the base applies all of it."""
-    return conjunction(*(c for c in conjuncts(predicate) if not any(isinstance(f, Time) for f in fields(c))))

@@ -20,45 +20,24 @@ from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 from meshjoin.planner.placement import Placement, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import Tree
+from meshjoin.planner.wording import how, runs_in_mesh, where
 from meshjoin.planner.workload import Workload
-from meshjoin.query.boxes import Boxes
 from meshjoin.query.logical import Block, Query
-from meshjoin.wire.plan import NO_LEAD, Mode
-
-_JOINED = {
-    Mode.FILTER: "Joined at the base, from the readings that pass their own table's predicates.",
-    Mode.BAND: "Joined at the base, behind bands: a source stays quiet until its readings could match.",
-    Mode.MATCHES: "Joined in the mesh, on the way up. Only the readings of sources that match go on.",
-    Mode.FLAGS: "Joined in the mesh, on the way up. Only a flag for each source that matches goes on.",
-    Mode.TOTALS: "Joined in the mesh, on the way up. Only partial aggregates go on.",
-}
-_ALONE = {
-    Mode.FILTER: "Each source sends the base those of its readings that pass.",
-    Mode.FLAGS: "Each source tests its own readings, and sends only a flag.",
-    Mode.TOTALS: "Each source adds up its own readings, and the partial aggregates are merged on the way up.",
-}
+from meshjoin.wire.plan import Mode
 
 
 def describe_blocks(workload: Workload, placements: Sequence[Placement]) -> list[dict[str, Any]]:
-    described = []
-    for each in placements:
-        tables = each.block.tables
-        how = (_JOINED if len(tables) == 2 else _ALONE)[each.mode]
-        if each.is_unfiltered:
-            how = "Every reading of every source goes to the base."
-        if each.lead != NO_LEAD:
-            follower, lead = tables[1 - each.lead], tables[each.lead]
-            how += f" A {follower} source is dormant until a {lead} partner passes its own predicates."
-        described.append(
-            {
-                "tables": list(tables),
-                "mode": each.mode.name.lower(),
-                "in_mesh": each.mode >= Mode.MATCHES,
-                "how": how,
-                "pairs": len(workload.join(each.block).left) if len(tables) == 2 else None,
-            }
-        )
-    return described
+    return [
+        {
+            "tables": list(each.block.tables),
+            "mode": each.mode.name.lower(),
+            "in_mesh": runs_in_mesh(each),
+            "where": where(each),
+            "how": how(each),
+            "pairs": len(workload.join(each.block).left) if len(each.block.tables) == 2 else None,
+        }
+        for each in placements
+    ]
 
 
 def expected_operands(workload: Workload, placements: Sequence[Placement]) -> list[dict[str, Any]]:
@@ -69,23 +48,6 @@ def expected_operands(workload: Workload, placements: Sequence[Placement]) -> li
         sent = np.logical_or(*profile.passes) if each.mode == Mode.FILTER else profile.sends
         sent = (sent & (each.mode <= Mode.MATCHES)) | each.is_unfiltered
         described += _operands(workload, each.block, profile.passes, profile.matches, sent)
-    return described
-
-
-def measured_operands(
-    workload: Workload, placements: Sequence[Placement], observed: Observed
-) -> list[dict[str, Any]]:
-    """The same, by the latest values that the base has. A source may be sending for another query's sake."""
-    described: list[dict[str, Any]] = []
-    latest = Boxes(observed.values, observed.values)
-    sent = observed.spoke & (observed.shipped_bits > observed.series_bits / 2)
-    for block, *_ in placements:
-        join = workload.join(block)
-        is_live = join.may_match(latest, latest) & observed.spoke[join.left] & observed.spoke[join.right]
-        matches = np.isin(np.arange(len(sent)), [join.left[is_live], join.right[is_live]])
-        described += _operands(
-            workload, block, [join.may_pass(side, latest) for side in (0, 1)], matches, sent
-        )
     return described
 
 
@@ -141,7 +103,7 @@ def describe_paths(
     is_source, is_shipped = np.zeros((2, size), bool)
     for each in placements:
         is_source |= (sources := workload.join(each.block).sources)
-        is_shipped |= sources & (each.mode < Mode.MATCHES)
+        is_shipped |= sources & (not runs_in_mesh(each))
     partners = [0 if is_shipped[s] else each for s, each in enumerate(_partners(workload, placements))]
     # With one bit for each tuple that goes all the way, and none for the others, `bits` counts both kinds.
     load = Load(is_source.astype(float), is_shipped.astype(float), partners, 0, 0.0, ())
@@ -174,7 +136,7 @@ def _partners(workload: Workload, placements: Sequence[Placement]) -> list[int]:
     """By station, as the bits of an integer: those that it is to meet in the mesh."""
     size = len(workload.deployment.stations)
     paired = np.zeros((size, size), bool)
-    for join in (workload.join(each.block) for each in placements if each.mode >= Mode.MATCHES):
+    for join in (workload.join(each.block) for each in placements if runs_in_mesh(each)):
         paired[join.left, join.right] = paired[join.right, join.left] = True
     return [int.from_bytes(row.tobytes(), "little") for row in np.packbits(paired, axis=1, bitorder="little")]
 

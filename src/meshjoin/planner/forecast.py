@@ -17,10 +17,11 @@ from scipy.sparse import csr_array
 from meshjoin.deployment import BASE
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
 from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost
-from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, Observed, full_bits, load_of
+from meshjoin.planner.load import Observed, load_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
-from meshjoin.planner.placement import BlockKey, Placement, peaks
+from meshjoin.planner.placement import BlockKey, Placement
 from meshjoin.planner.season import in_any
+from meshjoin.planner.sizes import digest_size, full_bits
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.wire.plan import NO_LEAD, Mode
@@ -32,6 +33,7 @@ STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather,
 MIXED_TREES = 12
 SPARING = 12.0  # how many times dearer the most strained node is made than an idle one, for the next tree
 UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
+FARTHEST_HOPS = 24  # stands for the whole way
 HOP_RANGES = 0.7  # the ground that a hop covers, in radio ranges
 
 
@@ -81,14 +83,15 @@ def traffic_of(
     size, hop_m = len(deployment.stations), HOP_RANGES * deployment.settings.radio.range_m
     length = max((len(workload.profile(each.block).sends) for each in placements), default=1)
     speaks, shipped, summarised = np.zeros((3, length, size), bool)
-    held_hops = np.zeros((length, size), np.uint8)
+    held_hops, holds_readings = np.zeros((length, size), np.uint8), np.zeros((length, size), bool)
+    digests_bits: dict[tuple, np.ndarray] = {}  # by kind
     for each in placements:
         join, profile = workload.join(each.block), workload.profile(each.block)
         sides = profile.members
         awake = [sides[side] if each.lead in (NO_LEAD, side) else profile.woken[side] for side in (0, 1)]
         passes = (profile.passes[0] & awake[0]) | (profile.passes[1] & awake[1])
         # One table's pane that is longer than a round is spoken of only as it ends.
-        rounds = max(each.window_ms // round_ms, 1) if len(each.block.tables) == 1 else 1
+        rounds = max(each.window.size_ms // round_ms, 1) if len(each.block.tables) == 1 else 1
         is_due = np.arange(length)[:, None] % rounds == 0
         speaks |= _stretched(np.broadcast_to(awake[0] | awake[1], passes.shape), length) & is_due
         if each.mode >= Mode.FLAGS:
@@ -99,12 +102,22 @@ def traffic_of(
             shipped |= _stretched(passes if each.mode == Mode.FILTER else profile.sends, length)
         if each.mode >= Mode.MATCHES and len(each.block.tables) == 2:
             hops, pair_hops = np.zeros(size), np.ceil(workload.pair_lengths_m(each.block) / hop_m)
-            for side in (join.left, join.right):
-                np.maximum.at(hops, side, np.clip(pair_hops, 1, 255))
+            for ends in (join.left, join.right):
+                np.maximum.at(hops, ends, np.clip(pair_hops, 1, 255))
+            np.maximum(hops, FARTHEST_HOPS * each.is_at_base, out=hops)
             held_hops = np.maximum(held_hops, _stretched(passes, length) * hops.astype(np.uint8))
-    series_bits = _series_bits(workload, queries, placed, round_ms)
+            holds_readings |= _stretched(passes, length) & (not each.keeps)
+        for side, (name, keep) in enumerate(zip(each.block.tables, each.keeps, strict=False)):
+            size_bits = digest_size(deployment.settings.tables[name], keep, each.window.size_ms)[0]
+            bits = _stretched(profile.passes[side] & awake[side], length) * (
+                size_bits * round_ms / each.window.advance_ms
+            )
+            digests_bits[name, each.window, keep] = np.maximum(
+                bits, digests_bits.get((name, each.window, keep), 0)
+            )
+    series_bits = full_bits(deployment, round_ms)
     row_bits, groups, group_bits = _summaries(workload, placed, round_ms)
-    held_bits = ((held_hops > 0) & ~shipped) * series_bits
+    held_bits = (holds_readings & ~shipped) * series_bits + sum(digests_bits.values())
     shipped_bits = shipped * series_bits + summarised * row_bits + UNJOINED_SHARE * held_bits
     group_bits = (groups.astype(np.float32) @ summarised.T > 0) * group_bits[:, None]
     held_bits *= 1 - UNJOINED_SHARE
@@ -167,17 +180,6 @@ def spread_mj(mesh: Mesh, traffic: Traffic) -> np.ndarray:
 
 def _stretched(mask: np.ndarray, length: int) -> np.ndarray:
     return mask if len(mask) == length else in_any([mask, np.zeros((length, mask.shape[1]), bool)])
-
-
-def _series_bits(
-    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
-) -> np.ndarray:
-    """By station, for a round. Where its peaks are enough, a source sends one value for each pane."""
-    bits = full_bits(workload.deployment, round_ms)
-    if any(each.mode >= Mode.FLAGS for each in placed.values()):
-        for peak in peaks(workload, queries, placed, round_ms):
-            bits[workload.directory[peak.table]] = SERIES_BITS + VALUE_BITS * round_ms / peak.pane_ms
-    return bits
 
 
 def _summaries(

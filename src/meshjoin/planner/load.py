@@ -13,18 +13,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshjoin.deployment import Deployment
 from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.sizes import COUNT_BITS, FLAG_BITS, TERM_BITS, digest_round_bits, digest_size, full_bits
 from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Boxes
 from meshjoin.query.logical import Totals
 from meshjoin.wire.plan import NO_LEAD, Mode
 
 IDLE_WEIGHT = 0.2
-SERIES_BITS = 3  # to frame a source's series
-VALUE_BITS = 4.0  # for a value, until some have been seen
-FLAG_BITS = 0.6  # that a source adds to each window's flags: only changes are sent
-TERM_BITS, COUNT_BITS = 16, 6
 USUAL_SHARE = 0.5  # the tree is laid for the joins that are active this often, beside the most active one
 LONGEST_PAIR_RANGES = 2  # and for their pairs up to this length, unless they are active now
 
@@ -56,13 +52,6 @@ class Load:
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
 
 
-def full_bits(deployment: Deployment, span_ms: int) -> np.ndarray:
-    """By station: the size of all its readings over a span, at its table's usual rate."""
-    tables = deployment.settings.tables.values()
-    size = {t.name: SERIES_BITS + VALUE_BITS * len(t.columns) * span_ms / t.period_ms for t in tables}
-    return np.array([size.get(station.kind, 0.0) for station in deployment.stations])
-
-
 def leads_of(workload: Workload, placed: Mapping[BlockKey, Placement]) -> np.ndarray:
     """By station: whether it speaks without being woken."""
     leads = np.zeros(len(workload.deployment.stations), bool)
@@ -84,7 +73,8 @@ def load_of(
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
     speaking = is_active.copy()
-    for block, mode, _, window_ms, by_source, _ in placements:
+    for placement in placements:
+        block, mode, _, window, by_source, *_ = placement
         join, profile = workload.join(block), workload.profile(block)
         sources |= join.sources
         if mode <= Mode.MATCHES:
@@ -93,8 +83,11 @@ def load_of(
             )
             continue
         speaking |= join.sources
+        if placement.is_at_base:
+            base_bits += _digest_bits(workload, placement, round_ms) * np.where(is_active, 1, IDLE_WEIGHT)
+            continue
         side = block.result.side  # type: ignore[union-attr]
-        members, windows = np.unique((join.left, join.right)[side]), round_ms / window_ms
+        members, windows = np.unique((join.left, join.right)[side]), round_ms / window.advance_ms
         row_bits = windows * (
             COUNT_BITS + TERM_BITS * len(block.result.terms)
             if isinstance(block.result, Totals)
@@ -112,17 +105,52 @@ def load_of(
     holding |= speaking & ~is_active
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
     tuple_bits = float(series_bits[holding if holding.any() else sources].mean()) if sources.any() else 0.0
+    tuple_bits = _tuple_bits(workload, placements, round_ms, tuple_bits)
     speaks = np.where(speaking, 1, IDLE_WEIGHT) * sources
     return Load(
         speaks, base_bits, partners, _set_of(np.flatnonzero(holding)), tuple_bits, tuple(groups.items())
     )
 
 
+def _digest_bits(workload: Workload, placement: Placement, round_ms: int) -> np.ndarray:
+    """By station, in a round: the digests that it sends for a join at the base."""
+    tables, block, window = workload.deployment.settings.tables, placement.block, placement.window
+    sizes = (
+        members * digest_round_bits(tables[name], keep, window, round_ms)
+        for name, keep, members in zip(
+            block.tables, placement.keeps, workload.profile(block).members, strict=True
+        )
+    )
+    return np.maximum(*sizes)
+
+
+def _tuple_bits(workload: Workload, placements: list[Placement], round_ms: int, series_bits: float) -> float:
+    """Of all that a source has held in a round, if it passes every join."""
+    tables, joins = (
+        workload.deployment.settings.tables,
+        [each for each in placements if each.block.tables[1:]],
+    )
+    digests_bits: dict[tuple, float] = {}
+    for each in joins:
+        if each.keeps:
+            sizes = (
+                digest_size(tables[name], keep, each.window.size_ms)
+                for name, keep in zip(each.block.tables, each.keeps, strict=True)
+            )
+            digests_bits[each.window, each.keeps] = max(sizes)[0] * round_ms / each.window.advance_ms
+    has_readings = any(each.mode >= Mode.MATCHES and not each.keeps for each in joins)
+    return sum(digests_bits.values()) + series_bits * (has_readings or not digests_bits)
+
+
 def _partners(
     workload: Workload, placements: list[Placement], observed: Observed, is_active: np.ndarray
 ) -> tuple[list[int], np.ndarray]:
     size, now = len(is_active), Boxes(observed.values, observed.values)
-    blocks = [each.block for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
+    blocks = [
+        each.block
+        for each in placements
+        if each.mode >= Mode.MATCHES and len(each.block.tables) == 2 and not each.is_at_base
+    ]
     activity = [workload.profile(block).activity for block in blocks]
     paired, holding = np.zeros((size, size), bool), np.zeros(size, bool)
     for block, share in zip(blocks, activity, strict=True):

@@ -20,6 +20,7 @@ from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
 SOLICITED_TRUST = 0.85  # a few answers flatter a link
+ONE_SIDED_TRUST = 0.5
 CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 NO_PARENT = -1
@@ -63,6 +64,8 @@ class Mesh:
         heard[measured] = _shrink(heard[measured], length_m[measured])
         # An answer to a solicitation has crossed the link both ways. A count says nothing of the way back.
         answered = heard * solicited * SOLICITED_TRUST
+        # But of a node whose hello has been lost, its neighbours' counts say more than the map does.
+        answered += heard * counted * ~(counted | solicited)[:, None] * ONE_SIDED_TRUST
         quality = np.where(
             (heard > 0) & (heard.T > 0) & counted & counted[:, None], heard, np.maximum(answered, answered.T)
         )
@@ -73,6 +76,9 @@ class Mesh:
         is_unheard = (heard == 0) & ~unknown  # as a mast is, by those that only hear it
         is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
         linked = (heard > 0) | (heard.T > 0) | on_map
+        # A few such links are a last resort. To try hundreds, one for each node that is cut off, jams a mast.
+        is_mast = (is_one_way & (heard > 0)).sum(axis=1) > MOST_LISTED
+        linked &= ~(is_one_way & (is_mast | is_mast[:, None]))
         np.fill_diagonal(linked, False)
         return cls(
             deployment,

@@ -21,16 +21,18 @@ from meshjoin.deployment import BASE
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
+from meshjoin.planner.coding import fit_code
 from meshjoin.planner.compiler import Compiled, compile_plan
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
 from meshjoin.planner.mesh import Mesh, route
 from meshjoin.planner.outlook import Outlook
-from meshjoin.planner.placement import BlockKey, Placement, peaks, place
+from meshjoin.planner.placement import BlockKey, Placement, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import USABLE_ETX, Tree
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.wire.band import NOTHING
+from meshjoin.wire.batch import Readings
 from meshjoin.wire.plan import Mode
 
 HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
@@ -83,15 +85,15 @@ class Snapshot:
     parent: list[int] | None
     bands: Bands
     is_harsh: bool = False  # links fail in spells, so that every hop is slow
+    runs: tuple[tuple[Readings, ...], ...] = ()  # by table: some successive readings of each of some sources
 
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     deployment, queries = workload.deployment, snapshot.queries
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
     placed = place(workload, queries, snapshot.strategy, round_ms)
-    is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
-    thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
-    compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)
+    codes = tuple(map(fit_code, deployment.settings.tables.values(), snapshot.runs))
+    compiled = compile_plan(workload, placed, round_ms, snapshot.log, codes)
     leads, size = leads_of(workload, placed), len(deployment.stations)
     plan = Plan(
         round_ms,

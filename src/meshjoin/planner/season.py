@@ -45,6 +45,12 @@ class Profile:
         return np.logical_or(*self.passes).mean(axis=0)
 
     @cached_property
+    def busy_sources(self) -> np.ndarray:
+        """By snapshot: how many pass while a partner does too, and how many more come near a match."""
+        awake = (self.passes[0] & self.woken[0]) | (self.passes[1] & self.woken[1])
+        return awake.sum(axis=1) + self.sends.sum(axis=1)
+
+    @cached_property
     def sending_share(self) -> np.ndarray:
         return self.sends.mean(axis=0)
 

@@ -3,7 +3,7 @@
 All of it follows from the deployment, and is only remembered here.
 """
 
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, reduce
 
 import numpy as np
 
@@ -13,10 +13,10 @@ from meshjoin.planner.mesh import positions
 from meshjoin.planner.season import Profile, Season
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Block
-from meshjoin.wire.band import Band
+from meshjoin.wire.band import Band, meet
 
 REMEMBERED_BLOCKS = 512
-REMEMBERED_SETS = 1_024  # of joins. After wide damage, nearly every source is lacking in a set of its own
+REMEMBERED_SETS, REMEMBERED_BANDS = 1_024, 16_384  # of joins, and of one source in one such set
 CURVE_BITS = 12
 
 
@@ -28,12 +28,17 @@ class Workload:
         self.profile = lru_cache(REMEMBERED_BLOCKS)(self._profile)
         self.pair_lengths_m = lru_cache(REMEMBERED_BLOCKS)(self._pair_lengths_m)
         self.failing_bands = lru_cache(REMEMBERED_SETS)(self._failing_bands)
+        self.failing_band = lru_cache(REMEMBERED_BANDS)(self._failing_band)
+        self._alone = lru_cache(REMEMBERED_BLOCKS)(lambda join: self._failing_bands(frozenset([join])))
         self.bounds = lru_cache(2)(self._bounds)
 
     @cached_property
     def directory(self) -> list[list[int]]:
-        """For each table, its stations along a Hilbert curve, so that near sources have near numbers."""
-        places = positions(self.deployment)
+        """For each table, its stations along a Hilbert curve, so that near sources have near numbers.
+
+        A change to the fleet only adds to the ends. Any other order would have the whole plan sent afresh."""
+        stations = self.deployment.stations
+        places = np.array([(station.x, station.y) for station in self.deployment.installed or stations])
         places = places - places.min(axis=0)
         x, y = (places * ((1 << CURVE_BITS) - 1) // max(places.max(), 1)).T
         distance = np.zeros(len(x), np.int64)
@@ -42,7 +47,7 @@ class Workload:
             distance = distance << 2 | (3 * right) ^ up
             x, y = np.where(right > up, last - x, x), np.where(right > up, last - y, y)
             x, y = np.where(up, x, y), np.where(up, y, x)
-        stations, order = self.deployment.stations, np.argsort(distance, kind="stable").tolist()
+        order = [*np.argsort(distance, kind="stable").tolist(), *range(len(places), len(stations))]
         return [[i for i in order if stations[i].kind == table] for table in self.deployment.settings.tables]
 
     @cached_property
@@ -62,6 +67,16 @@ class Workload:
 
     def _failing_bands(self, joins: frozenset[Join]) -> list[Band]:
         return failing_bands(self.deployment, list(joins), self.season.typical)
+
+    def _failing_band(self, joins: frozenset[Join], station: int) -> Band:
+        """After wide damage nearly every source is lacking in a set of joins of its own, and to search for
+        each set's bands would keep the base from its radio. With one column, the usual answer needs no
+        search."""
+        bands = [self._alone(join)[station] for join in joins if join.sources[station]]
+        typical = int(self.season.typical[station, 0])
+        if bands and all(len(each) == 1 and each[0][0] <= typical <= each[0][1] for each in bands):
+            return reduce(meet, bands)
+        return self.failing_bands(joins)[station]
 
     def _bounds(self, joins: tuple[Join, ...], leads: tuple[bool, ...]) -> Bounds:
         return Bounds(self.deployment, joins, np.array(leads), self.season.typical)

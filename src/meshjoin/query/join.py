@@ -16,8 +16,7 @@ from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.folding import Accumulator
 from meshjoin.query.kernels import Rows, box_kernel, exact_kernel
 from meshjoin.query.logical import Block, Flags, Matches, Partials, Totals
-from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured
-from meshjoin.query.monotone import direction_of
+from meshjoin.query.model import TRUE, TS_LIMIT_MS
 from meshjoin.query.pairs import static_pairs
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.statics import statics_of
@@ -58,18 +57,6 @@ class Join:
     def static_row(self, station_index: int, static_columns: tuple[str, ...]) -> tuple[int, ...]:
         """A station's static values as predicate code expects them. A name means the same in every query."""
         return tuple(int(self.static_array(name)[station_index]) for name in static_columns)
-
-    def direction(self, side: int) -> int:
-        """+1 if one side's largest value in a window decides its part in every flag, -1 if its smallest does.
-
-        It is 0 if neither is proved to, if the table has several columns, or if the result is not `Flags`.
-        """
-        block = self.block
-        if not isinstance(block.result, Flags) or side >= len(self._tables):
-            return 0
-        if len(self._tables[side].columns) != 1:
-            return 0
-        return direction_of(conjunction(*block.own, block.joint), Measured(side, 0))
 
     def may_match(
         self, left: Boxes, right: Boxes, pairs: np.ndarray | None = None, span: tuple[int, int] | None = None

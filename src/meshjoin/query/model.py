@@ -63,6 +63,7 @@ class Derived:
     """A static column that the base works out once, by station index.
 
     Its name is a digest of its values, so one name means the same in every query and in every process.
+    The exception is a block's own copy of a column of nodes.csv: see `pushdown.binding`.
     """
 
     name: str

@@ -18,7 +18,7 @@ from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationErro
 from pydantic import NonNegativeFloat as NonNegative
 from pydantic import PositiveFloat as Positive
 
-from meshjoin.deployment import Column, Hardware, Radio, Settings, Station, Table
+from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
 from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError
 from meshjoin.scenario.rows import read_text, warn
 from meshjoin.scenario.static_columns import typed
@@ -112,10 +112,12 @@ class _BadKey(Exception):
         self.keys = [str(key) for key in keys]
 
 
-def read_manifest(path: Path) -> Manifest:
+def read_manifest(path: Path, fixed: Mapping[str, object] = {}, foreign: Sequence[str] = ()) -> Manifest:
+    """A deployment's file has some values `fixed`, and `foreign` sections that are read elsewhere."""
     text = read_text(path)
     try:
-        file = _validated(tomllib.loads(text))
+        document = {key: value for key, value in tomllib.loads(text).items() if key not in foreign}
+        file = _validated({**document, **fixed})
         for keys, problem in _unknown_keys(file, []):
             warn(path, _line_of(text, keys), problem)
         return _manifest(file, default_name=path.resolve().parent.name)
@@ -210,22 +212,12 @@ def _line_of(text: str, keys: list[str]) -> int:
 def manifest_text(scenario: Scenario) -> str:
     settings = scenario.deployment.settings
     top = {
-        "name": settings.name,
         "seed": scenario.seed,
-        "warmup_s": settings.warmup_ms / 1000,
         "duration_s": settings.duration_ms / 1000,
         "drain_s": settings.drain_ms / 1000,
-        "deadline_s": settings.deadline_ms / 1000,
-        "season_days": settings.season_days,
-        "must_last_season": settings.must_last_season,
         "may_refuse": sorted(scenario.may_refuse),
     }
-    if text_columns := _text_that_looks_like_numbers(scenario.deployment.stations):
-        top["text_columns"] = text_columns
-    sections: dict[str, Mapping[str, object]] = {
-        "node": asdict(settings.hardware),
-        "radio": asdict(settings.radio),
-    }
+    sections: dict[str, Mapping[str, object]] = {}
     if (air := scenario.air) != Air():
         sections["air"] = _Air(
             loss=air.loss,
@@ -233,6 +225,31 @@ def manifest_text(scenario: Scenario) -> str:
             burst_from_s=air.burst_from_ms / 1000,
             burst_until_s=None if air.burst_until_ms is None else air.burst_until_ms / 1000,
         ).model_dump(exclude_defaults=True)
+    if origin := scenario.origin:
+        place = {"latitude": origin.latitude, "longitude": origin.longitude}
+        sections["origin"] = {**place, "start": origin.start.isoformat()}
+    return mesh_text(scenario.deployment, top, sections)
+
+
+def mesh_text(
+    deployment: Deployment, more_keys: Mapping[str, object], more_sections: Mapping[str, Mapping[str, object]]
+) -> str:
+    """The settings that a scenario and a deployment have in common, and more."""
+    settings = deployment.settings
+    top = {
+        "name": settings.name,
+        "warmup_s": settings.warmup_ms / 1000,
+        "deadline_s": settings.deadline_ms / 1000,
+        "season_days": settings.season_days,
+        "must_last_season": settings.must_last_season,
+        **more_keys,
+    }
+    if text_columns := _text_that_looks_like_numbers(deployment.stations):
+        top["text_columns"] = text_columns
+    sections: dict[str, Mapping[str, object]] = {
+        "node": asdict(settings.hardware),
+        "radio": asdict(settings.radio),
+    }
     for table in settings.tables.values():
         nullable = [column.name for column in table.columns if column.nullable]
         sections[f"tables.{table.name}"] = {
@@ -241,8 +258,7 @@ def manifest_text(scenario: Scenario) -> str:
             "columns": {c.name: f"DECIMAL({c.precision},{c.scale})" for c in table.columns},
             **({"nullable": nullable} if nullable else {}),
         }
-    if origin := scenario.origin:
-        sections["origin"] = asdict(origin) | {"start": origin.start.isoformat()}
+    sections |= more_sections
     return "\n".join([_pairs(top), *(f"[{name}]\n{_pairs(keys)}" for name, keys in sections.items())])
 
 

@@ -9,9 +9,10 @@ from __future__ import annotations
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
+from zoneinfo import ZoneInfo
 
 from meshjoin.deployment import Deployment
 
@@ -21,6 +22,8 @@ if TYPE_CHECKING:
 
 FAULT_KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
 DEFAULT_BACK_MS = 600_000  # how far a rollback goes, unless it says otherwise
+MAP_FOLDER = "map"  # GeoJSON and tiles, which only the console reads
+RULES_NAME = "alarms.toml"  # which only the service reads
 METRES_PER_DEGREE = 111_195  # of latitude, on a sphere of the Earth's mean radius
 
 
@@ -88,16 +91,19 @@ class Origin:
     latitude: float
     longitude: float
     start: datetime
+    zone: str | None = None  # in which times are shown, such as Europe/London. By default, that of `start`
+    has_place: bool = True  # if not, only its times mean anything
 
     @property
     def _metres_per_degree_east(self) -> float:
         return METRES_PER_DEGREE * math.cos(math.radians(self.latitude))
 
     def time_of(self, ts_ms: int) -> datetime:
-        return self.start + timedelta(milliseconds=ts_ms)
+        time = self.start.astimezone(UTC) + timedelta(milliseconds=ts_ms)
+        return time.astimezone(ZoneInfo(self.zone) if self.zone else self.start.tzinfo)
 
     def ts_ms_of(self, time: datetime) -> int:
-        return round((time - self.start) / timedelta(milliseconds=1))
+        return round((time.astimezone(UTC) - self.start) / timedelta(milliseconds=1))
 
     def lat_lon_of(self, x: float, y: float) -> tuple[float, float]:
         longitude = self.longitude + x / self._metres_per_degree_east

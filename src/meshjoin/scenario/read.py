@@ -10,10 +10,19 @@ from collections.abc import Collection, Container, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, StaticValue, Station
+from meshjoin.deployment import (
+    BASE,
+    MAX_COORDINATE_M,
+    MAX_NODE_ID,
+    Deployment,
+    History,
+    Settings,
+    StaticValue,
+    Station,
+)
 from meshjoin.query.statements import split_statements
 from meshjoin.scenario.lookups import read_lookups
-from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest
+from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, Manifest, read_manifest
 from meshjoin.scenario.measurements import Measurements, read_measurements
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario, ScenarioError, ScheduledQuery, Trace
 from meshjoin.scenario.rows import read_rows, read_text
@@ -23,7 +32,6 @@ NODE_COLUMNS = ("node", "kind", "x", "y")
 FAULT_COLUMNS = ("start_s", "end_s", "kind", "nodes")
 LINK_COLUMNS = ("src", "dst", "pdr")
 SCHEDULE_COLUMNS = ("query", "submit_s", "drop_s")
-MAX_COORDINATE_M = 20_000_000  # half way round the Earth
 
 
 def read_scenario(folder: Path | str) -> Scenario:
@@ -31,22 +39,17 @@ def read_scenario(folder: Path | str) -> Scenario:
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such scenario folder")
     manifest = read_manifest(folder / "scenario.toml")
-    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns)
-    nodes = {station.node for station in stations}
+    deployment = read_deployment(folder, manifest)
+    nodes = deployment.index_of
     readings: dict[int, Trace] = {}
-    history: dict[str, History] = {}
     for name, table in manifest.settings.tables.items():
-        sensors = [station.node for station in stations if station.kind == name]
-        present, past = (folder / part / f"{name}.parquet" for part in ("readings", "history"))
-        if sensors:
-            readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
-        if past.exists():
-            history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
-    lookups = read_lookups(folder / "tables", manifest.settings.tables)
+        if sensors := [station.node for station in deployment.stations if station.kind == name]:
+            path = folder / "readings" / f"{name}.parquet"
+            readings.update(read_measurements(path, table, sensors, earliest_ms=0).traces(sensors))
     faults, links = folder / "faults.csv", folder / "links.csv"
     return Scenario(
         folder=folder,
-        deployment=Deployment(manifest.settings, stations, history, lookups),
+        deployment=deployment,
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
         queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),
@@ -56,6 +59,18 @@ def read_scenario(folder: Path | str) -> Scenario:
         origin=manifest.origin,
         air=manifest.air,
     )
+
+
+def read_deployment(folder: Path, manifest: Manifest) -> Deployment:
+    """The files that the base may see."""
+    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns)
+    history: dict[str, History] = {}
+    for name, table in manifest.settings.tables.items():
+        sensors = [station.node for station in stations if station.kind == name]
+        if (past := folder / "history" / f"{name}.parquet").exists():
+            history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
+    lookups = read_lookups(folder / "tables", manifest.settings.tables)
+    return Deployment(manifest.settings, stations, history, lookups)
 
 
 def as_it_happened(scenario: Scenario, run: Path) -> Scenario:

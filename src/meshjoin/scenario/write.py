@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from meshjoin.deployment import Deployment
 from meshjoin.scenario.manifest import manifest_text
 from meshjoin.scenario.measurements import Measurements, gathered, write_measurements
 from meshjoin.scenario.model import Fault, Scenario, ScenarioError, ScheduledQuery
@@ -14,26 +15,39 @@ from meshjoin.scenario.read import FAULT_COLUMNS, LINK_COLUMNS, NODE_COLUMNS, SC
 
 def write_scenario(scenario: Scenario) -> None:
     """Writes to `scenario.folder`, which must be new or empty."""
-    folder, stations = scenario.folder, scenario.deployment.stations
-    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
-        raise ScenarioError.at(folder, None, "already exists; choose a new folder")
+    folder = scenario.folder
+    require_vacant(folder)
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "scenario.toml").write_text(manifest_text(scenario), encoding="utf-8")
+    write_deployment(folder, scenario.deployment)
+    _write_queries(folder, scenario.queries)
+    _write_readings(scenario)
+    if scenario.faults:
+        write_faults(folder / "faults.csv", scenario.faults)
+    if scenario.links is not None:
+        _write_csv(folder / "links.csv", LINK_COLUMNS, ([*ends, pdr] for ends, pdr in scenario.links.items()))
+
+
+def require_vacant(folder: Path) -> None:
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise ScenarioError.at(folder, None, "already exists; choose a new folder")
+
+
+def write_deployment(folder: Path, deployment: Deployment) -> None:
+    """Its stations, its lookup tables and its past season."""
+    stations = deployment.stations
     static = list(dict.fromkeys(name for station in stations for name in station.static))
     _write_csv(
         folder / "nodes.csv",
         [*NODE_COLUMNS, *static],
         ([s.node, s.kind, s.x, s.y, *(s.static.get(name) for name in static)] for s in stations),
     )
-    _write_queries(folder, scenario.queries)
-    _write_tables(scenario)
-    for name, lookup in scenario.deployment.lookups.items():
+    for name, lookup in deployment.lookups.items():
         (folder / "tables").mkdir(exist_ok=True)
         _write_csv(folder / "tables" / f"{name}.csv", lookup.columns, lookup.rows)
-    if scenario.faults:
-        write_faults(folder / "faults.csv", scenario.faults)
-    if scenario.links is not None:
-        _write_csv(folder / "links.csv", LINK_COLUMNS, ([*ends, pdr] for ends, pdr in scenario.links.items()))
+    for name, past in deployment.history.items():
+        rows = Measurements(np.asarray(past.node), np.asarray(past.ts), np.array(past.columns, np.int16).T)
+        write_measurements(folder / "history" / f"{name}.parquet", deployment.settings.tables[name], rows)
 
 
 def write_faults(path: Path, faults: Sequence[Fault]) -> None:
@@ -55,15 +69,11 @@ def _write_queries(folder: Path, queries: Sequence[ScheduledQuery]) -> None:
         _write_csv(folder / "schedule.csv", SCHEDULE_COLUMNS, rows)
 
 
-def _write_tables(scenario: Scenario) -> None:
+def _write_readings(scenario: Scenario) -> None:
     deployment = scenario.deployment
     for name, table in deployment.settings.tables.items():
         traces = [(s.node, scenario.readings[s.node]) for s in deployment.stations if s.kind == name]
         write_measurements(scenario.folder / "readings" / f"{name}.parquet", table, gathered(table, traces))
-        if past := deployment.history.get(name):
-            values = np.array(past.columns, dtype=np.int16).T
-            rows = Measurements(np.asarray(past.node), np.asarray(past.ts), values)
-            write_measurements(scenario.folder / "history" / f"{name}.parquet", table, rows)
 
 
 def _seconds(time_ms: int | None) -> str:

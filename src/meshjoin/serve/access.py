@@ -1,4 +1,4 @@
-"""Where a running mesh is served, and the tokens that open it.
+"""Where a running mesh is served, and the first tokens that open it: one for each role.
 
 They are chosen once for a run and kept in its folder, readable by its owner alone. So they outlive
 any restart of the base, and the command line needs only the folder to find them.
@@ -8,8 +8,9 @@ import json
 import os
 import secrets
 import socket
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from enum import StrEnum
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Self
 
@@ -19,7 +20,18 @@ LOOPBACK = "127.0.0.1"
 
 class Role(StrEnum):
     VIEWER = "viewer"  # may only read
-    OPERATOR = "operator"
+    OPERATOR = "operator"  # may also change queries, tables and the fleet
+    ADMINISTRATOR = "administrator"  # may also manage users, and read the audit log
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    role: Role
+
+    def may(self, role: Role) -> bool:
+        """Each role may do all that those before it may."""
+        return list(Role).index(self.role) >= list(Role).index(role)
 
 
 @dataclass(frozen=True)
@@ -29,6 +41,9 @@ class Access:
     run_id: str
     operator_token: str
     viewer_token: str
+    administrator_token: str = field(default_factory=lambda: secrets.token_hex(16))
+    tls_cert: str | None = None  # the path of a certificate chain in PEM. Without one, it is plain HTTP
+    tls_key: str | None = None  # the path of its private key, unless the same file holds that
 
     @classmethod
     def new(cls, host: str, port: int) -> Self:
@@ -47,19 +62,25 @@ class Access:
         draft.replace(run_folder / ACCESS_NAME)
 
     @property
+    def is_loopback(self) -> bool:
+        return ip_address(socket.gethostbyname(self.host)).is_loopback
+
+    @property
     def url(self) -> str:
-        return f"http://{LOOPBACK if self.host == '0.0.0.0' else self.host}:{self.port}"
+        scheme = "https" if self.tls_cert else "http"
+        return f"{scheme}://{LOOPBACK if self.host == '0.0.0.0' else self.host}:{self.port}"
 
     @property
     def console_url(self) -> str:
         """Browsers never send the part after `#`, so the token reaches no log."""
-        return f"{self.url}/#token={self.operator_token}"
+        return f"{self.url}/#token={self.administrator_token}"
 
-    def role_of(self, token: str) -> Role | None:
-        for role, known in ((Role.OPERATOR, self.operator_token), (Role.VIEWER, self.viewer_token)):
-            if secrets.compare_digest(token.encode(), known.encode()):
-                return role
-        return None
+    @property
+    def tokens(self) -> dict[Role, str]:
+        """Each belongs to a user who is named after the role."""
+        return dict(
+            zip(Role, (self.viewer_token, self.operator_token, self.administrator_token), strict=True)
+        )
 
 
 def reserve_port(host: str, port: int) -> socket.socket:

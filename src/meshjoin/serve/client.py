@@ -6,8 +6,10 @@ with Client.for_run("runs/tonight") as mesh:
         print(report.status, list(mesh.rows(report.report, scope="report")))
 """
 
+import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -16,14 +18,19 @@ import httpx
 from pydantic import TypeAdapter
 
 from meshjoin.serve import schemas
-from meshjoin.serve.access import Access
-from meshjoin.serve.errors import ApiError, Refused, Unreachable
-from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
+from meshjoin.serve.access import Access, Role
+from meshjoin.serve.errors import ApiError, CutShort, Refused, Unreachable
+from meshjoin.serve.schemas.emulator import Emulated, Fault, Healed, Storm
+from meshjoin.serve.schemas.fleet import FleetChange
+from meshjoin.serve.schemas.questions import Answer, Asking, Question, QuestionPreview
+from meshjoin.serve.schemas.users import AuditEntry, NewToken, Token, User
+from meshjoin.serve.tls import pinned, raise_if_untrusted
 
 T = TypeVar("T")
 
 ANSWER_S = 120.0  # the base may be planning
-SILENT_STREAM_S = 20.0  # several keep-alives
+CONNECT_S = 15.0
+SILENT_STREAM_S = 15.0  # several keep-alives
 RECONNECT_S = 0.25
 PATIENCE_S = 120.0
 
@@ -31,18 +38,26 @@ PATIENCE_S = 120.0
 class Client:
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
-    def __init__(self, url: str, token: str) -> None:
-        self._url = url.rstrip("/")
+    def __init__(self, url: str | Sequence[str], token: str, trust: ssl.SSLContext | None = None) -> None:
+        """Of several URLs, those of a base and its standbys, it keeps to one until that fails to answer.
+
+        Over TLS, it trusts the authorities that the system does, unless it is given a context."""
+        self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
         headers = {"Authorization": f"Bearer {token}"}
         self._http = httpx.Client(
-            base_url=f"{self._url}/api/v1", headers=headers, timeout=ANSWER_S, trust_env=False
+            headers=headers,
+            timeout=httpx.Timeout(ANSWER_S, connect=CONNECT_S),
+            trust_env=False,
+            verify=trust or ssl.create_default_context(),
         )
 
     @classmethod
     def for_run(cls, run_folder: Path | str) -> Self:
-        """As an operator of the mesh that is writing this folder."""
+        """As the administrator of the mesh that is writing this folder."""
         access = Access.load(Path(run_folder))
-        return cls(access.url, access.operator_token)
+        return cls(
+            access.url, access.administrator_token, pinned(access.tls_cert) if access.tls_cert else None
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -119,7 +134,7 @@ class Client:
                     heard_s = time.monotonic()
             except httpx.TransportError:
                 time.sleep(RECONNECT_S)
-        raise Unreachable(self._url)
+        raise Unreachable(self._name)
 
     def matches(self) -> list[schemas.Matches]:
         return self._get(list[schemas.Matches], "/matches")
@@ -159,17 +174,44 @@ class Client:
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
-    def emulated(self) -> schemas.Emulated:
-        return self._get(schemas.Emulated, "/emulator")
+    def change_fleet(self, edits: Sequence[Mapping[str, Any]]) -> FleetChange:
+        """Such as `[{"action": "replace", "node": 17, "by": 901}]`."""
+        return self._send(FleetChange, "POST", "/fleet/changes", edits=edits)
+
+    def fleet_changes(self) -> list[FleetChange]:
+        return self._get(list[FleetChange], "/fleet/changes")
+
+    def users(self) -> list[User]:
+        return self._get(list[User], "/users")
+
+    def put_user(self, name: str, role: Role | None = None, password: str | None = None) -> User:
+        return self._send(User, "PUT", _user_path(name), role=role, password=password)
+
+    def remove_user(self, name: str) -> User:
+        return self._send(User, "DELETE", _user_path(name))
+
+    def issue_token(self, name: str, label: str = "", days: float | None = None) -> NewToken:
+        return self._send(NewToken, "POST", f"{_user_path(name)}/tokens", label=label, expires_in_days=days)
+
+    def revoke_token(self, token_id: str) -> Token:
+        return self._send(Token, "DELETE", f"/tokens/{quote(token_id, safe='')}")
+
+    def audit_log(self, user: str = "", after: int = 0) -> Iterator[AuditEntry]:
+        while page := self._get(list[AuditEntry], "/audit", user=user, after=after, limit=1_000):
+            yield from page
+            after = page[-1].number
+
+    def emulated(self) -> Emulated:
+        return self._get(Emulated, "/emulator")
 
     def inject(
         self, kind: str, nodes: Sequence[int], duration_s: float | None = None, back_s: float | None = None
-    ) -> schemas.Fault:
+    ) -> Fault:
         order = {"kind": kind, "nodes": list(nodes), "duration_s": duration_s, "back_s": back_s}
-        return self._send(schemas.Fault, "POST", "/emulator/faults", **order)
+        return self._send(Fault, "POST", "/emulator/faults", **order)
 
-    def heal(self) -> schemas.Healed:
-        return self._send(schemas.Healed, "DELETE", "/emulator/faults")
+    def heal(self) -> Healed:
+        return self._send(Healed, "DELETE", "/emulator/faults")
 
     def storm(
         self,
@@ -178,26 +220,54 @@ class Client:
         radius_m: float,
         duration_s: float,
         values: Mapping[str, Mapping[str, float]],
-    ) -> schemas.Storm:
+    ) -> Storm:
         order = {"x": x, "y": y, "radius_m": radius_m, "duration_s": duration_s, "values": values}
-        return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
+        return self._send(Storm, "POST", "/emulator/storms", **order)
 
-    def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
+    def _get(self, kind: type[T], path: str, /, **parameters: Any) -> T:
         return TypeAdapter(kind).validate_json(self._request("GET", path, params=parameters))
 
     def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T:
         return TypeAdapter(kind).validate_json(self._request(method, path, json=body or None))
 
     def _request(self, method: str, path: str, **options: Any) -> bytes:
+        return b"".join(self._in_parts(method, path, **options))
+
+    def _in_parts(self, method: str, path: str, **options: Any) -> Iterator[bytes]:
+        """The next URL is tried only if no change can have been made, and nothing has been given out."""
+        for others in reversed(range(len(self._urls))):
+            has_begun = False
+            try:
+                with self._open(method, path, **options) as response:
+                    has_begun = True
+                    yield from response.iter_bytes()
+                return
+            except httpx.TransportError as error:
+                is_safe = method == "GET" or isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+                if has_begun:
+                    raise CutShort(self._name) from error
+                if not (others and is_safe):
+                    raise Unreachable(self._name) from error
+
+    @contextmanager
+    def _open(self, method: str, path: str, **options: Any) -> Iterator[httpx.Response]:
+        url = self._urls[0]
         try:
-            return _checked(self._http.request(method, path, **options)).content
+            with self._http.stream(method, f"{url}/api/v1{path}", **options) as response:
+                yield _checked(response)
         except httpx.TransportError as error:
-            raise Unreachable(self._url) from error
+            raise_if_untrusted(url, error)
+            self._urls = sorted(self._urls, key=url.__eq__)  # it goes last
+            raise
+
+    @property
+    def _name(self) -> str:
+        return " or ".join(sorted(self._urls))
 
     def _stream(self, query: str, after: int) -> Iterator[str]:
         parameters: dict[str, Any] = {"query": query, "after": after}
-        with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
-            yield from _checked(response).iter_lines()
+        with self._open("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
+            yield from response.iter_lines()
 
 
 def _override(is_asked: bool) -> dict[str, bool]:
@@ -207,6 +277,10 @@ def _override(is_asked: bool) -> dict[str, bool]:
 
 def _query_path(name: str) -> str:
     return f"/queries/{quote(name, safe='')}"
+
+
+def _user_path(name: str) -> str:
+    return f"/users/{quote(name, safe='')}"
 
 
 def _checked(response: httpx.Response) -> httpx.Response:

@@ -28,6 +28,20 @@ def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
     return [list(row) for row in zip(*columns, strict=True)]
 
 
+def as_text(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """A list or a position is written as JSON."""
+    if not pa.types.is_nested(column.type):
+        return column.cast(pa.string())
+    return pa.array([None if v is None else json.dumps(_plain(v)) for v in column.to_pylist()], pa.string())
+
+
+def flattened(table: pa.Table) -> pa.Table:
+    for position, field in enumerate(table.schema):
+        if pa.types.is_nested(field.type):
+            table = table.set_column(position, field.name, as_text(table[position]))
+    return table
+
+
 def file_name(report: Report, extension: Format) -> str:
     window = f"{report.window_start_ms // 1000}s-{report.window_end_ms // 1000}s"
     blind = f"-{len(report.no_reading)}-without-readings" if report.no_reading else ""
@@ -51,12 +65,7 @@ def _plain(value: Any) -> Value:
 
 
 def _csv(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
-    """A list or a position is written as JSON."""
-    out = io.BytesIO()
-    for position, field in enumerate(table.schema):
-        if pa.types.is_nested(field.type):
-            texts = [None if v is None else json.dumps(_plain(v)) for v in table[position].to_pylist()]
-            table = table.set_column(position, field.name, pa.array(texts, pa.string()))
+    out, table = io.BytesIO(), flattened(table)
     pyarrow.csv.write_csv(table.append_column("window_status", pa.repeat(report.status, len(table))), out)
     yield out.getvalue()
 
@@ -69,7 +78,7 @@ def _parquet(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
 
 def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
     """A feature for each row, at the nodes that it names; and one for each node that gave nothing."""
-    units = "degrees" if results.origin else "metres"
+    units = "degrees" if results.has_place else "metres"
     head = {"type": "FeatureCollection", "units": units, "report": report.model_dump(mode="json")}
     yield f'{json.dumps(head)[:-1]}, "features": ['.encode()
     separator = ""
@@ -80,8 +89,10 @@ def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[byte
 
 
 def _features(results: Results, report: Report, table: pa.Table) -> Iterator[list[dict[str, Any]]]:
+    fleet = results.archive.fleet().of_query(report.query_id)
+
     def feature(nodes: list[Any], properties: dict[str, Any]) -> dict[str, Any]:
-        points = [results.position(node) for node in nodes if results.is_node(node)]
+        points = [place for node in nodes if (place := results.place(fleet, node))]
         return {
             "type": "Feature",
             "geometry": {"type": "MultiPoint", "coordinates": points} if points else None,

@@ -14,3 +14,8 @@ class Unreachable(ApiError):
 
     def __init__(self, url: str) -> None:
         super().__init__(f"no base station answers at {url}: it is down, or its run has ended")
+
+
+class CutShort(Unreachable):
+    def __init__(self, url: str) -> None:
+        ApiError.__init__(self, f"the answer from {url} was cut short: the base stopped, or its log says why")

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from meshjoin.base.program import Base
+from meshjoin.base.store import Database
 from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Fault
 
@@ -32,13 +33,26 @@ class Emulator(Protocol):
     def observe(self) -> tuple[list[Fault], dict[int, int]]: ...
 
 
+class Gateway(Protocol):
+    trouble: str | None  # why it is out of reach, if it is
+    damaged_packets: int
+
+
 class Host(Protocol):
     deployment: Deployment
-    store_path: Path
+    folder: Path
+    store: Path | Database
     now_ms: int
 
     @property
-    def emulator(self) -> Emulator: ...
+    def emulator(self) -> Emulator | None:
+        """None behind a real gateway."""
+
+    @property
+    def gateway(self) -> Gateway: ...
+
+    def warnings(self) -> list[str]:
+        """About the gateway and the clock. It is called on the base's loop."""
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         """Runs `function(base, now_ms)` on the base's loop, which does nothing else meanwhile."""

@@ -4,7 +4,8 @@ import json
 import logging
 import os
 import threading
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
@@ -21,12 +22,29 @@ def log(event: str, level: int = logging.INFO, **fields: object) -> None:
     _logger.log(level, event, extra={"fields": fields})
 
 
-def log_to(run_folder: Path) -> None:
-    """Takes the web server's own complaints too, which would otherwise land among the results on screen."""
-    handler = RotatingFileHandler(run_folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
-    handler.setFormatter(_JsonLines())
+@contextmanager
+def logging_failure() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        _logger.exception("failed", extra={"fields": {"reason": str(error)}})
+        raise
+
+
+def log_to(folder: Path, echo: bool = False) -> None:
+    """Takes the web server's own complaints too, which would otherwise land among the results on screen.
+
+    With `echo`, all but the requests also goes to standard error from now on, for the system's journal.
+    """
+    file = RotatingFileHandler(folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
+    handlers = [file, *(each for each in _logger.handlers if not isinstance(each, RotatingFileHandler))]
+    if echo:
+        handlers.append(logging.StreamHandler())
+        handlers[-1].addFilter(lambda record: record.msg != "request")
+    for handler in handlers:
+        handler.setFormatter(_JsonLines())
     for logger, level in ((_logger, logging.INFO), (logging.getLogger("uvicorn"), logging.WARNING)):
-        logger.handlers, logger.propagate = [handler], False
+        logger.handlers, logger.propagate = list(handlers), False
         logger.setLevel(level)
 
 

@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from meshjoin.alarms.records import IS_OPEN
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.mqtt import Publisher
 
@@ -33,9 +34,14 @@ class Metrics(Collector):
         yield from self._of_mesh()
         self._backend.tally.catch_up()  # so that no window is older than what was just said of the mesh
         yield from self._of_results()
-        free_bytes = shutil.disk_usage(self._backend.host.store_path).free
-        yield _gauge("store_bytes", "The base's store, which only grows.", self._backend.archive.size_bytes())
-        yield _gauge("disk_free_bytes", "What is left on the store's disk.", free_bytes)
+        yield from self._of_alarms()
+        free_bytes = shutil.disk_usage(self._backend.host.folder).free
+        yield _gauge("store_bytes", "The base's store.", self._backend.archive.size_bytes())
+        yield _gauge("disk_free_bytes", "What is left on the base's disk.", free_bytes)
+        gateway = self._backend.host.gateway
+        yield _gauge("gateway_connected", "Whether the base holds its gateway.", not gateway.trouble)
+        meaning = "Packets from the gateway with a wrong checksum."
+        yield CounterMetricFamily("meshjoin_gateway_damaged_packets", meaning, gateway.damaged_packets)
         if publisher := self._publisher:
             backlog = self._backend.archive.count_after(publisher.acknowledged)
             yield _gauge("mqtt_connected", "Whether the broker is connected.", publisher.connected)
@@ -101,6 +107,16 @@ class Metrics(Collector):
         ):
             figures = {query: figure(report) for query, report in newest.items()}
             yield _family(GaugeMetricFamily, name, meaning, ["query"], figures)
+
+    def _of_alarms(self) -> Iterator[Metric]:
+        alarms = self._backend.alarms
+        found = alarms.records.alarms(IS_OPEN)
+        counts = Counter((alarm.kind, alarm.severity, alarm.state) for alarm in found)
+        yield _family(GaugeMetricFamily, "alarms", "Open alarms.", ["kind", "severity", "state"], counts)
+        unanswered = sum(alarm.acknowledged_by is None for alarm in found)
+        yield _gauge("unacknowledged_alarms", "Open alarms that nobody has acknowledged.", unanswered)
+        failing = sum(failure is not None for failure in alarms.outbox.failures().values())
+        yield _gauge("failing_channels", "Channels whose receiver has not accepted a message.", failing)
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

@@ -1,25 +1,25 @@
 """Publishes every report to an MQTT broker, at least once and in order.
 
-The queue is the base's store itself. All that is kept here is the number of the last report that the
-broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
-a crash of the base can repeat a few reports, which their ids give away, but cannot lose one.
+The queue is the base's store itself. It also holds the number of the last report that the broker
+acknowledged, which is written only after the acknowledgement. So an outage of the broker, a crash of the
+base or a takeover can repeat a few reports, which their ids give away, but cannot lose one.
 """
 
 import logging
 import threading
 from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion
 
-from meshjoin.base.store import Report
+from meshjoin.base.store import Report, StoreError
+from meshjoin.base.store.store import put_state
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 
-CURSOR_NAME = "mqtt.cursor"
+CURSOR_KEY = "mqtt cursor"
 AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
@@ -27,10 +27,10 @@ LONGEST_RECONNECT_S = 5
 
 
 class Publisher:
-    def __init__(self, broker: Broker, results: Results, run_folder: Path) -> None:
+    def __init__(self, broker: Broker, results: Results) -> None:
         self._broker, self._results = broker, results
-        self._cursor = run_folder / CURSOR_NAME
-        self.acknowledged = int(self._cursor.read_text() or 0) if self._cursor.exists() else 0
+        self._database = results.archive.database
+        self.acknowledged: int = results.archive.state(CURSOR_KEY) or 0
         self._acknowledgements = threading.Semaphore(0)
         self._client = client = Client(CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}")
         client.username_pw_set(broker.user, broker.password)
@@ -60,6 +60,7 @@ class Publisher:
         """The client sends again, after each reconnection, whatever has not been acknowledged."""
         for report in batch:
             payload = self._results.as_json(report)
+            self._database.check_lease()
             self._client.publish(f"{self._broker.prefix}/reports/{report.query}", payload, AT_LEAST_ONCE)
         awaited = len(batch)
         while awaited and not stop.is_set():
@@ -67,10 +68,8 @@ class Publisher:
         return not awaited
 
     def _advance(self, number: int) -> None:
-        draft = self._cursor.with_suffix(".new")
-        with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
-            draft.write_text(str(number))
-            draft.replace(self._cursor)
+        with suppress(StoreError):  # on a full disk the cursor lags, and a restart repeats more
+            put_state(self._database, CURSOR_KEY, number)
         self.acknowledged = number
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:

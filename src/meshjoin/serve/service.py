@@ -8,6 +8,7 @@ import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import closing
 
 import uvicorn
 
@@ -17,9 +18,10 @@ from meshjoin.serve.app import build_app
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.host import Host
-from meshjoin.serve.logs import Audit, log, log_to
+from meshjoin.serve.logs import log, log_to
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.mqtt import Publisher
+from meshjoin.serve.tls import TLS_CIPHERS
 
 
 def serve(
@@ -30,27 +32,40 @@ def serve(
     stop: threading.Event | None = None,
 ) -> None:
     """Until `stop` is set. If any part fails, this raises, so that no part is ever quietly missing."""
-    stop, run_folder = stop or threading.Event(), host.store_path.parent
+    stop, run_folder = stop or threading.Event(), host.folder
     log_to(run_folder)
     backend = Backend(host, access, origin)
     backend.tally.catch_up()
-    publisher = Publisher(broker, backend.results, run_folder) if broker else None
-    app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
-    server = uvicorn.Server(uvicorn.Config(app, log_config=None, lifespan="off", timeout_graceful_shutdown=1))
+    publisher = Publisher(broker, backend.results) if broker else None
+    app = build_app(backend, Metrics(backend, publisher))
+    config = uvicorn.Config(
+        app,
+        log_config=None,
+        lifespan="off",
+        timeout_graceful_shutdown=1,
+        ssl_certfile=access.tls_cert,
+        ssl_keyfile=access.tls_key,
+        ssl_ciphers=TLS_CIPHERS,
+    )
+    server = uvicorn.Server(config)
     listener = socket.create_server((access.host, access.port))
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
+    writer = host.call(lambda base, _: base.store.database)
     parts = [_start(lambda: server.run([listener])), _start(lambda: backend.follow(stop))]
+    parts.append(_start(lambda: backend.alarms.run(stop, backend.has_ended), "alarms"))
+    parts.append(_start(lambda: backend.condense(writer, stop), "history"))
     if publisher:
         parts.append(_start(lambda: publisher.run(stop)))
     wait(parts, return_when=FIRST_COMPLETED)
     stop.set()
     server.should_exit = True
-    for part in parts:
-        part.result()
+    with closing(backend.renderers):  # only then, since downloads may be under way
+        for part in parts:
+            part.result()
 
 
-def _start(work: Callable[[], None]) -> Future[None]:
+def _start(work: Callable[[], None], name: str | None = None) -> Future[None]:
     """In a daemon thread, which unlike a pool's does not keep the base's process from ending."""
     outcome: Future[None] = Future()
 
@@ -62,5 +77,5 @@ def _start(work: Callable[[], None]) -> Future[None]:
         else:
             outcome.set_result(None)
 
-    threading.Thread(target=run, daemon=True).start()
+    threading.Thread(target=run, name=name, daemon=True).start()
     return outcome

@@ -42,6 +42,13 @@ class Tally:
             after = report.report
         return held
 
+    def latest(self, query: str | None, limit: int) -> list[Report]:
+        """As the archive would give them, but from memory if so many are held, and kept."""
+        self.catch_up()
+        held = [r for r in list(self._recent.values()) if query in (None, r.query)][-limit:]
+        is_enough = len(held) == limit and held[0].report > self._archive.last_expired()
+        return held if is_enough else self._archive.latest_reports(query, limit)
+
     def newest(self, query: str) -> Report | None:
         """The last word on the query's newest window."""
         return self._newest.get(query)

@@ -97,6 +97,11 @@ class Record:
         loaded = (entry for entry in _read_json(self.folder / "tables.json") if entry["version"] <= version)
         return {entry["name"].lower(): Lookup.of_json(entry["lookup"]) for entry in loaded}
 
+    @cached_property
+    def fleet_changes(self) -> list[dict[str, Any]]:
+        """Oldest first."""
+        return _read_json(path) if (path := self.folder / "fleet.json").exists() else []
+
     def rows(self, query: str) -> list[pa.Table]:
         """A replacement with another select list has a file of its own, such as q.2.parquet."""
         return [_read_parquet(path, ["report"]) for path in self._row_files(query)]

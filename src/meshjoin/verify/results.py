@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import naming, summaries, windows
+from meshjoin.verify.fleet import fleet_after
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Frames, Record, Report
@@ -27,7 +28,7 @@ class ResultCheck:
     ) -> None:
         self._record, self._outages, self._threads = record, outages, threads
         self._scenario, self._deployment = scenario, scenario.deployment
-        self._tables_version = 0
+        self._versions = None if record.fleet_changes else (0, 0)  # of the tables and the fleet, in the truth
         self._truth = Truth(scenario, record.saved, threads)
         moments_ms = {report.reported_at for report in record.reports}
         self._word = word_at_base(frames, len(self._deployment.stations), moments_ms)
@@ -46,22 +47,24 @@ class ResultCheck:
             yield from windows.check_order(version)
             yield from windows.check_revisions(version.reports)
             yield from windows.check_deadlines(version.question, version.reports, settings, self._outages)
-            self._use_tables(version.tables_version)
+            self._use_tables_and_fleet(version)
             try:
                 yield from self._check_answers(self._truth.meaning_of(version.question), version)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"
                 yield Violation(Promise.EXACT, detail)
 
-    def _use_tables(self, version: int) -> None:
-        """The truth of a query is over the lookup tables that there were when it was admitted."""
-        if version != self._tables_version:
-            loaded = self._record.lookups(version)
+    def _use_tables_and_fleet(self, version: Version) -> None:
+        """The truth of a query is over the lookup tables and the fleet that there were when it was
+        admitted."""
+        if (versions := (version.tables_version, version.fleet_changes)) != self._versions:
+            loaded = self._record.lookups(version.tables_version) if version.tables_version else {}
             kept = {
                 name: each for name, each in self._deployment.lookups.items() if name.lower() not in loaded
             }
-            scenario = replace(self._scenario, deployment=replace(self._deployment, lookups=kept | loaded))
-            self._truth, self._tables_version = Truth(scenario, self._record.saved, self._threads), version
+            deployment = fleet_after(self._deployment, self._record.fleet_changes, version.fleet_changes)
+            scenario = replace(self._scenario, deployment=replace(deployment, lookups=kept | loaded))
+            self._truth, self._versions = Truth(scenario, self._record.saved, self._threads), versions
             self._rows = RowCheck(self._truth, self._outages, self._word)
 
     def _check_answers(self, meaning: Meaning, version: Version) -> Iterator[Violation]:

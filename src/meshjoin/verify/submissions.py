@@ -31,6 +31,7 @@ class Version:
     reports: Sequence[Report]
     revised_until_ms: int
     tables_version: int = 0
+    fleet_changes: int = 0  # how many had been made when it was admitted
 
 
 class History:
@@ -39,6 +40,7 @@ class History:
         self.versions: list[Version] = []
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
         self._scenario, self._operated = scenario, operated
+        self._first_query_ids = [change["first_query_id"] for change in record.fleet_changes if operated]
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         by_name = defaultdict(list)
@@ -115,7 +117,9 @@ class History:
             owed = _before(owed, max((report.window_start for report in reports), default=-1) + 1)
             until_ms = max((report.reported_at for report in reports), default=0)
         tables_version = submission.tables_version if self._operated else 0
-        return Version(replace(question, owed_starts_ms=owed), allowed, reports, until_ms, tables_version)
+        changes = sum(first_id <= (submission.id or 0) for first_id in self._first_query_ids)
+        question = replace(question, owed_starts_ms=owed)
+        return Version(question, allowed, reports, until_ms, tables_version, changes)
 
     def _asked(self, submission: Submission, until_ms: int | None) -> Question:
         query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)

@@ -7,11 +7,10 @@ report is instead compared with the query's own text, run again without the node
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
-import numpy as np
 import pyarrow as pa
 
 from meshjoin.verify.record import Report
-from meshjoin.verify.truth import Meaning, Row, Truth, Variant
+from meshjoin.verify.truth import Meaning, Row, Truth
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation, listed
 from meshjoin.verify.word import Word, another_world
@@ -28,13 +27,12 @@ def check_window(
     truth: Truth, meaning: Meaning, given: Mapping[int, list[Row]], word: Word, revisions: Sequence[Report]
 ) -> Iterator[Violation]:
     """Each row of `given` ends with whether it is provisional."""
-    start_ms, end_ms = revisions[0].window_start, revisions[0].window_end
+    start_ms = revisions[0].window_start
     whole = truth.window_rows(meaning, start_ms)
     for report in revisions:
         rows, title, exact = given.get(report.report, []), report.title, whole
         if report.excluded:
-            until_ms = np.where(np.isin(truth.ids, report.excluded), -1, end_ms)
-            exact = truth.window_rows(meaning, start_ms, Variant(until_ms))
+            exact = truth.window_rows_without(meaning, start_ms, report.excluded)
         stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
         if false := beyond(stated, exact):
             yield Violation(Promise.EXACT, f"{title}: {_some(false, 'false or repeated')}")

@@ -17,7 +17,7 @@ import numpy as np
 import pyarrow as pa
 from sqlglot import exp
 
-from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table
+from meshjoin.deployment import ABSENT, STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table
 from meshjoin.scenario.measurements import as_arrow, gathered, value_range
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import shape
@@ -92,7 +92,8 @@ class Truth:
         nodes = _nodes(deployment)
         self._static = {name.lower() for name in nodes.column_names}
         self.load("stations", nodes.append_column(HIDDEN + "index", pa.array(range(1, len(nodes) + 1))))
-        self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) FROM main.stations"}
+        in_service = f"FROM main.stations WHERE kind <> '{ABSENT}'"
+        self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) {in_service}"}
         for name, lookup in deployment.lookups.items():
             cells = {column: [row[n] for row in lookup.rows] for n, column in enumerate(lookup.columns)}
             self.load(hidden(name), pa.table({column: _typed(values) for column, values in cells.items()}))
@@ -155,6 +156,11 @@ class Truth:
         items = _as_written(meaning, after=0)
         with _errors_as_no_answer(), self.db.cursor() as cursor:
             return cursor.execute(self._over(views, meaning.sql, meaning.tree, ", ".join(items))).fetchall()
+
+    def window_rows_without(self, meaning: Meaning, start_ms: int, excluded: Sequence[int]) -> list[Row]:
+        """What a summary's report must state, if it leaves out all the readings of these nodes."""
+        until_ms = np.where(np.isin(self.ids, excluded), -1, start_ms + meaning.question.size_ms)
+        return self.window_rows(meaning, start_ms, Variant(until_ms))
 
     def list_rows(self, meaning: Meaning, starts_ms: range, sides: Sequence[str] = ()) -> None:
         """Fills the table `truth` with a listing's rows in those windows, as they are before DISTINCT.

@@ -7,7 +7,8 @@ Its meaning, which every merge keeps true:
 3. A covered source whose readings the base needs is `wanted`, and its readings are in the batch.
 
 A join is *due* in the round in which its window ends, and the batch speaks for the whole of that window. So
-a source's tuple has its readings of the round, and before those, back to the start of the earliest due join.
+a source's tuple has its readings of the round, and before those, all since the earliest open window began.
+Other joins take a *digest* of the window in place of its readings. It is held, and dropped, in the same way.
 
 On a link, a batch is coded against the one that crossed it in the round before, as in header compression.
 A quiet branch, however large, then takes one byte, and a tuple leaves out the readings that crossed before.
@@ -18,17 +19,20 @@ pass them on without decoding them.
 from bisect import bisect_left
 from dataclasses import dataclass, field
 from functools import lru_cache
-from typing import Protocol, cast
+from typing import NamedTuple, Protocol, cast
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN
-from meshjoin.wire import series
+from meshjoin.wire import digest, series
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
+from meshjoin.wire.digest import Bag, Keep
 from meshjoin.wire.series import Reading, Series, Shape
 from meshjoin.wire.sets import members, read_runs, read_subset, write_runs, write_subset
 
 Readings = tuple[Reading, ...]
 Output = tuple[int, int]
 """A fragment's number, and the start of one of its windows."""
+Slot = tuple[int, int]
+"""The number of a kind of digest, and the start of one of its windows."""
 Groups = dict[int, tuple[int, ...]]
 """By the first source of each group: the number of matches, and each term folded over them."""
 
@@ -45,12 +49,16 @@ class Batch:
     tuples: dict[int, Readings | Series] = field(default_factory=dict)  # of the held and the wanted
     flags: dict[Output, int] = field(default_factory=dict)
     totals: dict[Output, Groups] = field(default_factory=dict)
+    digests: dict[Slot, dict[int, Bag]] = field(default_factory=dict)  # that are held, by source
+    coded_bits: dict[int, int] = field(default_factory=dict, compare=False)  # of each tuple, for the planner
 
     def as_context(self) -> "Batch":
         """A copy with only what the next batch can refer to."""
         tuples = {source: kept for source, kept in self.tuples.items() if not isinstance(kept, Series)}
         sets = self.covered, self.blank, self.held, self.wanted
-        return Batch(self.end_ms, *sets, dict(tuples), dict(self.flags), dict(self.totals))
+        return Batch(
+            self.end_ms, *sets, dict(tuples), dict(self.flags), dict(self.totals), dict(self.digests)
+        )
 
     @property
     def size_bytes(self) -> int:
@@ -61,6 +69,8 @@ class Batch:
         for kept in self.tuples.values():
             is_coded = isinstance(kept, Series)
             size_bytes += 2 + (kept.length // 8 + 1 if is_coded else len(kept) * (3 + 2 * len(kept[0][1])))  # type: ignore
+        for bags in self.digests.values():
+            size_bytes += 4 + sum(map(digest.held_bytes, bags.values()))
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
@@ -69,7 +79,17 @@ class Batch:
     def air_bytes(self) -> int:
         """Roughly what it takes on the air."""
         bits = sum(map(_air_bits, self.tuples.values()))
+        bits += sum(6 + 5 * len(bag) for bags in self.digests.values() for bag in bags.values())
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
+
+
+class DigestKind(NamedTuple):
+    """What the codec needs to know of the digests in one slot."""
+
+    table: int
+    sources: int  # of that table
+    columns: int
+    keep: Keep
 
 
 class Layout(Protocol):
@@ -82,6 +102,9 @@ class Layout(Protocol):
 
     def tuple_start_ms(self, source: int, end_ms: int) -> int:
         """From when the source's tuple of that round has all its readings."""
+
+    def slots(self, end_ms: int) -> list[tuple[Slot, DigestKind]]:
+        """The digests that are due in that round."""
 
     def outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
         """For each output of that round: the sources that may stand in it, and its width (0 for flags)."""
@@ -118,6 +141,8 @@ def write_batch(
             else:
                 kept = _whole(kept, layout, source, batch.end_ms)
         out.put(*kept)
+    if (slots := layout.slots(batch.end_ms)) and out.flag(batch.digests):
+        _write_digests(out, batch, slots, context)
     if (outputs := layout.outputs(batch.end_ms)) and out.flag(batch.flags or batch.totals):
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -141,12 +166,15 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
         batch.held = read_subset(source, covered) ^ context.held & covered
         batch.wanted = read_subset(source, covered) ^ context.wanted & covered
     for number in members(batch.held | batch.wanted):
-        is_anchored = Series(source.bits, source.left).anchored
+        is_anchored = series.is_anchored(Series(source.bits, source.left), layout.shape_of(number))
         span_ms = layout.round_ms if is_anchored else end_ms - layout.tuple_start_ms(number, end_ms)
         batch.tuples[number] = coded = series.read(source, span_ms, layout.shape_of(number))
+        batch.coded_bits[number] = coded.length
         if batch.held >> number & 1:
             anchor = context.tuples[number] if is_anchored and context.held >> number & 1 else ()
             batch.tuples[number] = decode_tuple(coded, layout, number, end_ms, cast(Readings, anchor))
+    if (slots := layout.slots(end_ms)) and source.flag():
+        _read_digests(source, batch, slots, context)
     if (outputs := layout.outputs(end_ms)) and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -170,7 +198,7 @@ def decode_tuple(coded: Series, layout: Layout, source: int, end_ms: int, before
     """`before` are the source's readings before this round: those of the round before, and any earlier ones
     that belong in the tuple. Only an anchored series needs them. Raises Malformed."""
     from_ms, start_ms = layout.tuple_start_ms(source, end_ms), end_ms - layout.round_ms
-    if not coded.anchored:
+    if not series.is_anchored(coded, layout.shape_of(source)):
         return _decode(coded, from_ms, end_ms, layout.shape_of(source), ())
     anchor = since(before, start_ms - layout.round_ms)
     return since(before, from_ms) + _decode(coded, start_ms, end_ms, layout.shape_of(source), anchor)
@@ -187,13 +215,13 @@ def _whole(kept: Readings, layout: Layout, source: int, end_ms: int) -> Series:
 
 
 def _continued(kept: Readings, layout: Layout, source: int, end_ms: int, before: Batch) -> Series:
-    """Only this round's readings, if the tuple that crossed in the round before had the others."""
+    """Only this round's readings, as the tuple that crossed in the round before had the others."""
     from_ms, start_ms = layout.tuple_start_ms(source, end_ms), before.end_ms
     fresh, anchor_ms = since(kept, start_ms), start_ms - layout.round_ms
     # The tuple before may have passed through without being decoded, but a long one has its own anchor.
     earlier = kept[: len(kept) - len(fresh)] if from_ms <= anchor_ms else before.tuples.get(source, ())
     anchor = () if isinstance(earlier, Series) else since(earlier, anchor_ms)
-    if anchor and fresh and layout.tuple_start_ms(source, start_ms) <= from_ms:
+    if anchor and fresh:
         return _encode(fresh, start_ms, end_ms, layout.shape_of(source), anchor)
     return _whole(kept, layout, source, end_ms)
 
@@ -209,6 +237,50 @@ def _air_bits(kept: Readings | Series) -> int:
 def _latest(results: dict) -> dict:
     """By fragment: its result in the last window that had any."""
     return {output[0]: results[output] for output in sorted(results)}
+
+
+class _Precedents:
+    """What the digests of a slot are coded against: the latest of their kind, or else of their sources."""
+
+    def __init__(self, context: Batch) -> None:
+        self._by_kind: dict[int, dict[int, Bag]] = _latest(context.digests)
+        self._by_source = {s: bag for _, bags in sorted(self._by_kind.items()) for s, bag in bags.items()}
+
+    def sources(self, slot: Slot) -> int:
+        return sum(1 << source for source in self._by_kind.get(slot[0], self._by_source))
+
+    def bag(self, slot: Slot, source: int) -> Bag | None:
+        return self._by_kind.get(slot[0], self._by_source).get(source) or self._by_source.get(source)
+
+    def note(self, slot: Slot, bags: dict[int, Bag]) -> None:
+        self._by_kind[slot[0]] = bags
+        self._by_source |= bags
+
+
+def _write_digests(
+    out: BitWriter, batch: Batch, slots: list[tuple[Slot, DigestKind]], context: Batch
+) -> None:
+    earlier = _Precedents(context)
+    for slot, kind in slots:
+        bags, among = batch.digests.get(slot, {}), batch.covered & kind.sources
+        if among and out.flag(bags):
+            write_subset(out, sum(1 << source for source in bags) ^ earlier.sources(slot) & among, among)
+            for source in sorted(bags):
+                digest.write_digest(out, bags[source], kind.keep, earlier.bag(slot, source))
+            earlier.note(slot, bags)
+
+
+def _read_digests(
+    source: BitReader, batch: Batch, slots: list[tuple[Slot, DigestKind]], context: Batch
+) -> None:
+    earlier = _Precedents(context)
+    for slot, kind in slots:
+        if (among := batch.covered & kind.sources) and source.flag():
+            batch.digests[slot] = bags = {
+                number: digest.read_digest(source, kind.keep, kind.columns, earlier.bag(slot, number))
+                for number in members(read_subset(source, among) ^ earlier.sources(slot) & among)
+            }
+            earlier.note(slot, bags)
 
 
 def _write_totals(out: BitWriter, groups: Groups, before: Groups, among: int) -> None:

@@ -100,7 +100,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
     return out.to_bytes()
 
 
-_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 12, 10)
+_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 0, 12, 10)
 
 
 def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
@@ -147,11 +147,11 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, plan_s, size_bytes = (
+            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, is_restart, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
             flood, checksum = (
-                m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s),
+                m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(is_restart)),
                 source.take(32),
             )
             tail = data[len(data) - source.left // 8 :]
@@ -182,6 +182,7 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     if out.flag(page.flood.roll_call > 0):
         out.golomb(page.flood.roll_call, 4)
         out.golomb(page.flood.hellos_over_s, 0)
+        out.flag(page.flood.is_restart)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
@@ -189,6 +190,7 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
         if out.flag(band is not None):
             write_band(out, band or ())
     write_runs(out, page.sources, MAX_NODE_ID + 1)
+    out.flag(page.as_batches)
 
 
 def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
@@ -196,10 +198,14 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
     flood = m.Flood(stamp_s, source.flag(), source.flag())
     if source.flag():
-        flood = flood._replace(roll_call=source.golomb(4), hellos_over_s=source.golomb(0))
+        flood = flood._replace(
+            roll_call=source.golomb(4), hellos_over_s=source.golomb(0), is_restart=source.flag()
+        )
     number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
-    return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1))
+    return m.FloodedRequest(
+        cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1), source.flag()
+    )
 
 
 def _write_wave(out: BitWriter, wave: m.Wave, now_ms: int) -> None:
@@ -275,12 +281,21 @@ def _write_order(out: BitWriter, order: m.Order, reference_ms: int) -> None:
     if out.flag(order.request) and order.request:
         write_span(out, order.request.start_ms, order.request.end_ms, reference_ms)
         write_band(out, order.request.band)
+        out.flag(order.request.as_batches)
     out.flag(order.ping)
     out.flag(order.introduce)
+    if out.flag(order.replay) and order.replay:
+        write_span(out, *order.replay, reference_ms)
 
 
 def _read_order(source: BitReader, reference_ms: int) -> m.Order:
     awake = source.flag() if source.flag() else None
     band = read_band(source) if source.flag() else None
-    request = m.Request(*read_span(source, reference_ms), read_band(source)) if source.flag() else None
-    return m.Order(None, awake, band, request, source.flag(), source.flag())
+    request = (
+        m.Request(*read_span(source, reference_ms), read_band(source), source.flag())
+        if source.flag()
+        else None
+    )
+    ping, introduce = source.flag(), source.flag()
+    replay = read_span(source, reference_ms) if source.flag() else None
+    return m.Order(None, awake, band, request, ping, introduce, replay)

@@ -23,12 +23,13 @@ from meshjoin.wire.messages import (
     Hole,
     Logged,
     Packed,
+    Present,
     Spell,
     Status,
     Unplaced,
 )
 from meshjoin.wire.series import MAX_COLUMNS, Shape
-from meshjoin.wire.sets import gap_order
+from meshjoin.wire.sets import gap_order, read_runs, write_runs
 
 NODE_ORDER = 10
 BATTERY_STEP_MJ = 2
@@ -49,6 +50,7 @@ _KINDS = (
     Alive,
     Status,
     Spell,
+    Present,
 )
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _TIMED = _KINDS.index(Packed) + 1  # the kinds before this have times
@@ -104,6 +106,8 @@ def size_bytes(fact: Fact) -> int:
             return 4 + len(fact.data)
         case Hello():
             return 3 + 3 * len(fact.heard) // 2
+        case Present():
+            return 4 + (fact.sources & ~(fact.sources << 1)).bit_count()
         case Alive() | Unplaced() | Spell() | Bounded():
             return 2
     return 5
@@ -193,6 +197,8 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.put(fact.quality - 1, 4)
         case Battery():
             out.golomb(fact.level_mj // BATTERY_STEP_MJ, 24)
+        case Present():
+            write_runs(out, fact.sources, MAX_NODE_ID + 1)
         case Status():
             out.golomb(len(fact.values or ()), 1)
             for value in fact.values or ():
@@ -215,6 +221,8 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
         body = source.golomb(NODE_ORDER), source.take(4) + 1
     elif kind is Battery:
         body = (source.golomb(24) * BATTERY_STEP_MJ,)
+    elif kind is Present:
+        body = (read_runs(source, MAX_NODE_ID + 1),)
     elif kind is Status:
         body = (tuple(source.signed(8) for _ in range(source.count(1, MAX_COLUMNS))) or None,)
     return kind(node, *heading, *body)

@@ -93,6 +93,14 @@ class Alive(NamedTuple):
     node: int
 
 
+class Present(NamedTuple):
+    """These sources, by their numbers in the directory, have heard a roll call. Relays merge such sets, so a
+    district answers in a few bytes. It names no `node`, and proves nothing about any reading."""
+
+    node: int
+    sources: int
+
+
 class Status(NamedTuple):
     """What its sensor has lately measured, or None if it has stopped."""
 
@@ -109,7 +117,8 @@ class Confirm(NamedTuple):
 
 
 class Packed(NamedTuple):
-    """A batch that needs no other to be read, in a plan with this checksum. Its `node` coded it."""
+    """A batch that needs no other to be read, in a plan with this checksum. If it answers a request, `node`
+    is its one source, or the relay that replays it. Otherwise that is 0."""
 
     node: int
     end_ms: int
@@ -127,6 +136,7 @@ Fact = (
     | Degraded
     | Battery
     | Alive
+    | Present
     | Status
     | Spell
     | Confirm
@@ -219,7 +229,8 @@ class Flood(NamedTuple):
     is_harsh: bool = False  # the air, from now on
     is_thorough: bool = True  # or a node that has heard it from enough neighbours keeps quiet
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
-    hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
+    hellos_over_s: int = 0  # if it is set, every node also sends a hello, at some time within it
+    is_restart: bool = False  # the base has missed some rounds, so the next wave must not build on them
 
 
 class Beacon(NamedTuple):
@@ -243,11 +254,15 @@ class Chunk(NamedTuple):
 
 
 class Request(NamedTuple):
-    """Send the readings of the span, unless they all lie within the band."""
+    """Send the readings of the span, unless they all lie within the band.
+
+    `as_batches` asks instead for the source's own batch of each round in the span. Its digests stand for
+    whole windows, whose readings would take too long to fetch."""
 
     start_ms: int
     end_ms: int
     band: Band
+    as_batches: bool = False
 
 
 class FloodedRequest(NamedTuple):
@@ -260,6 +275,7 @@ class FloodedRequest(NamedTuple):
     end_ms: int
     bands: tuple[Band | None, ...]  # by table, or None if none of its sources is named
     sources: int  # a bit for each, by its number in the directory
+    as_batches: bool = False
 
 
 class Order(NamedTuple):
@@ -271,10 +287,11 @@ class Order(NamedTuple):
     request: Request | None = None
     ping: bool = False
     introduce: bool = False
+    replay: tuple[int, int] | None = None  # send again the batches that you sent in the rounds of this span
 
     @property
     def wants_reply(self) -> bool:
-        return bool(self.request or self.ping or self.introduce)
+        return bool(self.request or self.ping or self.introduce or self.replay)
 
 
 class Branch(NamedTuple):

@@ -10,14 +10,14 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from meshjoin.deployment import Values
+from meshjoin.wire import fitted
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unzigzag, zigzag
 from meshjoin.wire.predictor import residuals_of, restore
 
 MAX_READINGS = 4_096
 MAX_COLUMNS = 32
 
-Reading = tuple[int, Values]
+Reading = fitted.Reading
 
 # How a list of residuals is coded. Two bits give a Rice code's order, or _RARE and one of the rest.
 _RARE = 3
@@ -32,21 +32,16 @@ class Shape(NamedTuple):
 
     period_ms: int
     columns: int
-    is_aligned: bool = False  # each stands at the start of its period, as peaks do
+    code: fitted.Code | None = None  # that is tried first
 
     @property
     def offset_bits(self) -> int:
-        return 0 if self.is_aligned else self.period_ms.bit_length()
+        return self.period_ms.bit_length()
 
 
 class Series(NamedTuple):
     bits: int
     length: int
-
-    @property
-    def anchored(self) -> bool:
-        heading = self.bits << 5 >> self.length
-        return heading >> 2 != _GENERAL >> 1 or heading == _GENERAL << 1 | 1
 
 
 class _Parts(NamedTuple):
@@ -62,14 +57,20 @@ def encode(
     """Codes the readings of [start_ms, end_ms), anchored on `before` if there are any."""
     out = BitWriter()
     anchored = bool(before and readings)
+    if code := shape.code:
+        is_usual = anchored and len(readings) == _usual_count(end_ms - start_ms, shape)
+        is_usual = is_usual and len(readings[0][1]) == shape.columns
+        if fitted.write(
+            out, fitted.errors_of(readings, before, shape.period_ms, code) if is_usual else None, code
+        ):
+            return Series(out.bits, out.length)
     known, fresh = (before, readings) if anchored else (readings[:1], readings[1:])
     times = [ts for ts, _ in (*known[-1:], *fresh)]
     gaps = [later - earlier for earlier, later in pairwise(times)]
     columns = len(readings[0][1]) if readings else 0
     usual_gaps, usual_columns = _usual(end_ms - start_ms, shape)
     is_usual = columns == usual_columns and gaps == usual_gaps[not anchored :] and bool(gaps)
-    latest_first_ms = start_ms if shape.is_aligned else start_ms + shape.period_ms - 1
-    if is_usual and not anchored and readings[0][0] <= latest_first_ms:
+    if is_usual and not anchored and readings[0][0] < start_ms + shape.period_ms:
         out.put(_FRESH, 4)
         out.put(readings[0][0] - start_ms, shape.offset_bits)
     elif not (is_usual and anchored):
@@ -89,17 +90,32 @@ def encode(
     return Series(out.bits, out.length)
 
 
+def is_anchored(series: Series, shape: Shape) -> bool:
+    """Only its first bits are looked at, so others may follow it."""
+    source = BitReader(*series)
+    if shape.code and fitted.read(source, 0, shape.code):
+        return True
+    heading = source.bits << 5 >> source.left
+    return heading >> 2 != _GENERAL >> 1 or heading == _GENERAL << 1 | 1
+
+
 def read(source: BitReader, span_ms: int, shape: Shape) -> Series:
     """Lifts one series out of a message."""
     bits, left = source.bits, source.left
-    _read_parts(source, span_ms, shape)
+    if not _read_fitted(source, span_ms, shape):
+        _read_parts(source, span_ms, shape)
     return Series(bits >> source.left, left - source.left)
 
 
 def decode(
     series: Series, start_ms: int, end_ms: int, shape: Shape, before: Sequence[Reading] = ()
 ) -> list[Reading]:
-    parts = _read_parts(BitReader(*series), end_ms - start_ms, shape)
+    source = BitReader(*series)
+    if shape.code and (errors := _read_fitted(source, end_ms - start_ms, shape)):
+        if not before or len(before[0][1]) != shape.columns:
+            raise Malformed("an anchored series does not fit its anchor")
+        return fitted.restore(errors, before, shape.period_ms, shape.code)
+    parts = _read_parts(source, end_ms - start_ms, shape)
     if not parts.residuals:
         return []
     if parts.first_offset_ms is None:
@@ -120,7 +136,15 @@ def decode(
 
 
 def _usual(span_ms: int, shape: Shape) -> tuple[list[int], int]:
-    return [shape.period_ms] * min(span_ms // shape.period_ms, MAX_READINGS), shape.columns
+    return [shape.period_ms] * _usual_count(span_ms, shape), shape.columns
+
+
+def _usual_count(span_ms: int, shape: Shape) -> int:
+    return min(span_ms // shape.period_ms, MAX_READINGS)
+
+
+def _read_fitted(source: BitReader, span_ms: int, shape: Shape) -> fitted.Errors | None:
+    return fitted.read(source, _usual_count(span_ms, shape), shape.code) if shape.code else None
 
 
 def _read_parts(source: BitReader, span_ms: int, shape: Shape) -> _Parts:

@@ -1,8 +1,10 @@
 import numpy as np
+import pytest
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
+from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Alive, Bounded, Order, Request
 from tests.base.health.road import DEPLOYMENT, GAUGE, PROBE, SIZE, monitor
@@ -102,3 +104,49 @@ def test_a_request_is_answered_only_by_evidence_within_its_span():
         downlink.answered(500, GAUGE, fact)
     downlink.answered(500, PROBE, Alive(PROBE))
     assert downlink.awaited().keys() == {GAUGE}
+
+
+def test_the_backlogs_window_has_room_for_the_share_that_is_due():
+    def spare_bytes(share):
+        downlink = Downlink(CROWD)
+        downlink.keep_up(dict.fromkeys(range(2, len(CROWD.stations)), ASK), share)
+        return downlink.spare_bytes(25_000, is_starved=True)
+
+    assert spare_bytes(0) < spare_bytes(0.5)
+
+
+def test_the_backlog_waits_far_longer_for_a_large_answer_than_an_urgent_request_does():
+    def timeout_ms(order, spare_bytes):
+        downlink = Downlink(DEPLOYMENT)
+        assert downlink.send(0, {GAUGE: order}, monitor().reach, np.ones(SIZE), 0, spare_bytes)
+        return next(ms for ms in range(0, 60_000, 10) if downlink.expire(ms))
+
+    urgent_ms, patient_ms = (timeout_ms(ASK, s) - timeout_ms(Order(ping=True), s) for s in (None, 1_000))
+    assert 0 < 2 * urgent_ms < patient_ms
+
+
+def given_up_after_ms(is_busy, **trouble):
+    """A request that is never answered, while its first hop may go on handing the base other packets."""
+    downlink = Downlink(DEPLOYMENT)
+    [outgoing] = send(downlink, 100_000, {GAUGE: ASK}, **trouble)
+    for now_ms in range(100_000, 200_000, 100):
+        downlink.delivered_ms[outgoing.first_hop if is_busy else 3 - outgoing.first_hop] = now_ms
+        if downlink.expire(now_ms):
+            return now_ms - 100_000
+
+
+def test_a_request_is_not_taken_for_lost_while_its_own_branch_is_busy_but_a_probe_is():
+    assert (
+        given_up_after_ms(is_busy=False) < 10_000 < PACKET_LIFE_MS < given_up_after_ms(is_busy=True) < 31_000
+    )
+    assert given_up_after_ms(True, suspect=[GAUGE]) == given_up_after_ms(False, suspect=[GAUGE])
+
+
+@pytest.mark.parametrize(("later", "is_lost"), [(PROBE, True), (3, False)], ids=["as far", "nearer"])
+def test_so_is_one_that_a_later_request_has_overtaken_from_as_far_along_that_branch(later, is_lost):
+    downlink = Downlink(DEPLOYMENT)
+    send(downlink, 0, {GAUGE: ASK}, down=[2])
+    send(downlink, 1_000, {later: Order(ping=True)}, down=[2])
+    downlink.answered(2_000, later, Alive(later))
+    downlink.delivered_ms[1] = 20_000
+    assert bool(downlink.expire(20_000)) == is_lost

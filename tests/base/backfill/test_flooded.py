@@ -7,6 +7,7 @@ from random import Random
 import numpy as np
 
 from meshjoin.base.backfill.flooded import INSISTENT_FLOODS, MOST_BYSTANDERS, MOST_PAGES, FloodedRequests
+from meshjoin.base.backfill.needs import Need
 from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood
 from meshjoin.wire.sets import members
@@ -87,3 +88,13 @@ def test_a_source_that_has_ignored_several_is_called_once_in_a_round_until_it_is
     assert flooded.is_worth_calling(END_MS + 31_000, heard_ms, END_MS + 30_000)[GAUGE]
     heard_ms[GAUGE] = END_MS + 27_000
     assert flooded.is_worth_calling(END_MS + 28_000, heard_ms, END_MS)[GAUGE]
+
+
+def test_a_flood_asks_for_batches_if_those_are_what_most_of_its_sources_owe():
+    def page_for(batched):
+        lacking = needs(GAUGES[:10], END_MS - 90_000, END_MS)
+        lacking |= dict.fromkeys(GAUGES[:batched], Need(END_MS - 30_000, END_MS, frozenset(), True))
+        [page] = FloodedRequests(WORKLOAD).pages(END_MS, Flood(END_MS // 1000), lacking, REACH, END_MS)
+        return page.as_batches, page.end_ms - page.start_ms
+
+    assert page_for(batched=6) == (True, 30_000) and not page_for(batched=4)[0]

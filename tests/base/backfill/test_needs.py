@@ -1,6 +1,6 @@
 import numpy as np
 
-from meshjoin.base.backfill.needs import Need, Rechecks, orders_for
+from meshjoin.base.backfill.needs import Need, Rechecks, gathered, joined_up, orders_for
 from meshjoin.base.health.detector import Detector, Event
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.band import NOTHING
@@ -53,3 +53,21 @@ def test_any_other_is_tried_ever_more_rarely_but_at_least_hourly():
     gaps_s = tries_s(is_owing=False)
     assert gaps_s.tolist() == sorted(gaps_s) and gaps_s[0] <= 300 and 1_800 < gaps_s[-1] <= 3_600
     assert 1_800 < tries_s(is_owing=False, is_missed=False).min() <= 3_600
+
+
+def test_batches_are_asked_for_in_place_of_readings_only_for_a_few_rounds():
+    batch = Need(600_000, 630_000, frozenset([FLOOD]), as_batches=True)
+    recent, old = (gathered([(GAUGE, batch), (GAUGE, NEED._replace(start_ms=ms))]) for ms in (570_000, 0))
+    assert orders(recent[GAUGE])[GAUGE].request.as_batches
+    assert not orders(old[GAUGE])[GAUGE].request.as_batches
+
+
+def test_an_older_need_waits_for_the_first_unless_one_answer_does_for_both():
+    first, apart = Need(60_000, 90_000, frozenset([DRIZZLE])), NEED
+    adjoining, batches = NEED._replace(end_ms=60_000), first._replace(as_batches=True)
+    assert joined_up({1: first, 2: first, 3: batches}, {1: apart, 2: adjoining, 3: adjoining, 4: apart}) == {
+        1: first,
+        2: Need(0, 90_000, frozenset([FLOOD, DRIZZLE])),
+        3: batches,
+        4: apart,
+    }

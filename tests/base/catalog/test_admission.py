@@ -20,4 +20,7 @@ from meshjoin.planner.admission import Objection
 )
 def test_what_refuses_and_what_can_be_overridden(budgets, enforces_season, override, outcome):
     decision = decide("q", [Objection(budget, budget) for budget in budgets], enforces_season, override)
-    assert {name: value for name, value in decision._asdict().items() if value} == {"query": "q", **outcome}
+    assert {name: value for name, value in decision._asdict().items() if value not in (None, False)} == {
+        "query": "q",
+        **outcome,
+    }

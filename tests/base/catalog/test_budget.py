@@ -60,6 +60,13 @@ def test_three_tables_on_a_small_map_are_admitted_as_they_take_under_a_second(su
     assert submit(select, "HOPPING (SIZE 5 MINUTES, ADVANCE BY 1 MINUTE)").admitted
 
 
+def test_a_long_window_costs_little_more_if_one_reading_can_stand_for_each_station(submit):
+    join = "FROM rain g JOIN soil p ON ST_DWithin(g.pos, p.pos, 200) JOIN rain w ON w.mm > g.mm GROUP BY w.x"
+    assert submit(f"SELECT w.x, count(DISTINCT p.node) {join}", "TUMBLING (SIZE 70 MINUTES)").admitted
+    counting = submit(f"SELECT w.x, count(p.node) {join}", "TUMBLING (SIZE 70 MINUTES)", name="counting")
+    assert counting.reason.startswith("time")
+
+
 def test_a_distance_costs_what_it_tries_and_not_only_what_it_keeps(submit):
     """A probe is near only itself, but on a road from south to north it is tried with all the others."""
     select = "SELECT median(b.saturation) FROM soil a JOIN soil b ON ST_DWithin(a.pos, b.pos, 50)"

@@ -3,20 +3,21 @@
 import pytest
 
 from meshjoin.base.evidence import chains
+from meshjoin.wire.fitted import Code
 from meshjoin.wire.messages import Hole
 from tests.base.offline import KEY, START_MS, Offline
-from tests.stories.mesh import FLAGS, FLASH_FLOOD
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, query, summary
 
 GAUGE, ROUND_MS = 1, 30_000
 
 
 class Chain:
-    """A gauge whose readings, or peaks, go to the base in every round. Rounds are numbered from 0."""
+    """A gauge whose readings go to the base in every round. Rounds are numbered from 0."""
 
-    def __init__(self, folder, sql):
-        self.base = base = Offline(folder, ("rain soil",), sql)
+    def __init__(self, folder, sql, codes=(), strategy="at-base", beside=()):
+        self.base = base = Offline(folder, ("rain soil",), sql, *beside)
         base.measure(lambda kind, node, ts: 1_000 + ts // 10_000 * 7 % 23)
-        self.edition = base.edition("at-base", ROUND_MS)
+        self.edition = base.edition(strategy, ROUND_MS, codes)
 
     def span(self, round_):
         return START_MS + round_ * ROUND_MS, START_MS + (round_ + 1) * ROUND_MS
@@ -40,11 +41,15 @@ class Chain:
         return self.base.intake.lacking_anchors(START_MS)
 
 
-@pytest.fixture(params=[FLASH_FLOOD, FLAGS], ids=["readings", "peaks"])
+@pytest.fixture(params=[(), (Code(((1, 3),)),)], ids=["general code", "fitted code"])
 def chain(request, tmp_path):
-    chain = Chain(tmp_path, request.param)
-    assert bool(chain.edition.plan.peaks) == (request.param == FLAGS)
-    return chain
+    return Chain(tmp_path, FLASH_FLOOD, request.param)
+
+
+def test_digests_form_no_chain_so_a_lost_round_spoils_no_other(tmp_path):
+    chain = Chain(tmp_path, FLAGS, strategy="path")
+    chain.arrive(0, 2, 3, 4)
+    assert chain.edition.plan.digests and (chain.known(), chain.to_ask_for()) == ([0, 2, 3, 4], {})
 
 
 def test_one_answer_for_the_lost_round_resumes_the_whole_chain(chain):
@@ -98,3 +103,18 @@ def test_after_a_restart_what_was_read_late_is_known_and_what_was_unread_is_lack
     chain.base.restart()
     chain.arrive(4)
     assert (chain.known(), chain.to_ask_for()) == ([0, 1], {GAUGE: chain.span(3)})
+
+
+def test_one_round_is_anchor_enough_although_the_tuple_reaches_further_back(tmp_path):
+    """Another query's window is four rounds long. The first two are lost, and only the second is fetched."""
+    listing = summary("listing", "SELECT node, ts, mm FROM rain")
+    chain = Chain(tmp_path, listing, strategy="path", beside=[query(where="r.mm > 200", size_s=120)])
+    plan, ledger = chain.edition.plan, chain.base.dossier.ledger
+    assert plan.tuple_start_ms(plan.number_of[GAUGE], chain.span(3)[1]) == START_MS
+    chain.arrive(2, 3)
+    assert chain.to_ask_for() == {GAUGE: chain.span(1)}
+    chain.base.take_log(GAUGE, *chain.span(1))
+    span = START_MS + ROUND_MS, START_MS + 4 * ROUND_MS
+    assert tuple(ledger.readings_of(GAUGE, *span)) == chain.base.log(GAUGE, *span)
+    lacking = chain.base.dossier.view(KEY, START_MS, span[1]).lacking(GAUGE)
+    assert [each[:2] for each in lacking] == [chain.span(0)] and chain.to_ask_for() == {}

@@ -59,9 +59,10 @@ def sql_30(sql):
     return sql.replace("CREATE QUERY ", "CREATE QUERY short_")
 
 
-def test_a_peak_never_enters_the_ledger_where_another_query_would_take_it_for_a_reading(tmp_path):
+def test_a_digest_never_enters_the_ledger_where_another_query_would_take_it_for_a_reading(tmp_path):
     base = Offline(tmp_path, PAIR, FLAGS)
-    assert base.take_batch([GAUGE]).coverage.peaks == {GAUGE: ((START_MS, (90,)), (MIDDLE_MS, (90,)))}
+    digests = base.take_batch([GAUGE]).coverage.digests
+    assert digests == {(KEY, start_ms): {GAUGE: (((90,), 1),)} for start_ms in (START_MS, MIDDLE_MS)}
     assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
     assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
 

@@ -112,3 +112,54 @@ def test_a_source_that_stood_in_for_its_partner_is_not_named_once_that_partner_i
     assert names(1, 2, 3) == [1, 2]
     assert names(1, 3, 4) == [1, 4], "the pair that waits on 2 still needs its stand-in"
     assert names(3, 4) == [3, 4]
+
+
+def mask(*stations):
+    return np.isin(np.arange(5), stations)
+
+
+@pytest.mark.parametrize(
+    ("waits_on_left", "preferences", "named"),
+    [
+        (True, [(1, 2, 3, 4)], [1, 2]),
+        (False, [(1, 2, 3, 4)], [3, 4]),
+        (True, [(3, 4)], [3, 4]),
+        (False, [(1, 2)], [1, 2]),
+        (True, [(3,), (1, 2)], [2, 3]),
+        (False, [(1,), (3, 4)], [1, 4]),
+        (True, [(1,), (3,)], None),
+    ],
+    ids=str,
+)
+def test_each_open_pair_has_one_source_named_and_if_possible_the_one_that_it_waits_on(
+    waits_on_left, preferences, named
+):
+    waits = np.full(2, waits_on_left)
+    found = Gaps(np.array([1, 2]), np.array([3, 4]), waits, ~waits).name(mask(*each) for each in preferences)
+    assert (found if found is None else found.nonzero()[0].tolist()) == named
+
+
+def test_nor_is_a_left_source_named_for_a_pair_whose_right_one_is():
+    waits = np.ones(1, bool)
+    gaps = Gaps(np.array([1]), np.array([3]), ~waits, waits)
+    assert np.flatnonzero(without_stand_ins([gaps], mask(1, 3))).tolist() == [3]
+
+
+def test_a_pair_that_nobody_has_heard_from_is_open_although_it_could_never_match():
+    ledger, never = new_ledger(), "abs(r.mm - s.saturation) < 0"
+    assert gaps_of(never, ledger, vouched=[2, 4]).wanted.tolist() == [1, 3]
+    ledger.narrow(1, Span(0, END_MS, ((0, 80),)))
+    assert gaps_of(never, ledger, vouched=[2, 4]) is None
+
+
+@pytest.mark.parametrize(("one", "other"), [(1, 3), (3, 1)])
+def test_a_pair_waits_on_whichever_side_is_away_or_lost_and_never_on_one_that_has_said_all(one, other):
+    def wanted(ledger, away=()):
+        return gaps_of("r.mm = s.saturation", ledger, vouched=[2, 4], away=away).wanted.tolist()
+
+    assert wanted(new_ledger()) == [1, 3] and wanted(new_ledger(), away=[one]) == [one]
+    (lost := new_ledger()).narrow(one, Span(0, END_MS, lost.anything[one], lost=True))
+    assert wanted(lost, away=[other]) == [one], "it will have to be named anyway"
+    (told := new_ledger()).add_readings(other, [(0, (5,))])
+    told.narrow(other, Span(0, END_MS, band.NOTHING))
+    assert wanted(told) == [one]

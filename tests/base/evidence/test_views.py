@@ -14,8 +14,8 @@ def voucher(start_ms, end_ms, *stations, bands=None):
     return Voucher(start_ms, end_ms, np.isin(np.arange(4), stations), bands or {})
 
 
-def view_of(ledger, *vouchers, peaks=None):
-    return View(SpanView(ledger, 0, 100, 1).refresh(), vouchers, peaks or {})
+def view_of(ledger, *vouchers, digests=None):
+    return View(SpanView(ledger, 0, 100, 1).refresh(), vouchers, digests or {})
 
 
 def unseen(view):
@@ -56,11 +56,12 @@ def test_a_hole_cannot_be_asked_about():
     assert view_of(ledger).askable[1:3].tolist() == [False, True]
 
 
-def test_peaks_stand_beside_readings_in_their_own_window_alone():
+def test_a_digest_replaces_the_readings_of_its_own_source_and_stands_beside_those_of_others():
     ledger = Ledger(DEPLOYMENT, 0)
+    ledger.add_readings(1, [(5, (49,))])
     ledger.add_readings(2, [(7, (1,))])
-    readings = view_of(ledger, peaks={1: ((0, (50,)), (100, (60,)))}).readings
-    assert np.column_stack(readings).tolist() == [[1, 0, 50], [2, 7, 1]]
+    readings = view_of(ledger, digests={1: (((50,), 2), ((60,), 1))}).readings
+    assert np.column_stack(readings).tolist() == [[1, 0, 50], [1, 0, 50], [1, 0, 60], [2, 7, 1]]
 
 
 def test_a_view_of_a_span_follows_the_ledger():
@@ -68,3 +69,24 @@ def test_a_view_of_a_span_follows_the_ledger():
     span = SpanView(ledger, 0, 100, 1).refresh()
     ledger.narrow(3, Span(0, 100, LOW))
     assert unseen(span.refresh()) == [everything(1), everything(1), LOW]
+
+
+def test_a_voucher_says_nothing_of_the_time_before_it_began():
+    view = view_of(Ledger(DEPLOYMENT, 0), voucher(40, 100, 1))
+    assert [span[:2] for span in view.lacking(1)] == [(0, 40)] and unseen(view)[0] == everything(1)
+
+
+def test_a_node_with_no_sensor_holds_nothing_back_and_one_whose_readings_are_here_has_some():
+    ledger = Ledger(DEPLOYMENT, 0)
+    ledger.add_readings(1, [(5, (49,))])
+    ledger.narrow(1, Span(0, 100, NOTHING))
+    view = view_of(ledger)
+    assert band_of(view.unseen, 0, 1) == NOTHING and not view.no_reading[1]
+
+
+def test_a_source_is_unheard_while_there_is_a_moment_of_which_it_has_said_nothing_at_all():
+    ledger = Ledger(DEPLOYMENT, 0)
+    ledger.narrow(1, Span(0, 99, LOW))
+    ledger.narrow(2, Span(0, 100, LOW))
+    ledger.narrow(3, Span(0, 100, ledger.anything[3], lost=True))
+    assert view_of(ledger).unheard[1:].tolist() == [True, False, False]

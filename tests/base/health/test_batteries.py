@@ -43,3 +43,14 @@ def test_the_accounts_survive_a_restart():
     batteries.read_gauge(LATER_MS, 1, level_mj(LATER_MS, 2_000))
     again = Batteries(DEPLOYMENT, json.loads(json.dumps(batteries.state, allow_nan=False)))
     assert again.days_left(LATER_MS).tolist() == pytest.approx(batteries.days_left(LATER_MS).tolist())
+
+
+def test_a_new_battery_that_is_not_quite_full_is_not_taken_for_a_drain():
+    size, fitted_ms = len(DEPLOYMENT.stations), 86_400_000
+    old = Batteries(DEPLOYMENT)
+    old.read_gauge(0, 1, 21_600_000)
+    old.read_gauge(fitted_ms, 1, 9_000_000)
+    new = Batteries(DEPLOYMENT, old.state_after(size, [1]), {DEPLOYMENT.stations[1].node: fitted_ms})
+    assert new.used_j(fitted_ms)[1] == 0 < new.used_j(fitted_ms)[2]
+    new.read_gauge(fitted_ms + 60_000, 1, 21_000_000)
+    assert (round(new.used_j(fitted_ms + 60_000)[1]), new.radio_mw(fitted_ms + 60_000)[1]) == (600, 0)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.detector import ALIVE, DOWN, SUSPECT
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import UNHEARD_CALLS, RollCall
 from meshjoin.base.health.topology import Topology
@@ -10,6 +10,7 @@ from meshjoin.wire.messages import Flood
 from tests.base import crowd
 from tests.base.crowd import DEPLOYMENT, EVERYONE, GAUGES, SIZE
 from tests.base.health import road
+from tests.base.offline import workload_of
 
 START_MS = 100_000
 
@@ -120,3 +121,48 @@ def test_a_node_that_is_heard_where_the_base_knows_no_way_brings_a_call_when_the
     assert caller.wait_until_due(200_000) is None
     caller.monitor.heard(caller.now_ms, EVERYONE[-1:])
     assert caller.is_due() and not caller.is_due(is_air_free=False)
+
+
+def test_only_the_first_call_of_a_base_that_has_missed_rounds_asks_for_a_fresh_start():
+    caller, first_life = Caller(), RollCall(DEPLOYMENT, crowd.monitor(), 0)
+    caller.call(EVERYONE)
+    assert caller.flood.is_restart and not first_life.begin(START_MS, Flood(100)).is_restart
+    caller.call(EVERYONE)
+    assert not caller.flood.is_restart
+
+
+def test_once_windows_are_due_a_call_does_not_wait_for_slow_hellos_and_the_next_does_not_ask_for_them():
+    large = workload_of(*["rain " * 30] * 20).deployment
+    caller = Caller(Monitor(Topology(large), len(large.stations)), large)
+    caller.now_ms = large.settings.warmup_ms
+    caller.call([*range(1, len(large.stations) - 1)])
+    assert caller.took_ms < 1000 * caller.flood.hellos_over_s / 2
+    assert caller.roll_call.hellos.are_trickling_in(caller.now_ms)
+    caller.call([*range(1, len(large.stations) - 1)])
+    assert not caller.flood.hellos_over_s
+
+
+def test_to_ignore_two_calls_that_others_answer_counts_as_a_failed_probe():
+    caller, state = Caller(), []
+    for _ in range(2):
+        caller.now_ms += 30_000
+        caller.call(EVERYONE[:-1])
+        state.append(caller.monitor.detector.state[EVERYONE[-1]])
+    assert state == [SUSPECT, DOWN]
+
+
+def unheard_for_ms(hears_others, is_held_back):
+    """For how long the base listens after a call that no neighbour passes on."""
+    roll_call = Caller().roll_call
+    roll_call.begin(START_MS, Flood(START_MS // 1000))
+    for now_ms in range(START_MS, START_MS + 600_000, 100):
+        if is_held_back:
+            roll_call.note_held_back(now_ms)
+        if roll_call.end(now_ms, now_ms * hears_others, echoed_s=0):
+            return now_ms - START_MS
+
+
+def test_a_call_that_is_not_passed_on_gets_longer_only_while_others_keep_it_off_the_air():
+    usual_ms = unheard_for_ms(hears_others=False, is_held_back=False)
+    assert unheard_for_ms(True, False) == unheard_for_ms(False, True) == usual_ms
+    assert 3 * usual_ms < unheard_for_ms(True, True) < 5 * usual_ms

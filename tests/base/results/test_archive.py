@@ -1,11 +1,14 @@
 """Rows are written out long after their report was published, from the readings that it was made from."""
 
+import pytest
+
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, query
 
 GAUGES_AT_RISK = query("at_risk", select="DISTINCT r.node AS gauge")
 PAIRS_AT_RISK = query("pairs", select="DISTINCT r.node AS gauge, s.node AS probe")
 
 
+@pytest.mark.slow
 def test_each_revision_adds_its_own_rows_and_distinct_ones_only_once():
     mesh = columns_of("base", "relay", "rain soil soil soil", seconds=900)
     mesh.running(FLASH_FLOOD, GAUGES_AT_RISK, PAIRS_AT_RISK).measure(**STORM)

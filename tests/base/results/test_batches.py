@@ -19,6 +19,7 @@ def in_a_storm_from_the_start(mesh, sql, strategy="auto"):
     return share_after(mesh.running(sql, strategy=strategy, until_s=1))
 
 
+@pytest.mark.slow_after(2)
 @pytest.mark.parametrize("sql", [FLASH_FLOOD, FLAGS, SUM], ids=["listing", "flags", "sum"])
 @pytest.mark.parametrize(("strategy", "share"), [("auto", 1), ("at-base", 0), ("ship-all", 0)])
 def test_partners_on_one_path_are_joined_there_unless_the_strategy_forbids_it(sql, strategy, share):
@@ -48,6 +49,7 @@ def test_there_is_no_share_of_nothing():
     assert share_after(line_of("base", "rain", "soil").running(FLASH_FLOOD), weather={}) is None
 
 
+@pytest.mark.slow
 def test_a_pair_that_was_skipped_as_both_its_readings_were_wanted_already_does_not_count():
     """Three of the four pairs are enough to show that all four sources must send their readings."""
     mesh = columns_of("base", "relay", "rain rain soil soil")

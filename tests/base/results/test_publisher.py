@@ -1,12 +1,15 @@
 """The publisher with no mesh: statements and evidence in, reports out."""
 
+from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.base.errors import StoreError
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
@@ -79,3 +82,20 @@ def test_evidence_is_kept_in_order_until_it_falls_below_the_floor(store):
     publisher(store).submit(0, [], evidence(records=((30, b"c"), (10, b"a"), (20, b"b"))))
     publisher(store).submit(0, [], evidence(floor_ms=20))
     assert list(store.evidence_since(0)) == [b"c", b"b"]
+
+
+def test_a_first_report_waits_for_the_answer_of_the_querys_earlier_version(store, first):
+    def start(lane, work):
+        answers.append(partial((answer := Future()).set_result, work()))
+        return answer
+
+    catalog, answers = Catalog(DEPLOYMENT, store), []
+    desk = CatalogApi(catalog, lambda query, others: [], enforces_season=True)
+    assert desk.replace(270_000 - INSTALL_MS, FLASH_FLOOD.replace(">= 95", ">= 94")).admitted
+    second = replace(first, entry=catalog.owing[-1], start_ms=270_000, readings=readings())
+    slow = Publisher(store, catalog, SimpleNamespace(start=start, is_instant=False))
+    slow.submit(310_000, [first, second], evidence(RAIN, SOIL))
+    answers[1]()
+    assert second.entry.record.id != first.entry.record.id and slow.publish(311_000) == {}
+    answers[0]()
+    assert list(slow.publish(312_000)) == [first, second]

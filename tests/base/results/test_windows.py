@@ -5,6 +5,8 @@ from random import Random
 
 import pytest
 
+from meshjoin.base.catalog import CatalogApi
+from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.base.results.windows import HORIZON_MS
 from meshjoin.node.log import horizon_ms
 from meshjoin.wire import band
@@ -39,6 +41,21 @@ def test_a_complete_window_waits_for_the_one_before_it(tmp_path):
     assert not base.reports()
     base.step(cut_off=[OTHER])
     assert said(base) == [(START_MS, {OTHER: "unreachable"}), (MIDDLE_MS, {})]
+
+
+def test_and_for_the_last_window_of_the_querys_earlier_version(tmp_path):
+    """Each change to the fleet or to a lookup table makes a new version, as a replacement does."""
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    desk = CatalogApi(base.catalog, lambda query, others: [], False)
+    assert desk.replace(MIDDLE_MS - INSTALL_MS, FLASH_FLOOD.replace(">= 95", ">= 94")).admitted
+    for node in (GAUGE, PROBE):
+        base.take_log(node)
+    base.take_log(OTHER, MIDDLE_MS, END_MS)
+    base.step()
+    assert not base.reports()
+    base.step(cut_off=[OTHER])
+    assert said(base) == [(START_MS, {OTHER: "unreachable"}), (MIDDLE_MS, {})]
+    assert len({report.query_id for report in base.reports()}) == 2
 
 
 def test_at_its_deadline_it_names_the_source_that_is_late_and_is_then_revised(tmp_path):
@@ -171,6 +188,12 @@ QUERIES = {
     "sum over a minute": TOTAL.replace("30 SECONDS", "60 SECONDS"),
     "flags that end in mid-round": FLAGS.replace("30 SECONDS", "40 SECONDS"),
     "sum that ends in mid-round": TOTAL.replace("30 SECONDS", "40 SECONDS"),
+    "sliding listing": query(where=JOINT).replace("TUMBLING (SIZE 30 SECONDS)", HOPPING),
+    "sliding flags": FLAGS.replace("TUMBLING (SIZE 30 SECONDS)", HOPPING),
+    "sliding sum": TOTAL.replace("TUMBLING (SIZE 30 SECONDS)", HOPPING),
+    "long listing": query(where=JOINT, size_s=120),
+    "long flags": FLAGS.replace("30 SECONDS", "2 MINUTES"),
+    "long sum": TOTAL.replace("30 SECONDS", "2 MINUTES"),
     "long window": summary("q", "SELECT sum(mm) FROM rain", "TUMBLING (SIZE 2 MINUTES)"),
 }
 
@@ -203,6 +226,7 @@ def check(base, report, is_summary):
         assert Counter(rows) <= Counter(base.truth(report)), report
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("name", QUERIES)
 @pytest.mark.parametrize("usual_ms", [30_000, 60_000])
 def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatever_order(
@@ -239,3 +263,28 @@ def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatev
         assert sorted(r.window_start for r in reports if r.status == "complete") == owed
         statuses.update(report.status for report in reports)
     assert statuses["incomplete"], "no window was ever in doubt"
+
+
+def lacking_a_batch(tmp_path, size):
+    base = Offline(tmp_path, PAIR, TOTAL.replace("30 SECONDS", size))
+    base.now_ms = 481_000
+    base.take_batch([GAUGE, PROBE], end_ms=480_000)
+    return base
+
+
+def test_a_source_that_a_long_window_lacks_is_asked_for_its_batch_and_not_for_its_readings(tmp_path):
+    base = lacking_a_batch(tmp_path, "4 MINUTES")
+    [(station, need)] = base.step(end_ms=480_000).items()
+    assert (station, need[:2], need.as_batches) == (OTHER, (420_000, 480_000), True)
+    base.take_batch([OTHER], end_ms=480_000)
+    assert base.step(end_ms=480_000) == {}
+    [report] = base.reports()
+    assert report.status == "complete" and base.rows(report) == base.truth(report)
+
+
+def test_a_revision_of_a_long_window_asks_for_the_readings(tmp_path):
+    base = lacking_a_batch(tmp_path, "4 MINUTES")
+    base.step(cut_off=[OTHER], end_ms=480_000)
+    base.take_log(OTHER, 470_000, 480_000)
+    need = base.step(end_ms=480_000)[OTHER]
+    assert (need[:2], need.as_batches) == ((START_MS, 470_000), False)

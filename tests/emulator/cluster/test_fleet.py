@@ -52,6 +52,7 @@ def until_it_says(process, text):
     pytest.fail(f"it ended without saying {text!r}")
 
 
+@pytest.mark.slow
 def test_a_machine_freezes_then_dies_and_returns_then_is_replaced_and_every_promise_holds(
     cluster, scenario, tmp_path
 ):
@@ -94,6 +95,7 @@ def logged_s(scenario, run, node):
     return [ts / 1000 for ts in saved_times(Chip.in_file(run / "nodes" / f"{node}.flash", size), table, size)]
 
 
+@pytest.mark.slow
 def test_a_swarm_on_the_cluster_gives_what_it_gives_here(cluster):
     seed = QUICK_SEEDS[0]
     with command(cluster, "swarm", "--json", f"--first={seed}", "--count=1") as swarm:
@@ -101,6 +103,7 @@ def test_a_swarm_on_the_cluster_gives_what_it_gives_here(cluster):
     assert [(line["seed"], line["windows"]) for line in lines] == [(seed, run_seed(seed).windows)]
 
 
+@pytest.mark.slow
 def test_a_wrong_token_is_turned_away(cluster):
     with command(cluster, "swarm", env=cluster.env | {"RAY_AUTH_TOKEN": "ab" * 32}) as swarm:
         until_it_says(swarm, "meshjoin: could not join")

@@ -12,10 +12,10 @@ import pytest
 
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.host import LOOPBACK, ThisMachine
-from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
+from meshjoin.station.loop import Service
 from tests.emulator.meshes import fault, frames, line, saved_s, table
 from tests.emulator.programs import RELAYS, noted
 
@@ -92,6 +92,7 @@ def test_faults_are_real_signals_and_nothing_outlives_the_run(run):
     assert not any(map(status_of, pids))
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("victim", ["base", "gauge", "host"])
 def test_a_process_killed_from_outside_is_restarted_and_its_outage_recorded(run, victim):
     live = LiveRun(line(seconds=50, queries=[ScheduledQuery("a", "A" * 9_000, 12_000)]), run, FAST)
@@ -133,6 +134,28 @@ def test_a_slow_base_slows_the_clock_and_not_the_mesh(run):
     assert [at_ms // 1000 for at_ms, *_ in noted(run, "reading")] == [1, 2]
     assert max(frame["start_us"] - frame["queued_us"] for frame in frames(run)) < 1_000_000
     assert table(run / "outages.csv") == []
+
+
+@pytest.mark.slow
+def test_in_real_time_a_slow_base_is_late_and_the_clock_does_not_wait(run):
+    slow = replace(RELAYS, base="tests.emulator.programs:SlowSink")
+    scenario = line(seconds=1, queries=[ScheduledQuery(name, name.upper(), 500) for name in "abc"])
+    scenario = replace(scenario, readings=line(seconds=2).readings)
+    LiveRun(scenario, run, Options(speed=1, software=slow)).run()
+    [(heard_ms, node, ts, _)] = noted(run, "reading")
+    assert (node, ts, heard_ms >= 3_500) == (1, 1_000, True)
+    assert json.loads((run / "run.json").read_text())["real_s"]["base"] == 0
+    assert "0" not in [outage["nodes"] for outage in table(run / "outages.csv")]
+
+
+@pytest.mark.slow
+def test_in_real_time_a_stalled_node_misses_its_turn_and_the_clock_does_not_wait(run):
+    live = LiveRun(line(seconds=600), run, Options(speed=1, software=RELAYS))
+    live.world.agenda.at(1_500_000, lambda: os.kill(pid_of(run, 2), signal.SIGSTOP))
+    live.run(lambda _: any(2 in outage.nodes for outage in live.world.outages) and live.stop())
+    [outage] = [row for row in table(run / "outages.csv") if row["nodes"] == "2"]
+    assert (outage["kind"], float(outage["start_s"]) > 3) == ("pause", True)
+    assert json.loads((run / "run.json").read_text())["real_s"]["nodes"] == 0
 
 
 @pytest.mark.parametrize(("node", "blamed"), [("builtins:int", "keeps failing"), ("no.such:Node", "forks")])

@@ -3,6 +3,8 @@ import signal
 import time
 from dataclasses import replace
 
+import pytest
+
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import Health, LocalHost, ThisMachine, Trouble
 from meshjoin.scenario.model import ScheduledQuery
@@ -44,6 +46,7 @@ class FreezingMachine(ThisMachine, LocalHost):
         return super().notices() + ([Health("frozen", self.health.pop()[1])] if is_due else [])
 
 
+@pytest.mark.slow
 def test_a_node_that_was_in_the_middle_of_an_event_when_its_machine_froze_wakes_with_it(tmp_path):
     """It is still busy as the machine wakes, and the base holds the clock just then."""
     software = replace(

@@ -86,6 +86,7 @@ def meddle(live):
     world.agenda.at(15_000_000, world.storm, 400, 0, 10, 70_000, {"rain": {0: 99}})
 
 
+@pytest.mark.slow
 def test_an_operators_faults_and_storms_go_on_and_other_outages_end(tmp_path):
     kill(line(), tmp_path, 33.5, meddle)
     LiveRun(line(), tmp_path, RESUME).run()
@@ -96,6 +97,7 @@ def test_an_operators_faults_and_storms_go_on_and_other_outages_end(tmp_path):
     assert [row["ts"] // 1000 for row in measured if row["mm"] > 9] == [22, 32, 42, 52, 62]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "submitted_ms", "kept_s"), [("wipe", 720_000, 0), ("rollback", 300_000, 100)]
 )

@@ -53,6 +53,7 @@ def test_flags_need_fewer_speakers_than_sums_and_sums_fewer_bits_than_a_listing(
     assert flags < sums < listing
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("name", ["listings", "sums", "regions"])
 def test_a_real_run_keeps_its_promises_and_does_not_beat_the_bound(name):
     case = replace(sized(name, 1, Options(quick=True)), strategy=Strategy.PATH)

@@ -12,6 +12,7 @@ from meshjoin.lab.bench.suite import Options, Suite, Table
 from meshjoin.planner.strategy import Strategy
 
 
+@pytest.mark.slow
 def test_the_command_writes_the_chosen_strategies_beside_the_bound(tmp_path):
     command = [sys.executable, "-m", "meshjoin.cli.main", "bench", "flags", "retries", "--quick"]
     command += ["--strategy", "auto", "--strategy", "at-base", "--workers", "2", "--out", tmp_path / "out.md"]

@@ -60,6 +60,7 @@ def as_text(table):
     return [repr(row) for row in zip(*rounded, strict=True)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_no_firm_row_of_a_random_summary_is_changed_by_what_the_excluded_nodes_measured(seed):
     random, deployment, telling = Random(seed), awkward.DEPLOYMENT, 0

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.digests import keeps_of
 from meshjoin.query.join import CHUNK_PAIRS, Join
+from meshjoin.wire.digest import Keep
 from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, chosen, plan, random_readings
 
 PAIRS = "FROM rain r JOIN river v ON TRUE"
@@ -59,7 +61,8 @@ def test_a_sum_over_many_chunks_is_exact_beyond_64_bits():
 )
 def test_where_there_is_a_direction_one_extreme_reading_raises_the_same_flags(where, directions):
     flags = join(f"SELECT DISTINCT v.node {PAIRS} WHERE {where}")
-    assert (flags.direction(0), flags.direction(1)) == directions
+    way = {Keep.GREATEST: 1, Keep.LEAST: -1}
+    assert tuple(way.get(keep, 0) for keep in keeps_of(flags.block, (1, 1))) == directions
     for seed in range(20):
         readings = random_readings(Random(seed))
         is_river = np.array([station.kind == "river" for station in STATIONS])[readings.station]
@@ -69,8 +72,8 @@ def test_where_there_is_a_direction_one_extreme_reading_raises_the_same_flags(wh
         assert flags.partials(chosen(readings, signed == best[readings.station])) == flags.partials(readings)
 
 
-@pytest.mark.parametrize(
-    "select", ["SELECT count(*) FROM rain WHERE mm > 1", "SELECT DISTINCT node FROM soil WHERE temp > 1"]
-)
-def test_there_is_no_direction_for_totals_or_for_a_table_of_two_columns(select):
-    assert join(select).direction(0) == 0
+def test_one_extreme_reading_is_not_enough_for_totals_or_for_a_table_of_two_columns():
+    totals = join(f"SELECT count(*) {PAIRS} WHERE mm > 1")
+    two_columns = join("SELECT DISTINCT s.node FROM soil s JOIN rain r ON TRUE WHERE temp > 1")
+    assert Keep.SUM in keeps_of(totals.block, (1, 1))[0]
+    assert keeps_of(two_columns.block, (2, 1))[0] == Keep.VALUES

@@ -35,6 +35,7 @@ def sources(block: Block, deployment=DEPLOYMENT) -> list[int]:
     return [deployment.stations[index].node for index in Join(block, deployment).sources.nonzero()[0]]
 
 
+@pytest.mark.slow_after(10)
 @pytest.mark.parametrize(
     ("body", "blocks"),
     [

@@ -139,6 +139,7 @@ def mangled(random: Random) -> str:
     return " ".join(words)
 
 
+@pytest.mark.slow
 def test_a_mangled_query_is_refused_or_keeps_the_promise():
     random = Random(0)
     for _ in range(300):
@@ -153,6 +154,7 @@ def test_binary_junk_is_refused():
         assert_refused_or_runnable(f"{HEAD} WHERE {junk}{WINDOW}")
 
 
+@pytest.mark.slow_after(15)
 @pytest.mark.parametrize("repeats", [19, 70, 20_000])
 @pytest.mark.parametrize(
     ("opening", "closing"),

@@ -126,6 +126,7 @@ FUNCTIONS = catalog_names("bool_or(function_type IN ('scalar', 'aggregate', 'mac
 ARGUMENTS = ["mm", "ts", "kind", "pos", "[node, 1]", "1", "0.5", "'/etc/passwd'", "NULL", "DATE '2020-01-02'"]
 
 
+@pytest.mark.slow
 @given(st.sampled_from(FUNCTIONS), st.lists(st.sampled_from(ARGUMENTS), max_size=3))
 @settings(max_examples=400, deadline=None)
 def test_any_call_is_refused_or_gives_the_same_answer_twice(name, arguments):

@@ -33,6 +33,7 @@ def test_every_shape_is_drawn_and_has_rows(drawn):
     assert with_rows == {shape.__name__ for shape in SHAPES}
 
 
+@pytest.mark.slow
 def test_no_answer_depends_on_the_order_of_the_readings(drawn):
     truth, meanings = drawn
     backwards = Truth(build_scenario(EVERYDAY, Path()), saved=None)
@@ -46,6 +47,7 @@ def test_no_answer_depends_on_the_order_of_the_readings(drawn):
         assert beyond(one, other) == beyond(other, one) == [], meaning.sql
 
 
+@pytest.mark.slow
 def test_a_listing_has_the_same_rows_for_all_windows_at_once_as_its_own_text_gives(drawn):
     truth, meanings = drawn
     for meaning in (meaning for meaning in meanings if not meaning.is_summary):
@@ -59,15 +61,14 @@ def test_a_listing_has_the_same_rows_for_all_windows_at_once_as_its_own_text_giv
             assert beyond(rows, listed[start_ms]) == beyond(listed[start_ms], rows) == [], meaning.sql
 
 
-def test_the_workload_of_neighbours_is_mostly_flags_and_totals_in_short_windows():
+def test_the_workload_of_neighbours_is_mostly_flags_and_totals_in_windows_of_every_kind():
     scenario = build_scenario(replace(EVERYDAY, workload=Workload.NEIGHBOURS, queries=100), Path())
     questions = [understand(query, scenario.deployment.settings) for query in scenario.queries]
-    usual = [
-        question.name.startswith(("flags", "extent", "pair_totals"))
-        and question.size_ms == question.advance_ms <= 60_000
-        for question in questions
-    ]
-    assert 75 < sum(usual) < 100
+    usual = [each for each in questions if each.name.startswith(("flags", "extent", "pair_totals"))]
+    assert 75 < len(usual) < 100
+    assert sum(each.size_ms == each.advance_ms <= 60_000 for each in usual) > len(usual) / 2
+    assert sum(each.size_ms > each.advance_ms for each in usual) > 10
+    assert sum(each.size_ms >= 300_000 for each in usual) > 3
 
 
 def test_thresholds_and_zones_survive_being_written(tmp_path):

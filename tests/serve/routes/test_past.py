@@ -12,11 +12,11 @@ from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe, Weather
 from meshjoin.scenario.model import Fault, ScheduledQuery, Trace
 from meshjoin.serve.errors import Refused
-from meshjoin.serve.questions import Asking
+from meshjoin.serve.schemas.questions import Asking
 from meshjoin.verify.question import Question
 from meshjoin.verify.truth import Truth
 from meshjoin.verify.verdict import verify
-from tests.serve.meshes import WARMUP_S, VirtualMesh, flood
+from tests.serve.meshes import ORIGIN, WARMUP_S, VirtualMesh, flood
 
 NEAR = "FROM rain g JOIN soil p ON ST_DWithin(g.pos, p.pos, 250)"
 READINGS = "SELECT node, ts, mm FROM rain"
@@ -45,7 +45,7 @@ class StormyMesh(VirtualMesh):
             hardware=hardware or Hardware(),
         )
         queries = (ScheduledQuery("flood", live or flood(mm=30)),)
-        self.scenario = replace(build_scenario(recipe, folder), queries=queries)
+        self.scenario = replace(build_scenario(recipe, folder), queries=queries, origin=ORIGIN)
         self.gauges = [
             station.node for station in self.scenario.deployment.stations if station.kind == "rain"
         ]
@@ -86,6 +86,7 @@ def mesh(tmp_path):
         yield mesh
 
 
+@pytest.mark.slow
 def test_questions_of_every_shape_get_the_truth_and_the_live_query_keeps_its_promises(tmp_path):
     with closing(StormyMesh(tmp_path)) as mesh, mesh.client() as client:
         mesh.advance(1800)
@@ -101,6 +102,7 @@ def test_questions_of_every_shape_get_the_truth_and_the_live_query_keeps_its_pro
     assert verdict.violations == () and verdict.delivery.complete_at_first == verdict.delivery.windows > 100
 
 
+@pytest.mark.slow
 def test_the_cost_is_shown_first_and_what_was_fetched_once_is_never_fetched_again(mesh, client):
     whole = asking(PROBES, 0, 1500)
     cost = client.preview_question(whole).cost
@@ -124,6 +126,7 @@ def test_the_cost_is_shown_first_and_what_was_fetched_once_is_never_fetched_agai
     assert again.state == "complete" and rows_of(client, again) == mesh.truth(again)
 
 
+@pytest.mark.slow
 def test_a_question_carries_on_after_the_base_crashes_in_the_middle(mesh, client):
     question = client.ask(asking(PROBES, 0, 1800))
     while not (question := client.question(question.id)).readings:
@@ -134,6 +137,7 @@ def test_a_question_carries_on_after_the_base_crashes_in_the_middle(mesh, client
     assert question.state == "complete" and rows_of(client, question) == mesh.truth(question)
 
 
+@pytest.mark.slow
 def test_nothing_is_fetched_for_the_past_while_a_live_window_waits(mesh, client):
     mesh.advance(20)  # too near the round's end
     question = client.ask(asking(PROBES, 0, 1800))
@@ -143,6 +147,7 @@ def test_nothing_is_fetched_for_the_past_while_a_live_window_waits(mesh, client)
     assert client.latest()[0].window_end_ms == latest.window_end_ms + 30_000
 
 
+@pytest.mark.slow
 def test_a_source_that_is_cut_off_is_waited_for_and_then_named(mesh, client):
     gone, back = mesh.gauges[:2]
     mesh.cut_off(gone, for_s=10_000)
@@ -154,6 +159,7 @@ def test_a_source_that_is_cut_off_is_waited_for_and_then_named(mesh, client):
     assert not any(row["provisional"] for row in client.answer(question.id))
 
 
+@pytest.mark.slow
 def test_a_span_older_than_the_logs_is_named_as_a_hole_and_the_rest_is_given(tmp_path):
     with closing(StormyMesh(tmp_path, hardware=Hardware(flash_bytes=2_560))) as mesh, mesh.client() as client:
         mesh.advance(3000)
@@ -167,6 +173,7 @@ def test_a_span_older_than_the_logs_is_named_as_a_hole_and_the_rest_is_given(tmp
         assert mesh.truth(logged) <= rows_of(client, old) < mesh.truth(old)
 
 
+@pytest.mark.slow
 def test_what_live_queries_brought_in_is_used_even_where_the_logs_have_lost_it(tmp_path):
     live = f"CREATE QUERY flood AS {READINGS} WINDOW TUMBLING (SIZE 30 SECONDS)"
     with closing(StormyMesh(tmp_path, Hardware(flash_bytes=2_560), live)) as mesh, mesh.client() as client:
@@ -179,6 +186,7 @@ def test_what_live_queries_brought_in_is_used_even_where_the_logs_have_lost_it(t
         assert old.state == "incomplete" and rows_of(client, old) == mesh.truth(old)
 
 
+@pytest.mark.slow
 def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
     client.load_table("limits", "most\n1000\n")
     question = client.ask(asking("SELECT count(*) AS below FROM rain, limits WHERE mm < most", 0, 100))
@@ -188,6 +196,7 @@ def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
     assert [row["below"] for row in client.answer(question.id)] == [10 * len(mesh.gauges)]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("kind", ["pause", "crash"])
 def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_excluded_if_it_rebooted(tmp_path, kind):
     with closing(StormyMesh(tmp_path)) as mesh, mesh.client() as client:
@@ -201,6 +210,7 @@ def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_excluded_if_
         assert question.excluded == excluded and counts == dict.fromkeys(mesh.gauges[1:], 30) | its_own
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize(
     ("wrong", "reason"),
     [
@@ -210,7 +220,7 @@ def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_excluded_if_
         (asking("SELECT random() FROM rain", 0, 60), "line 1, .*random"),
         (asking(f"{READINGS} WINDOW TUMBLING (SIZE 30 SECONDS)", 0, 60), "with no window"),
         (
-            asking("SELECT max(a.mm - c.mm) FROM rain a, soil b, rain c", 0, 1800),
+            asking("SELECT sum(a.mm - c.mm) FROM rain a, soil b, rain c", 0, 1800),
             "the base .node 0. would need",
         ),
     ],
@@ -222,6 +232,7 @@ def test_a_mistake_or_too_large_a_question_is_refused_with_its_reason(mesh, clie
     assert client.questions() == []
 
 
+@pytest.mark.slow
 def test_a_question_that_a_battery_cannot_afford_needs_an_override_and_can_be_cancelled(tmp_path):
     hardware = Hardware(battery_j=5_000)  # not quite a season, even at rest
     with closing(StormyMesh(tmp_path, hardware=hardware)) as mesh, mesh.client() as client:

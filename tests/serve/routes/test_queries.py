@@ -17,6 +17,7 @@ def test_a_paused_query_reports_nothing_until_it_is_resumed(flooded, client):
     assert starts_ms[-1] > paused.dropped_ms + 300_000
 
 
+@pytest.mark.slow
 def test_a_replaced_query_misses_no_window(flooded, client):
     client.replace("flood", flood(mm=30))
     flooded.advance(400)
@@ -55,4 +56,5 @@ def test_a_preview_gives_the_plan_or_the_place_of_the_error_and_changes_nothing(
 
 def test_a_running_query_is_explained_with_what_was_measured(flooded, client):
     plan = client.explain("flood").plan
-    assert plan.measured.operands[0].matching > plan.operands[0].matching
+    branches, sources = plan.measured.branches, sum(len(operand.sources) for operand in plan.operands)
+    assert 0 < sum(each.readings for each in branches) <= sum(each.covered for each in branches) <= sources

@@ -20,6 +20,7 @@ def streamed_ids(mesh, headers=(), **parameters):
     return [int(line.removeprefix("id: ")) for line in text.splitlines() if line.startswith("id: ")]
 
 
+@pytest.mark.slow_after(1)
 @pytest.mark.parametrize("held_in_memory", [2, 1_000])
 def test_a_stream_resumes_after_the_last_event_and_can_keep_to_one_query(
     monkeypatch, held_in_memory, flooded, client
@@ -38,6 +39,7 @@ def test_a_cursor_from_another_run_is_refused_rather_than_skipping_reports(flood
         next(client.watch(after=10_000))
 
 
+@pytest.mark.slow
 def test_a_watcher_gets_once_what_was_published_while_the_service_was_away(flooded, client):
     watched = client.watch()
     before = list(islice(watched, 2))
@@ -55,6 +57,7 @@ def test_a_watcher_gives_up_on_a_base_that_stays_away(mesh, client):
         next(client.watch(patience_s=0.3))
 
 
+@pytest.mark.slow
 def test_clients_that_never_read_hold_nobody_up(flooded, client):
     """More of them than the server has threads, each with as small a buffer as the system allows."""
     token = flooded.access.viewer_token
@@ -108,6 +111,7 @@ def test_rows_carry_real_times_and_coordinates(flooded, client):
     assert row["mm"] == 25
 
 
+@pytest.mark.slow
 def test_every_download_has_the_rows_and_says_that_they_are_not_all(revised, flooded, client):
     report, _ = revised
     answer = flooded.http("GET", f"/api/v1/reports/{report.report}/download")
@@ -124,3 +128,30 @@ def test_every_download_has_the_rows_and_says_that_they_are_not_all(revised, flo
     named = rows[0]["properties"]
     places = [[named[f"{side}_longitude"], named[f"{side}_latitude"]] for side in ("gauge", "probe")]
     assert rows[0]["geometry"]["coordinates"] == places
+
+
+@pytest.mark.slow
+def test_the_past_is_given_by_the_last_word_on_each_window(flooded, revised):
+    first, last = revised
+
+    def get(path, **params):
+        return flooded.http("GET", f"/api/v1/{path}", params=params).json()
+
+    before, newest = get("windows", query="flood", to_ms=first.window_end_ms + 29_999, limit=2)
+    assert (before["window_end_ms"], newest["report"]) == (first.window_start_ms, last.report)
+    assert get("matches", at_ms=first.window_end_ms) == [get(f"reports/{last.report}/matches")]
+    assert get("matches", at_ms=1) == get("matches", at_ms=flooded.now_ms + 60_000) == []
+
+
+@pytest.mark.slow
+def test_a_report_that_retention_has_removed_is_gone_and_a_stream_goes_on_from_its_number(
+    monkeypatch, flooded, client
+):
+    monkeypatch.setattr("meshjoin.serve.tally.RECENT_REPORTS", 0)
+    flooded.advance(900)
+    first = next(client.reports())
+    flooded.call(lambda base, now_ms: base.expire(now_ms))
+    kept = list(client.reports())
+    assert kept[0].follows > first.report
+    assert flooded.http("GET", f"/api/v1/reports/{first.report}/rows").status_code == 410
+    assert streamed_ids(flooded, after=first.report) == [report.report for report in kept]

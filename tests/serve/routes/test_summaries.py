@@ -35,6 +35,7 @@ def test_each_report_gives_the_whole_answer_and_says_what_is_in_doubt(peaks, cli
     assert [row["peak"] for row in client.rows(last.report, scope="report")] == [9.0, 1.0]
 
 
+@pytest.mark.slow
 def test_every_download_keeps_the_doubts(peaks, client):
     lines = list(csv.DictReader(io.StringIO(client.download(peaks.first, "csv").decode())))
     assert [(line["provisional"], json.loads(line["each"])) for line in lines] == [
@@ -54,6 +55,7 @@ def test_every_download_keeps_the_doubts(peaks, client):
     ]
 
 
+@pytest.mark.slow
 def test_the_command_says_that_a_revision_replaces_the_answer(peaks, flooded, monkeypatch):
     monkeypatch.setenv("MESHJOIN_TOKEN", flooded.access.viewer_token)
     options = "--after", "0", "--count", "2", "--rows", "--run", flooded.access.url

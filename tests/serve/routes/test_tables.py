@@ -20,6 +20,7 @@ def test_a_table_is_typed_like_a_scenarios_and_outlives_a_crash(mesh, client):
     )
 
 
+@pytest.mark.slow_after(3)
 @pytest.mark.parametrize(
     ("name", "text", "format", "reason"),
     [

@@ -19,6 +19,7 @@ from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
+from meshjoin.node.recorder import REPLAY_BYTES
 from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.planner.mesh import route
 from meshjoin.wire import facts
@@ -29,6 +30,7 @@ DISPATCH_FRAMES = 14  # of orders and their replies together
 FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
 ORDER_BYTES = 4
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
+PATIENT_TRIES = 4.0  # that the backlog allows for that, as to ask again would only lengthen a queue
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
@@ -48,6 +50,7 @@ class _Flight:
     is_timed: bool  # nothing has failed, so its round trip is a fair sample
     is_urgent: bool = False
     is_probe: bool = False
+    is_overtaken: bool = False  # a later one has been answered, from as far along the same branch
 
 
 class Outgoing(NamedTuple):
@@ -80,6 +83,8 @@ class Downlink:
         self._rerouted_now: set[int] = set()
         self.is_narrow = False
         """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
+        self.delivered_ms: dict[int, int] = {}
+        """By neighbour: when it last handed the base a packet."""
         self._lost = np.zeros(len(self._node_of))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
@@ -131,6 +136,12 @@ class Downlink:
             self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
         )
         return max(spare_bytes, share_bytes) if is_starved else spare_bytes
+
+    def keep_up(self, backlog: Mapping[int, Order], share: float) -> None:
+        """A long route is slow without any queue, so delay alone would keep the backlog's window too
+        small."""
+        due_bytes = share * sum(self._size_bytes(station, order) for station, order in backlog.items())
+        self._spare_window_bytes = max(self._spare_window_bytes, min(due_bytes, self._most_window_bytes))
 
     def begin_round(self) -> None:
         """What shrank the window has probably been mended."""
@@ -185,7 +196,7 @@ class Downlink:
             price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
             for node, branch in tree_of(routes, orders, self._node_of).items():
                 own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
-                flight = self._launch(now_ms, own, orders, size_bytes, is_probe)
+                flight = self._launch(now_ms, own, orders, size_bytes, is_probe, is_urgent)
                 flight.is_urgent, flight.is_probe = is_urgent, is_probe
                 outgoing.append(
                     Outgoing(
@@ -210,7 +221,7 @@ class Downlink:
                 self._weigh(station, fact)
             if not flight.is_urgent:
                 self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
-            del flight.routes[station]
+            self._note_overtaking(flight.sent_ms, flight.routes.pop(station))
             self.progress_ms = now_ms if flight.is_urgent else self.progress_ms
             self._window_bytes = min(
                 self._window_bytes + flight.size_bytes[station] / 2, self._most_window_bytes
@@ -251,7 +262,8 @@ class Downlink:
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
         is_flowing = self.is_flowing(now_ms)
         for issued_ms, flight in list(self._flights.items()):
-            if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
+            until_ms = flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2
+            if until_ms <= now_ms and not self._is_queued(now_ms, flight):
                 del self._flights[issued_ms]
                 if issued_ms in self._recent:
                     self._recent[issued_ms].is_timed = flight.is_timed
@@ -260,6 +272,8 @@ class Downlink:
                     if flight.is_timed and flight.sent_ms > self._shrunk_ms:
                         self._window_bytes = max(0.6 * self._window_bytes, self._least_window_bytes)
                         self._shrunk_ms = now_ms
+                    if not (flight.is_urgent or flight.is_probe):
+                        self._pace(NEVER, sum(flight.size_bytes[station] for station in lacking))
                     unanswered |= lacking
         self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
         return unanswered
@@ -268,6 +282,22 @@ class Downlink:
         """The nodes that a reply from these stations has shown to be alive."""
         routes = self._recent[issued_ms].routes if issued_ms in self._recent else {}
         return {hop for station in answering for hop in routes.get(station, ())}
+
+    def _note_overtaking(self, sent_ms: int, hops: list[int]) -> None:
+        for flight in self._flights.values():
+            if flight.sent_ms < sent_ms and (own := next(iter(flight.routes.values()), None)):
+                flight.is_overtaken |= own[0] == hops[0] and len(own) <= len(hops)
+
+    def _is_queued(self, now_ms: int, flight: _Flight) -> bool:
+        """As in TCP's RACK, time alone shows no loss while its branch is busy with what went before it."""
+        if flight.is_probe or flight.is_overtaken or now_ms - flight.sent_ms > PACKET_LIFE_MS:
+            return False
+        first_hops = (
+            hops[0] for station, hops in flight.routes.items() if flight.orders[station].wants_reply
+        )
+        return any(
+            now_ms - self.delivered_ms.get(hop, 0) < FLOWING_TRIES * self._try_ms for hop in first_hops
+        )
 
     def _time(self, now_ms: int, recent: _Flight) -> None:
         hops = SPARE_HOPS + max(map(len, recent.routes.values()), default=0)
@@ -283,6 +313,7 @@ class Downlink:
         orders: Mapping[int, Order],
         size_bytes: dict[int, int],
         is_probe: bool,
+        is_urgent: bool,
     ) -> _Flight:
         self._issued_ms = max(now_ms // STAMP_STEP_MS * STAMP_STEP_MS, self._issued_ms + STAMP_STEP_MS)
         own, hops = (
@@ -292,7 +323,8 @@ class Downlink:
         if any(order.wants_reply for order in own.values()):
             failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
             queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
-            wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
+            tries = TRIES_PER_FRAME if is_urgent else PATIENT_TRIES
+            wait_ms = failure_ms + tries * self._try_ms * queued_bytes / self._frame_bytes
             wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms
@@ -332,8 +364,10 @@ class Downlink:
     def _size_bytes(self, station: int, order: Order) -> int:
         """On the air near the base, there and back."""
         size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
+        size_bytes += min(REPLAY_BYTES, self._most_window_bytes // 8) * bool(order.replay)
         if order.request:
             usual_bytes = self._usual_bytes(station, order.request.end_ms - order.request.start_ms)
+            usual_bytes *= 1 + order.request.as_batches
             size_bytes += min(
                 int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
             )

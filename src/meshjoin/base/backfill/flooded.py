@@ -88,15 +88,21 @@ class FloodedRequests:
         span_ms = LONGEST_SPAN_MS * (4 if len(needs) <= MANY_SOURCES else 1)
         start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - span_ms)
         end_ms = min(max(need.end_ms for need in needs.values()), first_end_ms + LONGEST_SPAN_MS)
+        batched = [need for need in needs.values() if need.as_batches]
+        if as_batches := 2 * len(batched) > len(needs):
+            start_ms, end_ms = min(need.start_ms for need in batched), max(need.end_ms for need in batched)
         bands: list[band.Band | None] = []
         for table in workload.directory:
-            own = [workload.failing_bands(needs[s].joins)[s] for s in table if s in needs and needs[s].joins]
+            own = [workload.failing_band(needs[s].joins, s) for s in table if s in needs and needs[s].joins]
             bands.append(
                 reduce(band.meet, own) if own else band.NOTHING if needs.keys() & set(table) else None
             )
         wanted = self._numbered(needs)
         pages = self._fewest_pages(
-            now_ms, FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), wanted, reach.reachable
+            now_ms,
+            FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0, as_batches),
+            wanted,
+            reach.reachable,
         )
         pages.sort(
             key=lambda page: self._called_ms[workload.station_of[members(page.sources & wanted)]].min()

@@ -11,6 +11,7 @@ from meshjoin.base.health.detector import ALIVE, Detector
 from meshjoin.base.health.monitor import Reach
 from meshjoin.net.ports import NEVER
 from meshjoin.node.program import HEALTH_MS
+from meshjoin.node.source import MOST_BATCHES
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
@@ -23,11 +24,14 @@ LONGEST_SILENCE_MS = HEALTH_MS + 120_000
 
 
 class Need(NamedTuple):
-    """Of one source: the span that is lacking, and the joins that lack it."""
+    """Of one source: the span that is lacking, and the joins that lack it.
+
+    With `as_batches` the span is of rounds, and the source's batches of those will do."""
 
     start_ms: int
     end_ms: int
     joins: frozenset[Join]
+    as_batches: bool = False
 
     def outside(self, start_ms: int, end_ms: int) -> "Need | None":
         """Its part before that span, or else its part after it."""
@@ -36,11 +40,7 @@ class Need(NamedTuple):
         return self._replace(start_ms=max(self.start_ms, end_ms)) if end_ms < self.end_ms else None
 
     def along_with(self, other: "Need | None") -> "Need":
-        if other is None:
-            return self
-        return Need(
-            min(self.start_ms, other.start_ms), max(self.end_ms, other.end_ms), self.joins | other.joins
-        )
+        return self if other is None else _union([self, other])
 
 
 Needs = dict[int, Need]
@@ -54,6 +54,14 @@ class Urgency(IntEnum):
     LAST_CHANCE = 2  # nothing is waited for any longer
 
 
+class Excuse(IntEnum):
+    """That a report would have for naming a source."""
+
+    NONE = 0
+    LIKELY = 1  # it was long out of reach, together with many others, but may have come back unnoticed
+    SURE = 2
+
+
 class Lacking(NamedTuple):
     """What the windows that have no report yet are waiting for."""
 
@@ -61,13 +69,14 @@ class Lacking(NamedTuple):
     earliest: Needs  # those of the urgent whose deadline comes first
     deadline_ms: int  # that deadline
     excused: Needs  # that a report may rightly name: they were cut off, or the base was down
+    doubtful: Needs  # those of the excused of which that is only likely
 
     def urgency(self, now_ms: int, allowed_ms: int) -> Urgency:
         left_ms = self.deadline_ms - now_ms
         return Urgency((2 * left_ms < allowed_ms) + (left_ms < LAST_CHANCE_SHARE * allowed_ms))
 
 
-NOTHING_LACKING = Lacking({}, {}, NEVER, {})
+NOTHING_LACKING = Lacking({}, {}, NEVER, {}, {})
 
 
 def oldest_run(needs: Iterable[Need]) -> Need:
@@ -80,19 +89,31 @@ def oldest_run(needs: Iterable[Need]) -> Need:
     return first
 
 
+def joined_up(first: Needs, older: Needs) -> Needs:
+    """A source's older need waits for its first, unless they adjoin, so that one answer does for both."""
+    adjoining = {
+        station: need.along_with(older[station])
+        for station, need in first.items()
+        if station in older and older[station].end_ms >= need.start_ms and not need.as_batches
+    }
+    return older | first | adjoining
+
+
 def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
     """For each station, one need that covers all of its own."""
     by_station: defaultdict[int, list[Need]] = defaultdict(list)
     for station, need in each:
         by_station[station].append(need)
-    needs = {}
-    for station, own in by_station.items():
-        if len(own) == 1:
-            needs[station] = own[0]
-        else:
-            starts_ms, ends_ms, joins = zip(*own, strict=True)
-            needs[station] = Need(min(starts_ms), max(ends_ms), frozenset().union(*set(joins)))
-    return needs
+    return {station: own[0] if len(own) == 1 else _union(own) for station, own in by_station.items()}
+
+
+def _union(needs: list[Need]) -> Need:
+    """Batches make up for readings too, but only for a few rounds."""
+    starts_ms, ends_ms, joins, as_batches = zip(*needs, strict=True)
+    start_ms, end_ms = min(starts_ms), max(ends_ms)
+    round_ms = min((need.end_ms - need.start_ms for need in needs if need.as_batches), default=0)
+    are_batches = any(as_batches) and end_ms - start_ms <= MOST_BATCHES * round_ms
+    return Need(start_ms, end_ms, frozenset().union(*set(joins)), are_batches)
 
 
 def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:
@@ -100,10 +121,10 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
 
     A source may answer "nothing that passes my own predicate" in place of its readings."""
     orders, hidden = {}, []
-    for station, (start_ms, end_ms, joins) in needs.items():
+    for station, (start_ms, end_ms, joins, as_batches) in needs.items():
         if reach.reachable[station] or reach.border[station]:
-            band = workload.failing_bands(joins)[station] if joins else NOTHING
-            orders[station] = Order(request=Request(start_ms, end_ms, band))
+            band = workload.failing_band(joins, station) if joins else NOTHING
+            orders[station] = Order(request=Request(start_ms, end_ms, band, as_batches))
         elif not reach.cut_off[station]:
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])

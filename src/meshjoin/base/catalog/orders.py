@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from meshjoin.base.catalog.admission import Decision
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
+from meshjoin.base.errors import FleetRefused
 from meshjoin.base.store import StoreError
 from meshjoin.deployment import Lookup
 
@@ -42,17 +43,31 @@ class Orders:
     def load_table(self, now_ms: int, name: str, lookup: Lookup, loaded_ms: int) -> None:
         self._give(now_ms, lambda at_ms: self._api.load_table(at_ms, name, lookup, loaded_ms))
 
+    def change_fleet(self, now_ms: int, change: Callable[[int], object]) -> None:
+        """It is the base's own to make, since it replaces the catalog. The base then calls `use`."""
+        self._give(now_ms, change)
+
+    def use(self, api: CatalogApi) -> None:
+        self._api = api
+
     def retry(self, now_ms: int) -> bool:
         """Call it before publishing. False while orders wait: a window may yet cease to be owed."""
         if now_ms >= self._retry_ms:
             self._carry_out(now_ms)
         return not self._waiting
 
+    def finish(self, now_ms: int, try_now: bool) -> None:
+        """Raises StoreError while orders wait, since until then the catalog is not what was confirmed."""
+        if try_now:
+            self._carry_out(now_ms)
+        if self._waiting:
+            raise StoreError("the base's store cannot be written, and earlier changes are waiting for it")
+
     def _give(self, now_ms: int, change: Callable[[int], object]) -> None:
         """To drop or pause a query that was refused is no error."""
 
         def attempt(at_ms: int) -> None:
-            with suppress(NoSuchQuery):
+            with suppress(NoSuchQuery, FleetRefused):
                 change(at_ms)
 
         self._waiting.append(attempt)

@@ -6,9 +6,10 @@ so a write that fails leaves both as they were.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
 from weakref import WeakValueDictionary
 
+from meshjoin.base.catalog.fleet import Fleet
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.store import QueryRecord, Store, TableVersion
 from meshjoin.deployment import Deployment, Lookup
@@ -16,7 +17,9 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
+from meshjoin.query.pushdown.binding import bound_to
 from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.sql.statement import read_statement
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""
@@ -29,7 +32,9 @@ class Entry:
     record: QueryRecord
     query: Query
     next_start_ms: int  # of the first window that has no report yet
-    deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
+    deployment: Deployment = field(
+        repr=False
+    )  # with the fleet and the lookup tables that the query is bound to
 
     @cached_property
     def answerer(self) -> Answerer:
@@ -48,14 +53,17 @@ class Entry:
 
 class Catalog:
     def __init__(self, deployment: Deployment, store: Store) -> None:
+        """The deployment is as it was first installed."""
         self._deployment = deployment
         self._store = store
+        self.fleet = Fleet.of(deployment, store.fleet_changes())
+        """It never changes. The base makes a new catalog instead."""
         self._records = {record.id: record for record in store.queries()}
         self._tables = store.table_versions()
-        self._deployments: dict[int, Deployment] = {}  # by the version of their tables
+        self._deployments: dict[tuple[int, int], Deployment] = {}  # by the versions of tables and fleet
         self._entries = WeakValueDictionary[int, Entry]()
         admitted = (record for record in self.records if record.admitted and not record.suspended)
-        self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
+        self.owing = [self.entry(record.id) for record in admitted if not self._is_finished(record)]
         """The queries that have windows still to report, in the order of their admission."""
 
     @property
@@ -84,21 +92,22 @@ class Catalog:
         entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
         return entry
 
-    def draft(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
-        """An entry that the catalog does not hold, perhaps over a new table. Raises QueryError."""
-        version = record.tables_version
-        if table:
-            deployment = with_tables(self._deployment, [*self._tables, table], version)
-        else:
-            deployment = self._deployments.get(version) or with_tables(
-                self._deployment, self._tables, version
-            )
-            self._deployments[version] = deployment
+    def draft(
+        self, record: QueryRecord, table: TableVersion | None = None, fleet: Fleet | None = None
+    ) -> Entry:
+        """An entry that the catalog does not hold, perhaps over a new table or another version of the fleet.
+
+        Raises QueryError."""
+        fleet = fleet or self.fleet.of_query(record.id)
+        versions, is_new = (record.tables_version, fleet.version), fleet.version > self.fleet.version
+        kept = {} if table or is_new else self._deployments
+        if versions not in kept:
+            stations, tables = (fleet if is_new else self.fleet).as_it_was(fleet), [*self._tables, table]
+            kept[versions] = with_tables(stations, filter(None, tables), record.tables_version)
+        deployment = kept[versions]
         query = plan_query(record.sql, deployment)
-        reported_ms = self._store.last_window_start(record.id)
-        start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
-        start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
-        return Entry(record, query, start_ms, deployment)
+        query = bound_to(query, deployment) if self.fleet.change else query
+        return Entry(record, query, self._next_start_ms(record, query.advance_ms), deployment)
 
     def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
         return (
@@ -155,8 +164,30 @@ class Catalog:
             paused = record.paused or record.dropped_ms is None
             self.commit(now_ms, [ended_by(record, now_ms)._replace(paused=paused, suspended=reason)])
 
+    def _next_start_ms(self, record: QueryRecord, advance_ms: int) -> int:
+        reported_ms = self._store.last_window_start(record.id)
+        return (
+            self.first_start_ms(record.submitted_ms, advance_ms)
+            if reported_ms is None
+            else reported_ms + advance_ms
+        )
+
+    def _is_finished(self, record: QueryRecord) -> bool:
+        """Without planning it, as every change to the fleet leaves a finished copy of every query."""
+        if record.dropped_ms is None:
+            return False
+        size_ms, advance_ms = _window_of(record.sql)
+        last_end_ms = min(record.dropped_ms, self._deployment.settings.duration_ms)
+        return self._next_start_ms(record, advance_ms) + size_ms > last_end_ms
+
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)
+
+
+@lru_cache(maxsize=1_024)
+def _window_of(sql: str) -> tuple[int, int]:
+    statement = read_statement(sql)
+    return statement.size_ms, statement.advance_ms
 
 
 def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:

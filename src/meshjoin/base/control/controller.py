@@ -2,11 +2,13 @@
 
 from contextlib import suppress
 from copy import deepcopy
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.catalog import Catalog
+from meshjoin.base.control.followers import Followers
 from meshjoin.base.control.reconciler import Reconciler
 from meshjoin.base.control.runner import Runner
 from meshjoin.base.control.statistics import Statistics
@@ -19,11 +21,12 @@ from meshjoin.planner.plan import Effort, Plan, Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+from meshjoin.wire.plan import versions_of
 
 SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node
 OBSERVED_ROUNDS = 2  # in which nearly every lead has spoken, before the paths are laid for what they showed
 NEARLY_ALL = 0.9
-EDITIONS_KEPT = 8
+EDITIONS_KEPT, RECOGNISED = 8, 5  # of which so many are from before this life
 
 
 class MeshState(NamedTuple):
@@ -49,6 +52,7 @@ class Controller:
         self.statistics = Statistics(workload)
         self.reconciler = Reconciler(workload.deployment, subscriptions, store.state("parents"))
         self.plan: Plan | None = None
+        self._followers = Followers(workload)
         self.log: bytes = store.state("query plan") or b""
         self.editions: dict[int, Edition] = {}  # by checksum, the present one last
         self._workload, self._store, self._catalog, self._runner = workload, store, catalog, runner
@@ -97,19 +101,13 @@ class Controller:
         """Decides who should be awake, from what the leads have lately measured."""
         statistics, edition, leads = self.statistics, self.edition, self.leads
         statistics.end_round()
-        spoke, needed = statistics.spoke_ms >= end_ms, np.zeros(len(leads), bool)
+        spoke = statistics.spoke_ms >= end_ms
         self._observed_rounds += (
             bool(leads.any()) and spoke[leads].mean() >= NEARLY_ALL * is_alive[leads].mean() > 0
         )
-        if edition and self.plan:
-            plan, followers, stations = edition.plan, 0, self._workload.deployment.stations
-            for station in np.flatnonzero(leads & is_alive).tolist():
-                for values in statistics.latest.get(station, ()):
-                    followers |= plan.followers(plan.number_of[stations[station].node], values)
-            bits = np.unpackbits(
-                np.frombuffer(followers.to_bytes(plan.size // 8 + 1, "little"), np.uint8), bitorder="little"
-            )
-            needed[self._workload.station_of] = bits[: plan.size]
+        # If most of the wave is lacking, a follower's silence does not show that it sleeps.
+        if edition and self.plan and 2 * (spoke & leads).sum() >= (is_alive & leads).sum():
+            needed = self._followers.needed(edition.plan, statistics, leads & is_alive, end_ms)
             needed |= np.array([band is not None for band in self.plan.bands]) if self.plan.bands else False
             self.reconciler.wake_and_sleep(needed, statistics.spoke_ms, leads, end_ms, self.round_ms)
 
@@ -121,8 +119,9 @@ class Controller:
             effort = Effort.SKETCH
         elif effort == Effort.ADJUST and not self._is_laid and self._observed_rounds >= OBSERVED_ROUNDS:
             effort, self._is_laid = Effort.LAY, True
+        runs = self.statistics.runs() if self.is_out_of_date else ()  # only a new edition takes new codes
         self.is_planning, self._planned_for, self._asked_ms = True, list(self.queries), now_ms
-        self._runner.start(self.snapshot(now_ms, end_ms, mesh, effort))
+        self._runner.start(replace(self.snapshot(now_ms, end_ms, mesh, effort), runs=runs))
 
     def snapshot(self, now_ms: int, end_ms: int, mesh: MeshState, effort: Effort) -> Snapshot:
         statistics = self.statistics
@@ -174,12 +173,13 @@ class Controller:
         return is_new
 
     def _recognise(self, running: bytes, plan: Plan) -> None:
-        """Until the first plan of this life has spread, the mesh runs an earlier one. That serves the blocks
-        whose very fragments it runs, unless it thins their readings differently."""
+        """Until the first plan of this life has spread, the mesh runs an earlier one, and a district that was
+        cut off runs an older one still. Each serves the blocks whose very fragments it runs, unless it lacks
+        a source."""
         log, serves = plan.compiled
-        if running and log.startswith(running):
-            old, new = fragments.load(running, self._settings), fragments.load(log, self._settings)
-            if old.peaks in ({}, new.peaks):
+        for version in versions_of(running)[-RECOGNISED:] if running and log.startswith(running) else ():
+            old = fragments.load(version, self._settings)
+            if old.nodes == fragments.load(log, self._settings).nodes:
                 kept = {key: numbers for key, numbers in serves.items() if set(numbers) <= old.running.keys()}
                 self.editions[old.checksum] = Edition(old, kept)
 

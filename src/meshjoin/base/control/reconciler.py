@@ -31,6 +31,8 @@ class Reconciler:
         self.bands: Bands = [None] * size
         self.owed: dict[int, Order] = {}
         self.mending_since_ms = 0
+        self.is_first_tree = False
+        """Nodes have no tree to fall back on while its orders are on their way."""
         self._deployment, self._subscriptions = deployment, subscriptions
         self._idle_rounds, self._unplaced_ms = np.zeros(size, int), np.full(size, -REPLACED_MS)
         self._former: dict[int, int] = {}  # parents
@@ -43,13 +45,10 @@ class Reconciler:
         """Those of the orders owed that change the tree."""
         return {station: order for station, order in self.owed.items() if order.parent is not None}
 
-    def is_repairing(self, is_alive: np.ndarray) -> bool:
-        """Whether some node that is owed a parent is still sending to one that has failed."""
-        return any(
-            not is_alive[self._former.get(station, NO_PARENT)]
-            for station in self.mending
-            if self._former.get(station, NO_PARENT) != NO_PARENT
-        )
+    def orphans(self, is_alive: np.ndarray) -> set[int]:
+        """The nodes that are owed a parent, and are still sending to one that has failed."""
+        formers = ((station, self._former.get(station, NO_PARENT)) for station in self.mending)
+        return {station for station, former in formers if former != NO_PARENT and not is_alive[former]}
 
     @property
     def reminders(self) -> dict[int, Order]:
@@ -60,6 +59,9 @@ class Reconciler:
     def follow(self, now_ms: int, plan: Plan, end_ms: int, spoke: np.ndarray) -> None:
         if plan.parent:
             self.mending_since_ms = now_ms if plan.parent != self.parent else self.mending_since_ms
+            self.is_first_tree = self.parent is None or (
+                self.is_first_tree and 2 * len(self.mending) > len(self.parent)
+            )
             before, self.parent = self.parent or [NO_PARENT] * len(plan.parent), plan.parent
             for station in np.flatnonzero(np.array(before) != plan.parent).tolist():
                 self._former[station] = before[station]
@@ -109,7 +111,7 @@ class Reconciler:
     def added_to(self, orders: Mapping[int, Order]) -> dict[int, Order]:
         """What is owed to their nodes goes along."""
         return {
-            s: self.owed[s]._replace(request=o.request, ping=o.ping, introduce=o.introduce)
+            s: self.owed[s]._replace(request=o.request, ping=o.ping, introduce=o.introduce, replay=o.replay)
             if s in self.owed
             else o
             for s, o in orders.items()

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import signal
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ProcessPoolExecutor
@@ -53,6 +54,8 @@ class Subprocess:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
         self._pool = self._new_pool()
+        # A base asks for nothing until it has a plan. In a fast run, loading the planner would take minutes.
+        self._pool.submit(os.getpid).result()
         self._job: tuple[Snapshot, Future[Plan]] | None = None
 
     def start(self, snapshot: Snapshot) -> None:
@@ -93,11 +96,12 @@ _workload: Workload
 
 def _begin(deployment: Deployment) -> None:
     global _workload
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the base, which then stops in good order
     _workload = Workload(deployment)
-    threading.Thread(target=_follow_parent, daemon=True).start()
+    threading.Thread(target=follow_parent, daemon=True).start()
 
 
-def _follow_parent() -> None:
+def follow_parent() -> None:
     """Ends this process when the base's does, even by SIGKILL."""
     if parent := multiprocessing.parent_process():
         parent.join()

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.evidence.intake import Taken
+from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.deployment import Values
 from meshjoin.planner.load import Observed
 from meshjoin.planner.outlook import Outlook
@@ -12,6 +13,7 @@ from meshjoin.planner.workload import Workload
 from meshjoin.wire.batch import Readings
 
 MEMORY_ROUNDS = 3
+RUN_READINGS, MOST_RUNS = 6, 120  # of one source, and of one table, that its series code is fitted to
 
 
 class Activity(NamedTuple):
@@ -34,6 +36,10 @@ class Statistics:
         self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
         self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
         self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
+        self.held: dict[
+            int, set[Values]
+        ] = {}  # values of its digests that have reached the base in this round
+        self._directory, self._runs = workload.directory, dict[int, Readings]()
         self._values = season.typical.copy()
         self._round_bits, self._shipped_bits, self._series_bits = (
             np.zeros(size),
@@ -48,6 +54,7 @@ class Statistics:
             list(taken.coverage.covered),
         )
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
+        self.note_digests(taken.coverage)
         self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.blank_ms[taken.blank] = end_ms
         self.reading_ms[sorted(set(covered) - {*taken.blank, *taken.readings})] = end_ms
@@ -61,10 +68,17 @@ class Statistics:
                 )
             self._round_bits[station] = np.nan_to_num(self._series_bits[station], nan=24.0)
 
+    def note_digests(self, coverage: Coverage) -> None:
+        for bags in coverage.digests.values():
+            for station, bag in bags.items():
+                self.held.setdefault(station, set()).update((bag[0][0], bag[-1][0]))
+
     def note_readings(
         self, station: int, start_ms: int, end_ms: int, readings: Readings, is_banded: bool
     ) -> None:
         if readings and readings[-1][0] >= self.reading_ms[station] - (end_ms - start_ms):
+            earlier = tuple(each for each in self._runs.get(station, ()) if each < readings[0])
+            self._runs[station] = (earlier + readings[-RUN_READINGS:])[-RUN_READINGS:]
             self.latest[station] = tuple({values for _, values in readings[-12:]})
             self._values[station, : len(readings[-1][1])] = readings[-1][1]
             self.reading_ms[station] = max(self.reading_ms[station], readings[-1][0])
@@ -88,6 +102,13 @@ class Statistics:
             self._round_bits > self._shipped_bits, 1.5, MEMORY_ROUNDS
         )
         self._round_bits[:] = 0
+
+    def runs(self) -> tuple[tuple[Readings, ...], ...]:
+        """By table: the latest readings of the sources that have sent any most recently."""
+        own = (
+            [self._runs[station] for station in table if station in self._runs] for table in self._directory
+        )
+        return tuple(tuple(sorted(runs, key=lambda run: -run[-1][0])[:MOST_RUNS]) for runs in own)
 
     def activity(self) -> Activity:
         return Activity(*np.array([self.spoke_ms, self.sent_ms, self.reading_ms, self.blank_ms]))

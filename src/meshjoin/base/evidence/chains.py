@@ -3,73 +3,73 @@
 A source that is wanted in every round sends a chain of series, each anchored on the one before. One that
 cannot be read yet is kept, so a lost round costs one request, and not one for every round after it.
 
-An anchor is only ever what the source itself sent for that round under the same plan, or is made from a span
-of which the ledger has every reading. Nothing here is saved: after a restart the logs are asked again.
+An anchor is only ever a span of which the ledger has every reading. Nothing here is saved: after a restart
+the logs are asked again.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.node.fragments import Fragments
-from meshjoin.planner.placement import BlockKey
-from meshjoin.wire.batch import Readings, decode_tuple
+from meshjoin.wire.batch import Readings, decode_tuple, since
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.plan import Mode
-from meshjoin.wire.series import Series
+from meshjoin.wire.series import Series, is_anchored
 
 KEPT_ROUNDS = 64
-"""Of each source's unread series, and of its peaks. The oldest go first, and the log is asked instead."""
+"""Of each source's unread series. The oldest go first, and the log is asked instead."""
 
 
 class Link(NamedTuple):
-    """One source's series for one round, and the blocks that its batch ran."""
+    """One source's series for one round."""
 
     series: Series
     plan: Fragments
     source: int
     end_ms: int
-    blocks: Mapping[BlockKey, tuple[Mode, int]]
 
     @property
     def start_ms(self) -> int:
         return self.end_ms - self.plan.round_ms
 
     @property
-    def tuple_span(self) -> tuple[int, int]:
-        return self.plan.tuple_start_ms(self.source, self.end_ms), self.end_ms
+    def is_anchored(self) -> bool:
+        return is_anchored(self.series, self.plan.shape_of(self.source))
+
+    @property
+    def span(self) -> tuple[int, int]:
+        """Whose readings it holds: its round if it is anchored, or else the whole tuple."""
+        from_ms = self.start_ms if self.is_anchored else self.plan.tuple_start_ms(self.source, self.end_ms)
+        return from_ms, self.end_ms
 
     @property
     def anchor_span(self) -> tuple[int, int]:
-        """The round before, and any earlier part of the tuple."""
-        return min(self.start_ms - self.plan.round_ms, self.tuple_span[0]), self.start_ms
+        return self.start_ms - self.plan.round_ms, self.start_ms
 
 
 class Chains:
     def __init__(self) -> None:
-        # Both by station, and then by the end of the round. Peaks never enter the ledger, so they are here.
-        self._unread: dict[int, dict[int, Link]] = {}
-        self._peaks: dict[int, dict[int, tuple[int, Readings]]] = {}  # with their plan's checksum
+        self._unread: dict[int, dict[int, Link]] = {}  # by station, and then by the end of the round
 
     def read(self, ledger: Ledger, station: int, link: Link) -> Readings | None:
-        """None if it cannot be read. If that is for lack of its anchor, it is kept."""
-        anchor = self._anchor(ledger, station, link) if link.series.anchored else ()
+        """Those of its span. None if it cannot be read. If that is for lack of its anchor, it is kept."""
+        anchor = self._anchor(ledger, station, link) if link.is_anchored else ()
         if anchor is None:
-            _keep(self._unread.setdefault(station, {}), link.end_ms, link)
+            unread = self._unread.setdefault(station, {})
+            unread[link.end_ms] = link
+            if len(unread) > KEPT_ROUNDS:
+                del unread[min(unread)]
             return None
         try:
-            return decode_tuple(link.series, link.plan, link.source, link.end_ms, anchor)
+            return since(decode_tuple(link.series, link.plan, link.source, link.end_ms, anchor), link.span[0])
         except Malformed:
             return None
-
-    def note_peaks(self, station: int, plan: Fragments, end_ms: int, peaks: Readings) -> None:
-        _keep(self._peaks.setdefault(station, {}), end_ms, (plan.checksum, peaks))
 
     def resumed(self, ledger: Ledger, station: int) -> Iterator[Link]:
         """The kept series whose anchors have come, oldest first. Take in each before asking for the next."""
         unread = self._unread.get(station, {})
         for end_ms, link in sorted(unread.items()):
-            if not ledger.unseen(station, *link.tuple_span):
+            if not ledger.unseen(station, *link.span):
                 del unread[end_ms]  # its readings have come by another way
             elif self._anchor(ledger, station, link) is not None:
                 yield unread.pop(end_ms)
@@ -91,15 +91,6 @@ class Chains:
         return spans
 
     def _anchor(self, ledger: Ledger, station: int, link: Link) -> Readings | None:
-        checksum, peaks = self._peaks.get(station, {}).get(link.start_ms, (None, ()))
-        if checksum == link.plan.checksum:
-            return peaks
         if ledger.unseen(station, *link.anchor_span):
             return None
-        return link.plan.thinned(link.source, tuple(ledger.readings_of(station, *link.anchor_span)))
-
-
-def _keep(by_end: dict, end_ms: int, item: object) -> None:
-    by_end[end_ms] = item
-    if len(by_end) > KEPT_ROUNDS:
-        del by_end[min(by_end)]
+        return tuple(ledger.readings_of(station, *link.anchor_span))

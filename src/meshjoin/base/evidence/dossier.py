@@ -22,6 +22,7 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Flags, Partials, Totals
 from meshjoin.wire.band import NOTHING
+from meshjoin.wire.digest import Bag
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Reading
 
@@ -76,30 +77,45 @@ class Dossier:
 
     def view(self, key: BlockKey, start_ms: int, end_ms: int) -> View:
         rounds = self._rounds.vouching(key, start_ms, end_ms)
-        # Blocks that ran in the same way share a view.
+        # Blocks that ran in the same way share a view, unless it rests on their own digests.
+        ways = [(round_, round_.blocks[key], round_.spans_of(key, start_ms, end_ms)) for round_ in rounds]
         kinds = tuple(
-            (round_, mode if mode == Mode.BAND or mode >= Mode.FLAGS else None, round_.span_of(key))
-            for round_ in rounds
-            for mode, _ in [round_.blocks[key]]
+            (
+                round_,
+                key if ran.has_digests else ran.mode if ran.mode != Mode.MATCHES else Mode.FILTER,
+                *spans,
+            )
+            for round_, ran, spans in ways
         )
         if (start_ms, end_ms, kinds) not in self._views:
             if len(self._views) >= CACHED_VIEWS:
                 self._views.clear()
-            vouchers = [
-                Voucher(*span, round_.read, round_.bands if mode else {})
-                for round_, mode, span in kinds
-                if mode in (None, Mode.BAND)
-            ]
+            vouchers, digests = [], dict[int, Bag]()
+            for round_, ran, spans in ways:
+                if ran.mode == Mode.MATCHES and ran.has_digests:
+                    vouchers += [self._unmatched(batch, key, *spans[0]) for batch in round_.batches]
+                elif ran.mode <= Mode.MATCHES:
+                    vouchers.append(
+                        Voucher(*spans[0], round_.read, round_.bands if ran.mode == Mode.BAND else {})
+                    )
             for pane in self._panes(key, rounds, start_ms, end_ms):
                 vouchers.append(
                     Voucher(*pane[:2], self._mask(s for b in pane.batches for s in b.covered), {})
                 )
-            peaks: dict = {}
-            for round_ in rounds:
-                for station, kept in round_.peaks.items():
-                    peaks[station] = peaks.get(station, ()) + kept
-            self._views[start_ms, end_ms, kinds] = View(self._span_view(start_ms, end_ms), vouchers, peaks)
+                for batch in pane.batches:
+                    digests |= batch.digests.get((key, pane.start_ms), {})
+            self._views[start_ms, end_ms, kinds] = View(self._span_view(start_ms, end_ms), vouchers, digests)
         return self._views[start_ms, end_ms, kinds]
+
+    def due_round(self, key: BlockKey, end_ms: int) -> tuple[tuple[int, int], set[int]] | None:
+        """If the mesh joins the block by digests: the round in which a window that ends then is due, and the
+        stations whose batch of that round has come."""
+        span = self._rounds.digesting(key, end_ms)
+        return span and (span, self._rounds.covered(span[1]))
+
+    def covered(self, end_ms: int) -> set[int]:
+        """The stations that are in any batch of the round that ended then."""
+        return self._rounds.covered(end_ms)
 
     def merged(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
         """A mask of the sources that cannot be left out, as the mesh merged their readings with others'."""
@@ -120,7 +136,8 @@ class Dossier:
         for pane in self._panes(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms):
             batch_of = np.full(self._size, -1)
             for number, batch in reversed(list(enumerate(pane.batches))):
-                batch_of[list(batch.covered)] = number
+                if not batch.blocks[key].is_at_base:
+                    batch_of[list(batch.covered)] = number
                 found = batch.results.get((key, pane.start_ms), {})
                 is_by_source = pane[:2] != (start_ms, end_ms)
                 parts.append({s: row for s, row in found.items() if not (is_by_source and s in excluded)})
@@ -154,12 +171,17 @@ class Dossier:
     def _panes(self, key: BlockKey, rounds: list[Round], start_ms: int, end_ms: int) -> list[_Pane]:
         rounds_of: dict[tuple[int, int], list[Round]] = {}
         for round_ in rounds:
-            mode, size_ms = round_.blocks[key]
-            if mode >= Mode.FLAGS:
-                first_ms, last_ms = round_.span_of(key)
-                for at_ms in range(max(first_ms, start_ms), min(last_ms, end_ms), size_ms):
-                    rounds_of.setdefault((at_ms, at_ms + size_ms), []).append(round_)
+            if round_.blocks[key].mode >= Mode.FLAGS:
+                for span in round_.spans_of(key, start_ms, end_ms):
+                    rounds_of.setdefault(span, []).append(round_)
         return [_Pane(*span, counted(each, key)) for span, each in rounds_of.items()]
+
+    def _unmatched(self, batch: Coverage, key: BlockKey, start_ms: int, end_ms: int) -> Voucher:
+        """For a listing that was joined by digests. A source that matched still owes its readings, and one
+        that has yet to meet all its partners is known only to lie within the bounds of its digest."""
+        matched = batch.results.get((key, start_ms), {})
+        sources = self._mask(station for station in batch.covered if station not in matched)
+        return Voucher(start_ms, end_ms, sources, batch.bounds.get((key, start_ms), {}))
 
     def _span_view(self, start_ms: int, end_ms: int) -> SpanView:
         if (start_ms, end_ms) not in self._spans:
@@ -187,16 +209,25 @@ class Dossier:
         for station, ts, *values in (row for chunk in (*chunks, self._new_readings) for row in chunk):
             self.ledger.add_readings(station, [(ts, tuple(values))])
         for record in self._store.evidence_since(floor_ms):
-            spans, batches = json.loads(zlib.decompress(record))
-            for station, (start_ms, end_ms, unseen, *marks) in spans:
-                self.ledger.narrow(station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
+            spans, batches = unpack_evidence(record)
+            for station, span in spans:
+                self.ledger.narrow(station, span)
             for batch in batches:
-                self._rounds.add(Coverage.of_json(batch))
+                self._rounds.add(batch)
         for station, span in self._new_spans:
             self.ledger.narrow(station, span)
         for coverage in self._new_batches:
             self._rounds.add(coverage)
         self._touch(list(range(self._size)))
+
+
+def unpack_evidence(record: bytes) -> tuple[list[tuple[int, Span]], list[Coverage]]:
+    """One of the records that `Dossier.unsaved` gives: spans, each with its station, and batches."""
+    spans, batches = json.loads(zlib.decompress(record))
+    return [
+        (station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
+        for station, (start_ms, end_ms, unseen, *marks) in spans
+    ], [Coverage.of_json(batch) for batch in batches]
 
 
 def _folded(join: Join, parts: Sequence[Partials]) -> Partials:

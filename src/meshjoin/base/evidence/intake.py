@@ -7,7 +7,7 @@ from typing import NamedTuple
 from meshjoin.base.evidence.chains import Chains, Link
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
-from meshjoin.base.evidence.rounds import Coverage
+from meshjoin.base.evidence.rounds import Coverage, Ran
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import Deployment
 from meshjoin.net.timing import usual_shape
@@ -17,6 +17,7 @@ from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
+from meshjoin.wire.digest import band_of
 from meshjoin.wire.messages import Bounded, Hole, Logged
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
@@ -71,40 +72,32 @@ class Intake:
         self._resume(station)
         return readings
 
-    def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
+    def take_batch(self, now_ms: int, batch: Batch, edition: Edition, is_answer: bool = False) -> Taken:
+        """A batch that answers a request was made without any band."""
         plan, dossier, end_ms = edition.plan, self._dossier, batch.end_ms
         start_ms, index_of = end_ms - plan.round_ms, self._deployment.index_of
         station_of = {source: index_of[plan.nodes[source]] for source in members(batch.covered)}
-        ran = {key: plan.running[numbers[0]] for key, numbers in edition.serves.items()}
-        blocks = {key: (fragment.mode, fragment.window_ms) for key, fragment in ran.items()}
-        readings, peaks, unread, shipped_bits = {}, {}, [], {}
+        blocks = {key: Ran.of(plan.running[numbers[0]]) for key, numbers in edition.serves.items()}
+        readings, unread, shipped_bits = {}, [], {}
         for source, kept in batch.tuples.items():
             station = station_of[source]
             if batch.wanted >> source & 1:
-                shipped_bits[station] = kept.length if isinstance(kept, Series) else 0
+                shipped_bits[station] = batch.coded_bits.get(source, 0)
+            span = plan.tuple_start_ms(source, end_ms), end_ms
             if isinstance(kept, Series):
-                decoded = self._read(station, Link(kept, plan, source, end_ms, blocks))
+                decoded = self._read(station, Link(kept, plan, source, end_ms))
             else:
-                decoded = self._take_tuple(plan, source, station, end_ms, kept)
-            if decoded is None:
+                decoded = self._take_readings(station, *span, kept)
+            if decoded is None or (span[0] < start_ms and dossier.ledger.unseen(station, *span)):
                 unread.append(station)
-                continue
-            readings[station] = since(decoded, start_ms)
-            if plan.table_of[source] in plan.peaks:
-                peaks[station] = decoded
+            if decoded is not None:
+                readings[station] = since(decoded, start_ms)
         blank = [station_of[source] for source in members(batch.blank)]
         for station in blank:
             dossier.add_readings(station, start_ms, end_ms, ())
-        quiet = (
-            members(batch.covered & ~batch.held & ~batch.wanted)
-            if any(f.mode == Mode.BAND for f in ran.values())
-            else []
-        )
-        bands = {
-            station_of[s]: band
-            for s in quiet
-            if (band := self._subscriptions.meant(now_ms, station_of[s], end_ms))
-        }
+        quiet = tuple(station_of[source] for source in members(batch.covered & ~batch.held & ~batch.wanted))
+        is_banded = not is_answer and any(ran.mode == Mode.BAND for ran in blocks.values())
+        bands = {s: band for s in quiet * is_banded if (band := self._subscriptions.meant(now_ms, s, end_ms))}
         outputs = {
             output: dict.fromkeys(members(flags), (1,)) for output, flags in batch.flags.items()
         } | batch.totals
@@ -114,44 +107,34 @@ class Intake:
             for key, numbers in edition.serves.items()
             if number in numbers
         }
+        covered = tuple(station_of.values())
+        digests, bounds = _digests(batch, edition, station_of)
         coverage = Coverage(
-            start_ms, end_ms, blocks, tuple(station_of.values()), tuple(unread), bands, peaks, results
+            start_ms, end_ms, blocks, covered, tuple(unread), bands, results, digests, bounds, quiet
         )
         # A relay that has just changed plans may still close a round of the old one. That batch is empty,
         # and to keep it would cut windows into panes where the mesh never did.
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
-        for station in (*readings, *unread):
+        for station in dict.fromkeys((*readings, *unread)):
             self._resume(station)
         return Taken(coverage, blank, readings, shipped_bits)
 
     def _resume(self, station: int) -> None:
         for link in self._chains.resumed(self._dossier.ledger, station):
-            decoded = self._read(station, link)
-            if decoded is not None and link.plan.table_of[link.source] in link.plan.peaks:
-                # Flags and totals never waited for it, and a second batch for them could displace the first.
-                blocks = {key: ran for key, ran in link.blocks.items() if ran[0] < Mode.FLAGS}
-                self._dossier.add_batch(
-                    Coverage(link.start_ms, link.end_ms, blocks, (station,), (), {}, {station: decoded}, {})
-                )
+            self._read(station, link)
 
     def _read(self, station: int, link: Link) -> Readings | None:
         """None if it continues readings that the base does not have, or is damaged."""
         if (decoded := self._chains.read(self._dossier.ledger, station, link)) is not None:
             with suppress(Malformed):
-                return self._take_tuple(link.plan, link.source, station, link.end_ms, decoded)
+                return self._take_readings(station, *link.span, decoded)
         return None
 
-    def _take_tuple(
-        self, plan: Fragments, source: int, station: int, end_ms: int, kept: Readings
-    ) -> Readings:
+    def _take_readings(self, station: int, start_ms: int, end_ms: int, kept: Readings) -> Readings:
         """Raises Malformed."""
-        start_ms = plan.tuple_start_ms(source, end_ms)
         readings = self._checked(station, kept, start_ms, end_ms)
-        if plan.table_of[source] in plan.peaks:
-            self._chains.note_peaks(station, plan, end_ms, readings)
-        else:
-            self._dossier.add_readings(station, start_ms, end_ms, readings)
+        self._dossier.add_readings(station, start_ms, end_ms, readings)
         return readings
 
     def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:
@@ -164,3 +147,23 @@ class Intake:
             ):
                 raise Malformed("a reading that its source cannot have taken")
         return tuple(readings)
+
+
+def _digests(batch: Batch, edition: Edition, station_of: Mapping[int, int]) -> tuple[dict, dict]:
+    """By block and window: those that flags and totals are to join, and the bounds that any of them give."""
+    plan, digests, bounds = edition.plan, dict[tuple, dict](), dict[tuple, dict]()
+    for (kind, start_ms), bags in batch.digests.items():
+        _, (*_, keep), roles = plan.digests[kind]
+        for number, side, fragment in roles:
+            passing = {
+                station_of[s]: bag
+                for s, bag in bags.items()
+                if (number, side) in plan.digest_operand(kind, s, bag)[1]
+            }
+            for key in (key for key, numbers in edition.serves.items() if number in numbers and passing):
+                bounds.setdefault((key, start_ms), {}).update(
+                    {s: band_of(bag, keep) for s, bag in passing.items()}
+                )
+                if fragment.mode >= Mode.FLAGS:
+                    digests.setdefault((key, start_ms), {}).update(passing)
+    return digests, bounds

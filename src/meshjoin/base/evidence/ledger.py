@@ -105,6 +105,10 @@ class Ledger:
             found.append(Span(at_ms, end_ms, self.anything[station]))
         return found
 
+    def spans_of(self, station: int) -> list[Span]:
+        """In order. Between them there is no word from the source."""
+        return list(self._spans[station])
+
     def readings_of(self, station: int, start_ms: int, end_ms: int) -> list[Reading]:
         times, values, width = self._times[station], self._values[station], self._width
         return [

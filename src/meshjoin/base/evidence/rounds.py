@@ -17,8 +17,24 @@ from meshjoin.planner.placement import BlockKey
 from meshjoin.planner.rounds import LONGEST_ROUND_MS
 from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
-from meshjoin.wire.batch import Readings
-from meshjoin.wire.plan import Mode, due_windows
+from meshjoin.wire.digest import Bag
+from meshjoin.wire.plan import NO_WINDOW, Fragment, Mode, Window
+
+_Output = tuple[BlockKey, int]
+"""A block, and the start of one of its windows."""
+
+
+class Ran(NamedTuple):
+    """How a block ran."""
+
+    mode: Mode
+    window: Window = NO_WINDOW
+    has_digests: bool = False
+    is_at_base: bool = False  # no pair was joined on the way
+
+    @classmethod
+    def of(cls, fragment: Fragment) -> "Ran":
+        return cls(fragment.mode, fragment.window, bool(fragment.keeps), fragment.is_at_base)
 
 
 class Coverage(NamedTuple):
@@ -26,24 +42,31 @@ class Coverage(NamedTuple):
 
     start_ms: int
     end_ms: int
-    blocks: Mapping[BlockKey, tuple[Mode, int]]  # how each ran, and in windows of what size
+    blocks: Mapping[BlockKey, Ran]
     covered: tuple[int, ...]
     unread: tuple[int, ...]  # their readings came, but continued some that the base lacks
     bands: Mapping[int, Band]  # for a block behind bands, all that these quiet sources have said
-    peaks: Mapping[int, Readings]  # that came in place of readings
-    results: Mapping[tuple[BlockKey, int], Partials]  # by block and the start of the window
+    results: Mapping[_Output, Partials]
+    digests: Mapping[_Output, Mapping[int, Bag]] = {}  # that were still held, for flags and totals
+    bounds: Mapping[_Output, Mapping[int, Band]] = {}  # of the passing readings that any digests stood for
+    quiet: tuple[int, ...] = ()  # of the covered, those whose readings did not come. Only `history` reads it
 
     def as_json(self) -> list[Any]:
-        results = [(output, list(partials.items())) for output, partials in self.results.items()]
-        mappings = [list(mapping.items()) for mapping in (self.blocks, self.bands, self.peaks)]
-        return [self.start_ms, self.end_ms, self.covered, self.unread, *mappings, results]
+        parts: tuple[Mapping[_Output, Mapping], ...] = self.results, self.digests, self.bounds
+        nested = [[(output, list(each.items())) for output, each in part.items()] for part in parts]
+        mappings = list(self.blocks.items()), list(self.bands.items())
+        return [self.start_ms, self.end_ms, self.covered, self.unread, self.quiet, *mappings, *nested]
 
     @classmethod
     def of_json(cls, data: list[Any]) -> "Coverage":
-        start_ms, end_ms, covered, unread, blocks, bands, peaks, results = _tuples(data)
-        blocks = {key: (Mode(mode), size_ms) for key, (mode, size_ms) in blocks}
-        results = {output: dict(partials) for output, partials in results}
-        return cls(start_ms, end_ms, blocks, covered, unread, dict(bands), dict(peaks), results)
+        if len(data) != len(
+            cls._fields
+        ):  # of an earlier version. The logs are asked instead, which is always right
+            return cls(data[0], data[1], {}, (), (), {}, {})
+        start_ms, end_ms, covered, unread, quiet, blocks, bands, *nested = _tuples(data)
+        ran = {key: Ran(Mode(mode), Window(*window), *marks) for key, (mode, window, *marks) in blocks}
+        results, digests, bounds = ({output: dict(each) for output, each in part} for part in nested)
+        return cls(start_ms, end_ms, ran, covered, unread, dict(bands), results, digests, bounds, quiet)
 
 
 @dataclass(eq=False)
@@ -52,18 +75,21 @@ class Round:
 
     start_ms: int
     end_ms: int
-    blocks: Mapping[BlockKey, tuple[Mode, int]]
+    blocks: Mapping[BlockKey, Ran]
     read: np.ndarray  # by station: covered, and its readings, if any came, could be read
     batches: list[Coverage] = field(default_factory=list)
     bands: dict[int, Band] = field(default_factory=dict)
-    peaks: dict[int, Readings] = field(default_factory=dict)
 
-    def span_of(self, key: BlockKey) -> tuple[int, int]:
-        """That it vouches for: the round if the base joins the block, else the windows that end in it."""
-        if not (size_ms := self.blocks[key][1]):
-            return self.start_ms, self.end_ms
-        due = due_windows(size_ms, self.end_ms - self.start_ms, self.end_ms)
-        return (due[0], due[-1] + size_ms) if due else (self.end_ms, self.end_ms)
+    def spans_of(self, key: BlockKey, start_ms: int, end_ms: int) -> list[tuple[int, int]]:
+        """What it vouches for within one window of the block: the round, if the base joins the block; the
+        window itself, if the mesh joined it in this round; or else those of its panes that were due."""
+        window = self.blocks[key].window
+        if window == NO_WINDOW:
+            return [(self.start_ms, self.end_ms)] * (self.start_ms < end_ms and start_ms < self.end_ms)
+        spans = (
+            (at_ms, at_ms + window.size_ms) for at_ms in window.due(self.end_ms - self.start_ms, self.end_ms)
+        )
+        return [span for span in spans if start_ms <= span[0] and span[1] <= end_ms]
 
 
 class Rounds:
@@ -83,7 +109,6 @@ class Rounds:
         round_.read[sorted(set(coverage.covered) - set(coverage.unread))] = True
         round_.batches.append(coverage)
         round_.bands |= coverage.bands
-        round_.peaks |= coverage.peaks
 
     def vouching(self, key: BlockKey, start_ms: int, end_ms: int) -> list[Round]:
         """Those that say something of this block in this span."""
@@ -91,11 +116,22 @@ class Rounds:
         for round_ in self._ending_after(start_ms):
             if round_.start_ms >= end_ms + LONGEST_ROUND_MS:
                 break
-            if key in round_.blocks and max((span := round_.span_of(key))[0], start_ms) < min(
-                span[1], end_ms
-            ):
+            if key in round_.blocks and round_.spans_of(key, start_ms, end_ms):
                 found.append(round_)
         return found
+
+    def digesting(self, key: BlockKey, end_ms: int) -> tuple[int, int] | None:
+        """The round in which a window that ends then is due, if the mesh has lately joined it by digests."""
+        latest = next((round_ for round_ in reversed(self._rounds) if round_.blocks), None)
+        if not (latest and key in latest.blocks and latest.blocks[key].has_digests):
+            return None
+        round_ms = latest.end_ms - latest.start_ms
+        return (start_ms := (end_ms - 1) // round_ms * round_ms), start_ms + round_ms
+
+    def covered(self, end_ms: int) -> set[int]:
+        """The stations that are in any batch of the round that ended then."""
+        rounds = (round_ for round_ in self._ending_after(end_ms - 1) if round_.end_ms == end_ms)
+        return {station for round_ in rounds for batch in round_.batches for station in batch.covered}
 
     def forget_before(self, floor_ms: int) -> None:
         del self._rounds[: bisect_right(self._rounds, floor_ms, key=_end_of)]
@@ -111,7 +147,7 @@ def counted(rounds: list[Round], key: BlockKey) -> list[Coverage]:
     for batch in sorted(
         (b for round_ in rounds for b in round_.batches), key=lambda batch: -len(batch.covered)
     ):
-        if batch.blocks[key][0] == Mode.FLAGS or taken.isdisjoint(batch.covered):
+        if batch.blocks[key].mode == Mode.FLAGS or taken.isdisjoint(batch.covered):
             chosen.append(batch)
             taken.update(batch.covered)
     return chosen

@@ -1,7 +1,8 @@
 """The evidence over one span of time, as arrays by station: first the ledger's, then as one block sees it."""
 
 from collections.abc import Mapping, Sequence
-from itertools import pairwise
+from itertools import compress, pairwise
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +12,7 @@ from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.wire import band
 from meshjoin.wire.band import NOTHING, Band
-from meshjoin.wire.batch import Readings as SourceReadings
+from meshjoin.wire.digest import Bag
 
 
 class Voucher(NamedTuple):
@@ -52,15 +53,13 @@ class SpanView:
 class View:
     """`unseen` bounds the readings that could matter to the block, and that the base does not have."""
 
-    def __init__(
-        self, of: SpanView, vouchers: Sequence[Voucher], peaks: Mapping[int, SourceReadings]
-    ) -> None:
+    def __init__(self, of: SpanView, vouchers: Sequence[Voucher], digests: Mapping[int, Bag]) -> None:
         self.ledger, self.span, self.was_down = of.ledger, of.span, of.was_down
         self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
         self.askable = of.askable.copy()  # the source could still narrow `unseen`
         self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all
         self.has_lost = of.has_lost.copy()  # part of `unseen` can never be narrowed
-        self.readings = readings = _with_peaks(of.readings, peaks, *of.span)
+        self.readings = readings = _with_digests(of.readings, digests, of.span[0])
         self.seen = box.empty(self.unseen.lo.shape)
         np.minimum.at(self.seen.lo, readings.station, readings.values)
         np.maximum.at(self.seen.hi, readings.station, readings.values)
@@ -75,8 +74,10 @@ class View:
         vouched = np.array(
             [np.logical_or.reduce([nobody, *(v.sources for v in each)]) for *_, each in self._slices]
         )
+        self._vouched, self._lacking = vouched, dict[int, list[Span]]()
+        self._banded = {station for voucher in vouchers for station in voucher.bands}
         throughout, in_part = np.asarray(vouched.all(axis=0)), vouched.any(axis=0)
-        throughout[[station for voucher in vouchers for station in voucher.bands]] = False
+        throughout[list(self._banded)] = False
         self.unseen.lo[throughout], self.unseen.hi[throughout] = box.empty((1, 1))
         self.askable[throughout] = self.unheard[throughout] = self.has_lost[throughout] = False
         others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
@@ -93,16 +94,31 @@ class View:
 
     def lacking(self, station: int) -> list[Span]:
         """The parts of the span in which the source may have readings that matter and are not here."""
+        if station not in self._lacking:
+            self._lacking[station] = self._unvouched(station) + self._within_bands(station)
+            self._lacking[station].sort(key=_start_of)
+        return self._lacking[station]
+
+    def _unvouched(self, station: int) -> list[Span]:
+        found, from_ms = [], self.span[0]
+        for start_ms, end_ms, _ in compress(self._slices, self._vouched[:, station].tolist()):
+            if from_ms < start_ms:
+                found += self.ledger.unseen(station, from_ms, start_ms)
+            from_ms = end_ms
+        return found + self.ledger.unseen(station, from_ms, self.span[1]) if from_ms < self.span[1] else found
+
+    def _within_bands(self, station: int) -> list[Span]:
         found = []
-        for start_ms, end_ms, vouchers in self._slices:
+        for start_ms, end_ms, vouchers in self._slices if station in self._banded else ():
             voucher = next((voucher for voucher in vouchers if voucher.sources[station]), None)
-            if voucher is None:
-                found += self.ledger.unseen(station, start_ms, end_ms)
-            elif station in voucher.bands:
+            if voucher and station in voucher.bands:
                 for span in self.ledger.unseen(station, start_ms, end_ms):
                     if narrower := band.meet(span.unseen, voucher.bands[station]):
                         found.append(span._replace(unseen=narrower))
         return found
+
+
+_start_of = attrgetter("start_ms")
 
 
 def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Span]]) -> None:
@@ -122,21 +138,17 @@ def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Sp
         view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
 
 
-def _with_peaks(
-    readings: Readings, peaks: Mapping[int, SourceReadings], start_ms: int, end_ms: int
-) -> Readings:
-    """A peak is a real value at a made-up time, sent only to blocks that look at neither times nor counts."""
-    rows = [
-        (station, ts, values[0])
-        for station, kept in peaks.items()
-        for ts, values in kept
-        if start_ms <= ts < end_ms
-    ]
-    if not rows:
+def _with_digests(readings: Readings, digests: Mapping[int, Bag], start_ms: int) -> Readings:
+    """A digest replaces its source's readings, so that nothing counts twice. Its values get a made-up time,
+    which is safe because flags and totals never look at one."""
+    if not digests:
         return readings
-    station, ts, value = np.array(rows).T
-    values = np.zeros((len(rows), readings.values.shape[1]), np.int64)
-    values[:, 0] = value
-    joined = [np.concatenate(both) for both in zip(readings, (station, ts, values), strict=True)]
+    entries = [(station, values, count) for station, bag in digests.items() for values, count in bag]
+    counts, width = [count for _, _, count in entries], readings.values.shape[1]
+    station = np.repeat([station for station, _, _ in entries], counts)
+    padded = np.array([(*values, *(0,) * (width - len(values))) for _, values, _ in entries], np.int64)
+    made_up = station, np.full(len(station), start_ms), padded.repeat(counts, axis=0)
+    kept = ~np.isin(readings.station, list(digests))
+    joined = [np.concatenate([real[kept], more]) for real, more in zip(readings, made_up, strict=True)]
     order = np.argsort(joined[0], kind="stable")
     return Readings(*(column[order] for column in joined))

@@ -4,6 +4,7 @@ The base keeps the accounts with the planner's cost model. Busy nodes report the
 which corrects the model where it matters. Start-up is left out of the rate, as it is spent only once.
 """
 
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,7 +27,8 @@ class Gauges(NamedTuple):
 class Batteries:
     """Arrays are by station."""
 
-    def __init__(self, deployment: Deployment, state: Any = None) -> None:
+    def __init__(self, deployment: Deployment, state: Any = None, fitted_ms: Mapping[int, int] = {}) -> None:
+        """`fitted_ms` says by node when it last got a new battery."""
         self._deployment, self._since_ms = deployment, deployment.settings.warmup_ms
         size = len(deployment.stations)
         saved = state or ([0.0] * size, [0.0] * size, [None] * size)
@@ -34,11 +36,22 @@ class Batteries:
         self._warmup_mj = np.array(saved[1])  # the part of that which went on start-up
         self._unmodelled_mj = np.array(saved[2], float)  # what its gauge showed had gone besides, at start-up
         self._gauged_mj = np.zeros(size)  # the part of `spent_mj` that its gauge has borne out in this life
+        self._fitted_ms = np.array([fitted_ms.get(station.node, 0) for station in deployment.stations])
 
     @property
     def state(self) -> list[list]:
         unmodelled_mj = [None if np.isnan(mj) else round(mj) for mj in self._unmodelled_mj.tolist()]
         return [self._model_mj.round(1).tolist(), self._warmup_mj.round(1).tolist(), unmodelled_mj]
+
+    def state_after(self, size: int, fitted: Iterable[int]) -> list[list]:
+        """For a fleet of this size, in which these stations have just been given new batteries.
+
+        As at start-up, a gauge's first reading is taken for how full its battery was, and not for a drain."""
+        state = [[*column, *[0.0] * (size - len(column))] for column in self.state]
+        for station in fitted:
+            for column, mj in zip(state, (0.0, 0.0, None), strict=True):
+                column[station] = mj
+        return state
 
     @property
     def spent_mj(self) -> np.ndarray:
@@ -52,7 +65,7 @@ class Batteries:
 
     def read_gauge(self, now_ms: int, station: int, level_mj: int) -> None:
         capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[station])
-        radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)
+        radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)[station]
         if is_first := now_ms < self._since_ms or np.isnan(self._unmodelled_mj[station]):
             self._unmodelled_mj[station] = radio_mj - self._model_mj[station]
         self._model_mj[station] = radio_mj - self._unmodelled_mj[station]
@@ -62,7 +75,11 @@ class Batteries:
         return (self._model_mj + np.nan_to_num(self._unmodelled_mj) + self._idle_mj(now_ms)) / 1000
 
     def radio_mw(self, now_ms: int) -> np.ndarray:
-        return self.spent_mj / max(now_ms - self._since_ms, SHORTEST_SAMPLE_MS) * 1000
+        return (
+            self.spent_mj
+            / np.maximum(now_ms - np.maximum(self._fitted_ms, self._since_ms), SHORTEST_SAMPLE_MS)
+            * 1000
+        )
 
     def days_left(self, now_ms: int) -> np.ndarray:
         """If the weather since start-up went on. What no gauge has borne out is counted with a margin."""
@@ -73,5 +90,5 @@ class Batteries:
     def gauges(self, now_ms: int) -> Gauges:
         return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
 
-    def _idle_mj(self, span_ms: int) -> float:
-        return self._deployment.settings.hardware.idle_mw * span_ms / 1000
+    def _idle_mj(self, now_ms: int) -> np.ndarray:
+        return self._deployment.settings.hardware.idle_mw * (now_ms - self._fitted_ms) / 1000

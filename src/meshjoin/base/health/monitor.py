@@ -48,6 +48,7 @@ class Monitor:
         self.topology, self.detector = topology, Detector(stations)
         self.air = Air(stations)
         self._counted_from_ms = self._called_ms = 0
+        self._answered_call_ms = -1
         self._cohorts: list[tuple[int, np.ndarray]] = []  # the many that missed one roll call, and when
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
@@ -76,16 +77,10 @@ class Monitor:
         return int(((self.detector.state != ALIVE) & (self.detector.suspected_ms > since_ms)).sum())
 
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
-        suspected_ms = self.detector.suspected_ms
-        for (one, other), (_, failed_ms) in self._failures.items():
-            is_recent = now_ms - FALSE_ALARM_MS < suspected_ms[other] <= failed_ms
-            if (
-                is_recent
-                and self.detector.state[other] != ALIVE
-                and other in stations
-                and other not in rebooted
-                and not self.air.is_harsh
-            ):
+        suspected_ms, state = self.detector.suspected_ms, self.detector.state
+        back = {station for station in stations if state[station] != ALIVE and station not in rebooted}
+        for (one, other), (_, failed_ms) in self._failures.items() if back and not self.air.is_harsh else ():
+            if other in back and now_ms - FALSE_ALARM_MS < suspected_ms[other] <= failed_ms:
                 self.topology.note_false_alarm(now_ms, one, other)
         self.detector.apply(now_ms, stations, Event.HEARD)
 
@@ -140,7 +135,15 @@ class Monitor:
                 else:
                     self._cohorts.append((missed_ms, stations[~is_back]))
 
-    def end_roll_call(self, now_ms: int, silent: np.ndarray) -> None:
+    def end_roll_call(self, now_ms: int, silent: np.ndarray, called_ms: int | None = None) -> None:
+        """With `called_ms`, the call was answered promptly. To miss two such counts as a failed probe, unless
+        some node has come back meanwhile: the way to the others may then have opened too."""
+        detector = self.detector
+        if called_ms is not None:
+            if detector.returned_ms.max() < called_ms:
+                twice = silent[detector.heard_ms[silent] < self._answered_call_ms]
+                detector.apply(now_ms, twice, Event.PROBE_FAILED)
+            self._answered_call_ms = called_ms
         newly = silent[self.detector.state[silent] == ALIVE]
         if len(newly) >= WIDE_NODES:
             self._cohorts = [*self._cohorts[1 - COHORTS_KEPT :], (now_ms, newly)]

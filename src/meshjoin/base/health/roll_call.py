@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.hellos import Hellos
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import NEVER
@@ -21,11 +22,11 @@ from meshjoin.net.timing import Timing
 from meshjoin.planner.mesh import Mesh
 from meshjoin.wire.messages import Flood
 
-HELLO_TRIES = 1.0  # the air near the base that one node's hello takes
 LEAST_TRIES = 48
 FLOWING_TRIES = 30  # between answers, at most, while they are queued behind other traffic
 UNHEARD_CALLS = 3  # in a row, with no frame from anyone, that show the base to be cut off
 UNHEARD_TRIES = 54  # in which the base has sent all its copies, and some neighbour would have passed one on
+CROWDED_PATIENCE = 4  # times as long, while the base's own copies have to wait for the air
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS, LONGEST_REST_MS = 15_000, 120_000  # after a call, doubling while calls follow each other closely
 ISOLATED_REST_MS = 6_000  # the mesh may hear a base that does not hear it
@@ -42,8 +43,11 @@ class RollCall:
     def __init__(self, deployment: Deployment, monitor: Monitor, first_at_ms: int) -> None:
         self.called_ms: int | None = None
         """While the base is listening for the answers."""
-        self.has_ended_once = False
-        self.answered_ms = self._stamp_s = 0
+        self.has_ended_once, self.hellos = False, Hellos(deployment, monitor.topology)
+        self.latest_call_ms = self.answered_ms = self.detoured_ms = 0
+        """When the latest call began, an answer last came, and anything last came by a detour."""
+        self._flood, self._held_back_ms = Flood(0), 0
+        self._has_missed_rounds = first_at_ms > Timing.of(deployment.settings).surveyed_ms
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
         self._wide = max(FEWEST_CHANGES, len(deployment.stations) // NODES_PER_CHANGE)
@@ -67,23 +71,28 @@ class RollCall:
         if self._unheard_ms and self.called_ms is None:
             self._unheard_ms, self._next_at_ms = [], now_ms
 
-    def begin(self, now_ms: int, flood: Flood) -> Flood:
+    def note_held_back(self, now_ms: int) -> None:
+        """The base's radio has yet to find air for a broadcast."""
+        self._held_back_ms = now_ms
+
+    def begin(self, now_ms: int, flood: Flood, has_tree: bool = False) -> Flood:
         """Returns the flood with the call in it."""
         timing, topology = self._timing, self._monitor.topology
-        wants_hellos = not topology.is_mostly_known
-        mesh = Mesh.mapped(self._deployment) if wants_hellos else topology.mesh
+        is_unknown = not topology.is_mostly_known
+        mesh = Mesh.mapped(self._deployment) if is_unknown else topology.mesh
         costs = mesh.tree(BASE, mesh.tries)[0]
-        known = np.isfinite(costs) & (wants_hellos | topology.is_known)
+        known = np.isfinite(costs) & (is_unknown | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
-        spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
-        spread_s *= 1 + (
-            now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms
-        )  # windows need air too
+        spread_s = self.hellos.ask(now_ms, has_tree)
+        listening_s = spread_s * self.hellos.are_waited_for
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
-        self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
-        self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
-        self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
-        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
+        self.called_ms, self.latest_call_ms, self._next_at_ms = now_ms, now_ms, NEVER
+        self._earliest_end_ms = now_ms + 1000 * listening_s + wait_ms
+        self._latest_end_ms = self._earliest_end_ms + 500 * listening_s + wait_ms
+        self._flood = flood._replace(
+            roll_call=farthest_etx, hellos_over_s=spread_s, is_restart=self._has_missed_rounds
+        )
+        return self._flood
 
     def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
         """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
@@ -91,34 +100,46 @@ class RollCall:
         if called_ms is None:
             return None
         stations, nobody = len(self._deployment.stations), np.zeros(0, int)
-        if echoed_s < self._stamp_s:
-            if now_ms - called_ms < UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh):
-                return None
-            self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
-            self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
-            is_isolated = len(self._unheard_ms) == UNHEARD_CALLS
-            self.called_ms, self.has_ended_once = None, True
-            self._next_at_ms = self._rested_ms = now_ms + ISOLATED_REST_MS * is_isolated
-            if is_isolated:
-                monitor.end_roll_call(now_ms, monitor.topology.mesh.dst[monitor.topology.mesh.src == BASE])
-            return Outcome(called_ms, nobody, is_isolated)
+        if echoed_s < self._flood.stamp_s:
+            return self._end_unheard(now_ms, called_ms, last_heard_ms)
         silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
         is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
         has_everyone = not len(silent) and len(monitor.topology.hellos) == stations
         # If many more are silent than were known to be, their answers may be taking a long way round.
         is_surprising = 4 * monitor.reach.reachable[silent].sum() > stations
         end_ms = self._latest_end_ms if is_surprising or is_flowing else self._earliest_end_ms
-        if now_ms < end_ms and not has_everyone:
+        is_queued = is_surprising and now_ms - self.detoured_ms < FLOWING_TRIES * try_ms
+        if now_ms < end_ms + is_queued * (end_ms - called_ms) // 2 and not has_everyone:
             return None
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
         self._rest_ms = min(2 * self._rest_ms, LONGEST_REST_MS) if is_soon else REST_MS
         self.called_ms, self.has_ended_once, self._ended_ms = None, True, now_ms
-        self._rested_ms, self._unheard_ms = now_ms + self._rest_ms, []
+        self._rested_ms, self._unheard_ms, self._has_missed_rounds = now_ms + self._rest_ms, [], False
         if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
-            self._next_at_ms = now_ms + self._repeat_ms
-        monitor.end_roll_call(now_ms, silent)
+            self._next_at_ms = max(now_ms + self._repeat_ms, self.hellos.until_ms)
+        monitor.end_roll_call(now_ms, silent, None if is_flowing or is_surprising else called_ms)
         return Outcome(called_ms, nobody if is_flowing else silent, False)
+
+    def _end_unheard(self, now_ms: int, called_ms: int, last_heard_ms: int) -> Outcome | None:
+        """No neighbour has passed it on. If others are heard meanwhile, the air may only be too full for
+        that."""
+        monitor, mesh = self._monitor, self._monitor.topology.mesh
+        patience_ms = UNHEARD_TRIES * self._timing.crowded_ms * (1 + monitor.air.is_harsh)
+        is_crowded = last_heard_ms > called_ms and now_ms - self._held_back_ms < patience_ms // 2
+        if now_ms - called_ms < patience_ms * (CROWDED_PATIENCE if is_crowded else 1):
+            return None
+        if self._flood.hellos_over_s:
+            self.hellos.until_ms = 0
+        self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
+        self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
+        is_isolated = len(self._unheard_ms) == UNHEARD_CALLS
+        self.called_ms, self.has_ended_once = None, True
+        self._next_at_ms = self._rested_ms = now_ms + ISOLATED_REST_MS * is_isolated
+        if is_isolated:
+            self._has_missed_rounds = True
+            monitor.end_roll_call(now_ms, mesh.dst[mesh.src == BASE])
+        return Outcome(called_ms, np.zeros(0, int), is_isolated)
 
     def _has_healed(self) -> bool:
         """Stragglers of the latest call, and nodes that come back one by one, do not count."""

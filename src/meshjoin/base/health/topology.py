@@ -1,5 +1,7 @@
 """The radio graph as the base knows it: what the hellos say, less what has since proved to be poorer."""
 
+from collections.abc import Collection
+from math import dist
 from typing import Any
 
 import numpy as np
@@ -14,8 +16,10 @@ FALSE_ALARM_SHARE = 0.8  # of its quality, that a link keeps when it fails altho
 
 
 class Topology:
-    def __init__(self, deployment: Deployment, state: Any = None) -> None:
+    def __init__(self, deployment: Deployment, state: Any = None, retired: Collection[int] = ()) -> None:
         self._deployment = deployment
+        self.is_retired = np.array([station.node in retired for station in deployment.stations])
+        """By station: it relays for nobody, and is looked for only while an earlier window lacks it."""
         self.hellos = {
             station: Hello(node, surveyed, tuple(map(tuple, heard)))
             for station, (node, surveyed, heard) in state or ()
@@ -31,6 +35,24 @@ class Topology:
     @property
     def state(self) -> list[tuple[int, Hello]]:
         return list(self.hellos.items())
+
+    def state_after(self, deployment: Deployment) -> list[tuple[int, Hello]]:
+        """For a fleet in which some may have moved. Those are asked afresh whom they hear. Of the others'
+        links to them, only those are forgotten that have been stretched out of range, as the move may be a
+        correction."""
+        old, new = ({s.node: (s.x, s.y) for s in each.stations} for each in (self._deployment, deployment))
+        range_m = deployment.settings.radio.range_m
+
+        def still_heard(hello: Hello) -> tuple[tuple[int, int], ...]:
+            here = old[hello.node]
+            return tuple(
+                (node, count)
+                for node, count in hello.heard
+                if node not in old or dist(here, new[node]) <= max(dist(here, old[node]), range_m)
+            )
+
+        stayed = ((station, hello) for station, hello in self.state if old[hello.node] == new[hello.node])
+        return [(station, hello._replace(heard=still_heard(hello))) for station, hello in stayed]
 
     @property
     def is_mostly_known(self) -> bool:

@@ -19,6 +19,7 @@ import pyarrow as pa
 
 from meshjoin.base.backfill.needs import Needs
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
+from meshjoin.base.catalog.fleet import Fleet
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
@@ -96,11 +97,16 @@ class Questions:
         self._unfinished = [_loaded(record) for record in store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
+    @property
+    def starts_ms(self) -> list[int]:
+        """Of the spans that are still being asked about."""
+        return [question.asked.from_ms for question in self._unfinished]
+
     def preview(
         self, now_ms: int, asked: Asked, override_energy: bool = False
     ) -> tuple[Decision, Cost | None]:
         """Changes nothing. There is no cost if the question makes no sense."""
-        if problem := _problem_with_span(asked, now_ms):
+        if problem := _problem_with_span(asked, now_ms, self._store.kept_from_ms):
             return Decision(NAME, False, problem), None
         try:
             entry = self._entry(asked, self._catalog.tables_version)
@@ -116,7 +122,9 @@ class Questions:
             return Decision(
                 NAME, False, f"{MOST_UNFINISHED} questions are waiting: cancel one, or wait"
             ), cost
-        return decide(NAME, objections, self._enforces_season, override_energy), cost
+        decision = decide(NAME, objections, self._enforces_season, override_energy)
+        warnings = decision.warning, _word_on_fleet(self._catalog.fleet, asked)
+        return decision._replace(warning=". ".join(filter(None, warnings)) or None), cost
 
     def ask(self, now_ms: int, asked: Asked, override_energy: bool = False) -> Question | Decision:
         """The question, or its refusal. Asking again before it ends changes nothing. Raises StoreError."""
@@ -216,19 +224,28 @@ class Questions:
         """The question as a query with one window, which the catalog does not hold. Raises QueryError."""
         window = f"WINDOW TUMBLING (SIZE {-(-(asked.to_ms - asked.from_ms) // 1000)} SECONDS)"
         sql = f"CREATE QUERY {NAME} AS\n{asked.sql.rstrip().rstrip(';')}\n{window}"
-        return self._catalog.draft(
-            QueryRecord(0, NAME, sql, False, None, None, 0, tables_version=tables_version)
-        )
+        record = QueryRecord(0, NAME, sql, False, None, None, 0, tables_version=tables_version)
+        return self._catalog.draft(record, fleet=self._catalog.fleet.at(asked.from_ms))
 
 
-def _problem_with_span(asked: Asked, now_ms: int) -> str | None:
+def _problem_with_span(asked: Asked, now_ms: int, kept_from_ms: int) -> str | None:
     if not 0 <= asked.from_ms < asked.to_ms:
         return "the span must begin before it ends, and not before the mesh was started"
+    if asked.from_ms < kept_from_ms:
+        return f"retention has removed the readings from before {-(-kept_from_ms // 1000):,} s"
     if asked.to_ms > now_ms:
         return f"the span must end in the past, and it is now {now_ms // 1000:,} s"
     if asked.to_ms - asked.from_ms > MAX_WINDOW_MS:
         return f"the span may not be longer than {MAX_WINDOW_MS // 3_600_000} hours"
     return None
+
+
+def _word_on_fleet(fleet: Fleet, asked: Asked) -> str | None:
+    """Like a window, a question has the fleet of its start."""
+    first, last = fleet.at(asked.from_ms), fleet.at(asked.to_ms - 1)
+    if (first.stations, first.retired) == (last.stations, last.retired):
+        return None
+    return "the fleet changed within this span, and the answer has the nodes and places of its start"
 
 
 def _placed_in(select: str, error: QueryError) -> QueryError:

@@ -6,8 +6,6 @@ revision before. Chunks never change, so neither do the rows.
 """
 
 import json
-import sqlite3
-import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
@@ -18,23 +16,35 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from sqlalchemy import ColumnElement, Select, func, select, text, true
 
+from meshjoin.base.catalog.fleet import Fleet
 from meshjoin.base.catalog.tables import with_tables
+from meshjoin.base.errors import Expired
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
 from meshjoin.base.store import (
+    Database,
+    FleetChange,
     Notice,
     QueryRecord,
     Report,
     TableVersion,
     Total,
-    has_schema,
-    query_records,
-    recent_notices,
-    table_versions,
     unpack_readings,
 )
-from meshjoin.deployment import Deployment
+from meshjoin.base.store.schema import core as tables
+from meshjoin.base.store.schema.core import batches, reports
+from meshjoin.base.store.schema.fleet import fleet_changes
+from meshjoin.base.store.store import (
+    KEPT_FROM,
+    changes_of_fleet,
+    query_records,
+    recent_notices,
+    state_of,
+    table_versions,
+)
+from meshjoin.deployment import ENDLESS_MS, Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
@@ -64,64 +74,104 @@ REPORT_COLUMNS = pa.schema(
 
 
 class Archive:
-    def __init__(self, store_path: Path, deployment: Deployment) -> None:
-        self._path = store_path
-        self._deployment = deployment
-        self._local = threading.local()
+    """Another file may take the store's place. No number is used twice, so the caches stay true."""
+
+    def __init__(self, location: Path | Database, deployment: Deployment) -> None:
+        self.database = location if isinstance(location, Database) else Database(location)
+        self._select = self.database.rows
+        self._deployment, self._fleet = deployment, Fleet.of(deployment)
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
         self._window = lru_cache(maxsize=16)(self._load_window)
 
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
-        [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
-        return unpacked(stored)
+        return unpacked(self._kept(select(tables.questions.c.answer).filter_by(id=question_id)))
+
+    def state(self, key: str) -> Any:
+        return state_of(self._select, key)
+
+    def kept_from_ms(self) -> int:
+        """Retention may have removed readings from before this."""
+        return self.state(KEPT_FROM) or 0
+
+    def windows_kept_from_ms(self, query_ids: Sequence[int]) -> int:
+        """Retention may have removed windows of these queries that start before this."""
+        removed = select(tables.expired.c.window_start).where(tables.expired.c.query_id.in_(query_ids))
+        return max((start_ms + 1 for (start_ms,) in self._select(removed)), default=0)
+
+    def last_expired(self) -> int:
+        """The highest number of a report that retention has removed."""
+        return sum(number or 0 for (number,) in self._select(select(func.max(tables.expired.c.report))))
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
-        db = self._db()
-        return query_records(db) if db else []
+        return query_records(self._select)
 
     def query(self, query_id: int) -> QueryRecord:
         return next(record for record in self.queries() if record.id == query_id)
 
     def table_versions(self) -> list[TableVersion]:
         """Every lookup table that an operator has loaded, oldest first."""
-        db = self._db()
-        return table_versions(db) if db else []
+        return table_versions(self._select)
+
+    def fleet_changes(self) -> list[FleetChange]:
+        """Oldest first."""
+        return changes_of_fleet(self._select)
+
+    def fleet(self) -> Fleet:
+        """Its newest version, which knows the earlier ones."""
+        newest, fleet = self._select(select(func.max(fleet_changes.c.version))), self._fleet
+        if fleet.version != next((version or 0 for (version,) in newest), 0):
+            self._fleet = fleet = Fleet.of(self._deployment, self.fleet_changes())
+        return fleet
 
     def notices(self) -> list[Notice]:
-        db = self._db()
-        return recent_notices(db) if db else []
+        return recent_notices(self._select)
 
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
-        return self._reports(
-            f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
-        )
+        following = select(reports).where(reports.c.report > after, _of(query))
+        return self._reports(following.order_by(reports.c.report).limit(limit))
 
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """The most recent ones, oldest first."""
-        return self._reports(f"true {_of(query)} ORDER BY report DESC LIMIT ?", [*_given(query), limit])[::-1]
+        latest = select(reports).where(_of(query)).order_by(reports.c.report.desc())
+        return self._reports(latest.limit(limit))[::-1]
+
+    def windows_until(self, query_id: int, end_ms: int, limit: int) -> list[Report]:
+        """The last word on each of the query's latest windows that had ended by then, oldest first."""
+        window = reports.c.window_start
+        ended = reports.c.query_id == query_id, window < end_ms, reports.c.window_end <= end_ms
+        last = select(func.max(reports.c.report)).where(*ended).group_by(window).order_by(window.desc())
+        return self._reports(select(reports).where(reports.c.report.in_(last.limit(limit))).order_by(window))
 
     def count_after(self, number: int) -> int:
-        return sum(n for (n,) in self._select("SELECT count(*) FROM reports WHERE report > ?", [number]))
+        return sum(n for (n,) in self._select(select(func.count()).where(reports.c.report > number)))
 
     def report(self, number: int) -> Report | None:
-        return next(iter(self._reports("report = ?", [number])), None)
+        return next(iter(self._reports(select(reports).filter_by(report=number))), None)
 
     def newest(self, query_id: int) -> Report | None:
         """The last word on the query's newest window."""
-        found = self._reports("query_id = ? ORDER BY window_start DESC, revision DESC LIMIT 1", [query_id])
+        order = reports.c.window_start.desc(), reports.c.revision.desc()
+        found = self._reports(select(reports).filter_by(query_id=query_id).order_by(*order).limit(1))
         return next(iter(found), None)
 
+    def last_words(self, query_ids: Sequence[int], start_ms: int, end_ms: int) -> Iterator[list[Report]]:
+        """In pages, query by query: the latest report on each window that starts in [start_ms, end_ms)."""
+        for query_id in query_ids:
+            from_ms = start_ms
+            while page := self._last_words(query_id, from_ms, end_ms):
+                yield page
+                from_ms = page[-1].window_start + 1
+
     def totals(self) -> list[Total]:
-        totals = map(Total._make, self._select("SELECT * FROM totals", []))
-        return [total._replace(revised=bool(total.revised)) for total in totals]
+        return [Total._make(row) for row in self._select(select(tables.totals))]
 
     def joining_in_mesh(self) -> set[int]:
         """The ids of the queries that the mesh joined in the latest round in which it joined any."""
-        newest = self._select("SELECT data FROM batches ORDER BY rowid DESC LIMIT 1", [])
+        newest = self._select(select(batches.c.data).order_by(batches.c.id.desc()).limit(1))
         return {id_ for (data,) in newest for batch in unpack_batches(data) for id_, *_ in batch.fragments}
 
     def joined_in_mesh(self, saved: Readings, found: np.ndarray) -> float | None:
@@ -131,13 +181,13 @@ class Archive:
         windows reported, or a fixed random sample of them if there are many."""
         found = found[found["window_ms"].argsort()]
         found_ms, fragments = found["window_ms"].copy(), defaultdict(set)
-        for (data,) in self._select("SELECT data FROM batches", []):
+        for (data,) in self._select(select(batches.c.data)):
             for batch in unpack_batches(data):
                 for query_id, at, number in batch.fragments:
                     fragments[query_id, at].add(batch.checksum << 16 | number)
         nodes = np.array([station.node for station in self._deployment.stations])
-        sql = "SELECT query_id, window_start, window_end FROM reports WHERE revision = 0 ORDER BY report"
-        windows, counts = self._select(sql, []), np.zeros(3, int)
+        firsts = select(*reports.c["query_id", "window_start", "window_end"]).filter_by(revision=0)
+        windows, counts = self._select(firsts.order_by(reports.c.report)), np.zeros(3, int)
         by_time = np.argsort(saved.ts, kind="stable")
         times_ms = saved.ts[by_time]
         for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
@@ -155,14 +205,14 @@ class Archive:
         return round(float(counts[1] / counts[0]), 4) if counts[0] else None
 
     def size_bytes(self) -> int:
-        sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
-        return sum(size_bytes for (size_bytes,) in self._select(sql, []))
+        in_file = "page_count * page_size FROM pragma_page_count, pragma_page_size"
+        size = in_file if self.database.path else "pg_database_size(current_database())"
+        return sum(size_bytes for (size_bytes,) in self._select(text(f"SELECT {size}")))
 
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window."""
-        return self._reports(
-            "query_id = ? AND window_start = ? ORDER BY revision", [report.query_id, report.window_start]
-        )
+        window = select(reports).filter_by(query_id=report.query_id, window_start=report.window_start)
+        return self._reports(window.order_by(reports.c.revision))
 
     def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
         """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
@@ -172,31 +222,38 @@ class Archive:
             report = report._replace(after_chunk=0) if whole_window else report
             return answerer.pair_listing.to_arrow(self._pair_rows(answerer.pair_listing, report))
         if not report.total_rows:
-            flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
-            return pa.schema([*answerer.schema, *flags]).empty_table()
-        [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report])
-        rows = unpacked(stored)
+            return self.no_rows(report.query_id)
+        rows = unpacked(self._kept(select(tables.answers.c.data).filter_by(report=report.report)))
         if answerer.query.is_summary:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
+
+    def no_rows(self, query_id: int) -> pa.Table:
+        answerer = self.answerer(query_id)
+        flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
+        return pa.schema([*answerer.schema, *flags]).empty_table()
 
     def matched_nodes(self, report: Report) -> list[int]:
         """The sources of the rows that its window had as of this report, as far as those rows tell."""
         answerer = self.answerer(report.query_id)
         if answerer.pair_listing:
-            readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
+            readings, _ = self._readings_of(report)
             stations = answerer.pair_listing.matched_stations(readings)
-            return [self._deployment.stations[station].node for station in stations]
+            return sorted(answerer.sandbox.nodes["node"].take(stations).to_pylist())
         rows = self.rows(report, whole_window=True)
         named = {node for name in answerer.columns_showing("node") for node in rows[name].to_pylist()}
-        return sorted(named & self._deployment.index_of.keys())
+        return sorted(named & self.fleet().stations.keys())
 
-    def export(self, run_folder: Path) -> None:
-        """Writes queries.json, tables.json, admission.json, reports.parquet and rows/."""
+    def export(self, run_folder: Path, until_ms: int = ENDLESS_MS) -> None:
+        """Writes queries.json, tables.json, admission.json, reports.parquet, rows/ and any fleet.json.
+
+        Windows that end after `until_ms` are left out."""
         history = [record._asdict() for record in self.queries()]
         (run_folder / "queries.json").write_text(json.dumps(history, indent=1) + "\n")
-        tables = [each._asdict() | {"lookup": each.lookup.as_json()} for each in self.table_versions()]
-        (run_folder / "tables.json").write_text(json.dumps(tables) + "\n")
+        loaded = [each._asdict() | {"lookup": each.lookup.as_json()} for each in self.table_versions()]
+        (run_folder / "tables.json").write_text(json.dumps(loaded) + "\n")
+        if changes := [c._asdict() | {"edits": [e.as_json() for e in c.edits]} for c in self.fleet_changes()]:
+            (run_folder / "fleet.json").write_text(json.dumps(changes, indent=1) + "\n")
         latest = {
             record.name: record for record in sorted(self.queries(), key=lambda record: record.admitted)
         }
@@ -208,12 +265,20 @@ class Archive:
         (run_folder / "admission.json").write_text(json.dumps(decisions, indent=1) + "\n")
         rows = _RowFiles(run_folder / "rows")
         with pq.ParquetWriter(run_folder / "reports.parquet", REPORT_COLUMNS) as writer:
-            for page in self._pages():
+            for page in ([r for r in page if r.window_end <= until_ms] for page in self._pages()):
                 fields = [report._asdict() | {"status": report.status} for report in page]
                 writer.write_table(pa.Table.from_pylist(fields, REPORT_COLUMNS))
                 for report in (report for report in page if report.rows):
                     rows.add(report, self.rows(report))
         rows.close()
+
+    def _last_words(self, query_id: int, start_ms: int, end_ms: int) -> list[Report]:
+        window = reports.c.window_start
+        inside = reports.c.query_id == query_id, start_ms <= window, window < end_ms
+        last = select(func.max(reports.c.report)).where(*inside).group_by(window).order_by(window)
+        return self._reports(
+            select(reports).where(reports.c.report.in_(last.limit(PAGE_REPORTS))).order_by(window)
+        )
 
     def _pages(self) -> Iterator[list[Report]]:
         page = self.reports()
@@ -222,16 +287,26 @@ class Archive:
             page = self.reports(after=page[-1].report)
 
     def _pair_rows(self, listing: PairListing, report: Report) -> np.ndarray:
-        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        readings, chunks = self._readings_of(report)
         return listing.rows(readings, is_new=chunks > report.after_chunk)
 
-    def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int) -> tuple[Readings, np.ndarray]:
-        sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
+    def _readings_of(self, report: Report) -> tuple[Readings, np.ndarray]:
+        """Less those of stations that were added after its query, for which they do not exist."""
+        stations = self.answerer(report.query_id).sandbox.nodes.num_rows
+        return self._window(report.window_start, report.window_end, report.upto_chunk, stations)
+
+    def _load_window(
+        self, start_ms: int, end_ms: int, upto_chunk: int, stations: int
+    ) -> tuple[Readings, np.ndarray]:
+        chunk = tables.readings.c
+        is_inside = chunk.last_ms >= start_ms, chunk.first_ms < end_ms, chunk.chunk <= upto_chunk
         parts = [np.empty((0, 3 + self._deployment.width), np.int64)]
-        for (number,) in self._select(sql, [start_ms, end_ms, upto_chunk]):
+        for (number,) in self._select(select(chunk.chunk).where(*is_inside)):
             rows = self._chunk(number)
-            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms)]
+            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms) & (rows[:, 0] < stations)]
             parts.append(np.column_stack([rows, np.full(len(rows), number)]))
+        if start_ms < self.kept_from_ms():  # asked last, as chunks may go while they are being listed
+            raise Expired("retention has removed this window's readings")
         rows = np.concatenate(parts)
         rows = rows[np.lexsort((rows[:, -1], rows[:, 1], rows[:, 0]))]
         # A reading that was saved twice counts once, from the first chunk that has it.
@@ -239,38 +314,24 @@ class Archive:
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
 
     def _load_chunk(self, number: int) -> np.ndarray:
-        [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number])
+        data = self._kept(select(tables.readings.c.data).filter_by(chunk=number))
         return unpack_readings(data, self._deployment.width)
 
     def _load_answerer(self, query_id: int) -> Answerer:
-        [(sql, version)] = self._select("SELECT sql, tables_version FROM queries WHERE id = ?", [query_id])
-        deployment = with_tables(self._deployment, self.table_versions(), version)
+        [(sql, version)] = self._select(
+            select(*tables.queries.c["sql", "tables_version"]).filter_by(id=query_id)
+        )
+        fleet = self.fleet().of_query(query_id)
+        deployment = with_tables(fleet.as_it_was(fleet), self.table_versions(), version)
         return Answerer(plan_query(sql, deployment), deployment)
 
-    def _reports(self, where: str, parameters: Sequence[object]) -> list[Report]:
-        return [
-            Report.of_row(row) for row in self._select(f"SELECT * FROM reports WHERE {where}", parameters)
-        ]
+    def _kept(self, statement: Select[bytes]) -> bytes:
+        for (data,) in self._select(statement):
+            return data
+        raise Expired("the store no longer holds this: retention has removed it")
 
-    def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
-        db = self._db()
-        return db.execute(sql, parameters).fetchall() if db else []
-
-    def _db(self) -> sqlite3.Connection | None:
-        """This thread's connection, once the base has made its store. Raises UnreadableStore.
-
-        Another file may take the store's place. No number is used twice, so the caches stay true."""
-        try:
-            inode = self._path.stat().st_ino
-        except FileNotFoundError:
-            return None
-        if getattr(self._local, "inode", None) != inode:
-            db = sqlite3.connect(self._path, isolation_level=None)
-            db.execute("PRAGMA query_only = true")
-            if not has_schema(db, self._path):
-                return None
-            self._local.db, self._local.inode = db, inode
-        return self._local.db
+    def _reports(self, statement: Select[Any]) -> list[Report]:
+        return [Report.of_row(row) for row in self._select(statement)]
 
 
 class _RowFiles:
@@ -306,9 +367,5 @@ class _RowFiles:
         self._waiting, self._waiting_rows = {}, 0
 
 
-def _of(query: str | None) -> str:
-    return "" if query is None else "AND query = ?"
-
-
-def _given(query: str | None) -> list[str]:
-    return [] if query is None else [query]
+def _of(query: str | None) -> ColumnElement[bool]:
+    return true() if query is None else reports.c.query == query

@@ -10,7 +10,7 @@ A statement that has no report yet is only in memory. After a crash it is made a
 A query that cannot be answered is suspended, and the others are published as if it had never been there.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
 
@@ -51,12 +51,17 @@ class Statement:
         """A query's first reports keep their order, and do not wait for its revisions."""
         return self.entry.record.id, self.previous is None
 
+    @property
+    def sequence(self) -> Hashable:
+        """First reports also keep their order from one version of a query to the next."""
+        return self.lane if self.previous else self.entry.query.name.lower()
+
 
 @dataclass(frozen=True)
 class Evidence:
     """What has been learnt since the last `submit` that succeeded."""
 
-    readings: Readings  # in any order. They are kept for good: see `Store.readings_since`
+    readings: Readings  # in any order. They outlast the records: see `Store.readings_since`
     records: tuple[tuple[int, bytes], ...]  # (last_ms, whatever a restart needs): see `Store.evidence_since`
     floor_ms: int  # records whose `last_ms` is below this are let go
 
@@ -121,15 +126,15 @@ class Publisher:
         wait([self._jobs[statement].answer for statement in statements], at_most_ms / 1000)
 
     def _answered(self) -> dict[Statement, Answer | None]:
-        """Those that wait for no earlier statement of their lane."""
+        """Those that wait for no earlier statement of their sequence."""
         answers, waiting = {}, set()
         for statement, job in self._jobs.items():
-            if statement.lane in waiting or not job.answer.done():
-                waiting.add(statement.lane)
+            if statement.sequence in waiting or not job.answer.done():
+                waiting.add(statement.sequence)
             elif isinstance(job.answer.exception(), OSError):
                 # The SQL engine could not start. No query is at fault, and there may be room again later.
                 job.answer = self._start(statement)
-                waiting.add(statement.lane)
+                waiting.add(statement.sequence)
             else:
                 answers[statement] = job.answer.result()
         return answers

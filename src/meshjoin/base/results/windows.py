@@ -18,6 +18,7 @@ import numpy as np
 from meshjoin.base.backfill.needs import (
     MANY_SOURCES,
     NOTHING_LACKING,
+    Excuse,
     Lacking,
     Need,
     Needs,
@@ -43,7 +44,8 @@ the log of a source that is down does not wrap."""
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
-FEW_AWAITED = 4
+FEW_AWAITED = 16
+LONG_ROUNDS = 2  # whose readings take no more air than a batch
 REVISED_AT_ONCE = 400  # windows
 
 
@@ -139,26 +141,28 @@ class Windows:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         ready, waiting = [], []
         is_given_up = ~standing.reachable
+        held_ms: dict[str, int] = {}  # by name, as a query has an entry for each version, the oldest first
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
-            is_in_turn = True
             for window in (window for window in windows if not window.is_answering):
                 self._judge(window, standing)
                 stations = list(window.needs)
                 may_name = standing.given_up_ms[stations] >= window.end_ms
                 is_settled = bool((may_name & is_given_up[stations]).all())
-                is_in_turn = is_in_turn and (is_settled or now_ms >= self._deadline_ms(window))
-                if is_in_turn:
+                is_in_turn = window.end_ms <= held_ms.get(name := entry.query.name.lower(), NEVER)
+                if is_in_turn and (is_settled or now_ms >= self._deadline_ms(window)):
                     ready.append(window)
                 else:
+                    if is_in_turn:
+                        held_ms[name] = window.end_ms
                     from_ms = self._watched_from_ms(window)
                     was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
-                    may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
-                    may_name |= from_ms < self.back_ms
-                    needs, excuses = window.needs, may_name.tolist()
+                    was_away &= was_away.sum() > MANY_SOURCES  # a few are not worth the risk
+                    excused = np.where(may_name | (from_ms < self.back_ms), Excuse.SURE, was_away)
+                    needs, excuses = window.needs, excused.tolist()
                     if 2 * (self._deadline_ms(window) - now_ms) < self._deployment.settings.deadline_ms:
-                        needs = needs | self._partners_needs(window, set(compress(stations, ~may_name)))
-                        excuses += [False] * (len(needs) - len(excuses))
+                        needs = needs | self._partners_needs(window, set(compress(stations, excused == 0)))
+                        excuses += [Excuse.NONE] * (len(needs) - len(excuses))
                     waiting.append((self._deadline_ms(window), needs, excuses))
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
         if waiting != self._lacking[0]:
@@ -211,6 +215,8 @@ class Windows:
             window = self._answering.pop(statement)
             if window in self._live.get(window.entry, ()):
                 self._live[window.entry].remove(window)
+            if any(need.as_batches for need in window.needs.values()):  # a revision can wait for the readings
+                window.involved, window.judged_at = None, -1
             window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
             is_open = bool(window.latest) and not statement.final
             self._open.update({window: None}) if is_open else self._open.pop(window, None)
@@ -246,13 +252,9 @@ class Windows:
         self._index(window, is_waiting=False)
         window.gaps, window.judged_at, needs = [], self.dossier.version, []
         joins = self._joins(window)
-        for join, view in joins:
+        for at, (join, view) in enumerate(joins):
             window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
-            only = frozenset([join])
-            for station in gaps.wanted.tolist() if gaps else ():
-                if span := view.span_to_ask_for(station):
-                    # No band settles a source that has lost part of the window, so it must send its readings.
-                    needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
+            needs += self._needs(window, at, join, view, gaps.wanted.tolist()) if gaps else []
         window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
         involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
@@ -261,20 +263,33 @@ class Windows:
         window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
         self._index(window, is_waiting=window in self._open)
 
+    def _needs(
+        self, window: Window, at: int, join: Join, view: View, stations: Iterable[int]
+    ) -> list[tuple[int, Need]]:
+        """The readings of a long window would not come in time, so a source is first asked for its
+        digests."""
+        due = None if window.latest else self.dossier.due_round((window.entry.record.id, at), window.end_ms)
+        needs, only = [], frozenset([join])
+        for station in stations:
+            if not (span := view.span_to_ask_for(station)):
+                continue
+            if view.has_lost[station]:  # then no band would settle it, so it must send its readings
+                needs.append((station, Need(*span, frozenset())))
+            elif due and station not in due[1] and span[1] == window.end_ms and _is_long(span, due[0]):
+                needs.append((station, Need(*due[0], only, as_batches=True)))
+            else:
+                needs.append((station, Need(*span, only)))
+        return needs
+
     def _partners_needs(self, window: Window, awaited: set[int]) -> Needs:
         """What would be needed next, if these few sources turned out to pass their predicates. Late in the
         day, there is no time to find that out first."""
         needs = []
-        for (join, view), gaps in (
-            zip(self._joins(window), window.gaps, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
-        ):
-            if gaps:
+        for at, (join, view) in enumerate(self._joins(window) if 0 < len(awaited) <= FEW_AWAITED else ()):
+            if gaps := window.gaps[at]:
                 left, right = np.isin(gaps.left, list(awaited)), np.isin(gaps.right, list(awaited))
-                for station in (
-                    set(np.union1d(gaps.left[right], gaps.right[left]).tolist()) - window.needs.keys()
-                ):
-                    if span := view.span_to_ask_for(station):
-                        needs.append((station, Need(*span, frozenset([join]))))
+                partners = set(np.union1d(gaps.left[right], gaps.right[left]).tolist())
+                needs += self._needs(window, at, join, view, partners - window.needs.keys())
         return gathered(needs)
 
     def _has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
@@ -384,15 +399,20 @@ class Windows:
         return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS
 
 
-def _lacking(waiting: list[tuple[int, Needs, list[bool]]]) -> Lacking:
-    """From each window's deadline, its needs, and which of those its report may name."""
-    urgent, excused, by_deadline = [], [], defaultdict[int, list[tuple[int, Need]]](list)
-    for deadline_ms, needs, may_name in waiting:
-        for (station, need), is_excused in zip(needs.items(), may_name, strict=True):
-            if is_excused:
-                excused.append((station, need))
-            else:
-                urgent.append((station, need))
-                by_deadline[deadline_ms].append((station, need))
+def _is_long(span: tuple[int, int], round_: tuple[int, int]) -> bool:
+    return span[1] - span[0] > LONG_ROUNDS * (round_[1] - round_[0])
+
+
+def _lacking(waiting: list[tuple[int, Needs, list[Excuse]]]) -> Lacking:
+    """From each window's deadline, its needs, and its excuse for each."""
+    by_excuse, by_deadline = (defaultdict[int, list[tuple[int, Need]]](list) for _ in range(2))
+    for deadline_ms, needs, excuses in waiting:
+        for each, excuse in zip(needs.items(), excuses, strict=True):
+            by_excuse[excuse].append(each)
+            if not excuse:
+                by_deadline[deadline_ms].append(each)
+    urgent, likely, sure = (by_excuse[excuse] for excuse in Excuse)
     first_ms = min(by_deadline, default=NOTHING_LACKING.deadline_ms)
-    return Lacking(gathered(urgent), gathered(by_deadline[first_ms]), first_ms, gathered(excused))
+    return Lacking(
+        gathered(urgent), gathered(by_deadline[first_ms]), first_ms, gathered(likely + sure), gathered(likely)
+    )

@@ -1,71 +1,22 @@
-"""The base station's own process: the base's program, and a service beside it.
+"""The base's process in `meshjoin run`: the same station as in `meshjoin serve`, set up through a pipe.
 
 It is a fresh interpreter, not a fork, because it needs the heavy libraries that nodes must not
-carry. It is started anew after every crash, on the same store, and so is its service.
+carry. It is started anew after every crash, on the same store.
 """
 
-from dataclasses import dataclass
-from pathlib import Path
-from pkgutil import resolve_name
-from typing import Any
+import os
+import threading
+import traceback
 
-from meshjoin.deployment import BASE, Deployment
-from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.processes.children import attach
-from meshjoin.emulator.processes.service import BaseHandle, Service
-from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
-
-
-@dataclass(frozen=True)
-class BaseSetup:
-    deployment: Deployment
-    firmware: Firmware
-    strategy: str
-    store_path: Path
-    scenario_folder: Path
-    service: Service | None
-    medium: Rendezvous
-
-
-class BaseProcess:
-    _base: Any
-
-    def __init__(self, setup: BaseSetup) -> None:
-        self._setup = setup
-        self._handle = BaseHandle(setup.deployment, setup.store_path, setup.scenario_folder)
-        self._unstarted = setup.service
-
-    def respond(self, method: str, now_ms: int, *args: Any) -> Answer:
-        """The result of a poll is the service's requests to the emulator."""
-        self._handle.now_ms, requests = now_ms, None
-        if method == "boot":
-            self._boot(now_ms)
-        elif method == "poll":
-            self._start_service()
-            self._handle.run_calls(self._base)
-            requests = self._handle.emulator.take_requests()
-        elif method == "resolve":
-            self._handle.emulator.resolve(*args)
-        elif method == "close":
-            self._base.close()
-        else:
-            deliver(self._base, method, now_ms, args)
-        return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], requests)
-
-    def _boot(self, now_ms: int) -> None:
-        setup, firmware = self._setup, self._setup.firmware
-        make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
-        self._base = make(setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed)
-        if now_ms == 0:
-            self._start_service()
-
-    def _start_service(self) -> None:
-        """After a restart it waits for the first poll, which follows the orders that the store has lost."""
-        service, self._unstarted = self._unstarted, None
-        if service:
-            self._handle.start(service)
-
+from meshjoin.station.loop import BaseStation
 
 if __name__ == "__main__":
-    base_setup, life = attach().recv()
-    serve(base_setup.medium, BASE, life, BaseProcess(base_setup).respond)
+    pipe = attach()
+    os.set_inheritable(pipe.fileno(), False)  # so that it closes when this process ends
+    station = BaseStation(pipe.recv(), fence=0)
+    try:
+        station.run(threading.Event())
+    except Exception:
+        pipe.send(traceback.format_exc())
+        pipe.poll(None)  # until the emulator kills it

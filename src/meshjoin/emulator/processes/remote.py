@@ -38,6 +38,26 @@ class Context:
     world: World
     switchboard: Switchboard
     wait_until: Callable[[Callable[[], bool]], None]
+    speed: float
+
+    @property
+    def is_paced(self) -> bool:
+        """Mesh time waits for slow processes. In real time it waits for nobody."""
+        return self.speed != 1
+
+
+def note_crash(world: World, node: int) -> None:
+    now_ms = world.agenda.now_ms
+    world.inject(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (node,)))
+
+
+def note_failure(world: World, node: int, traceback: str, failures: int) -> None:
+    """As on a real board, where a watchdog would reset it. The bug itself goes on record."""
+    now_ms, error = world.agenda.now_ms, traceback.strip().splitlines()[-1]
+    path = world.folder.log_failure(node, now_ms, traceback)
+    if failures >= MOST_FAILURES:
+        raise ChildProcessError(f"the program of node {node} keeps failing ({error}): see {path}")
+    log.warning("At %.0f s, node %d failed and is restarted: %s", now_ms / 1000, node, error)
 
 
 class RemoteDevice:
@@ -68,6 +88,11 @@ class RemoteDevice:
             self._line.silent = excused
             self._line.restart_wait()
 
+    def be_impatient(self, patience_s: float) -> None:
+        self._patience_s = min(self._patience_s, patience_s)
+        if self._line:
+            self._line.patience_s = self._patience_s
+
     def boot(self, now_ms: int) -> None:
         self._life, self._frozen = self._life + 1, False
         self._line = Line(self.node, self._life, self, self._patience_s)
@@ -84,7 +109,7 @@ class RemoteDevice:
     def cut_power(self, while_writing: Reading | None) -> None:
         if while_writing:
             self.call("sample_as_power_fails", *while_writing)
-        self._context.wait_until(lambda: self.settled)
+        self.come_to_rest()
         self.kill()
 
     def kill(self) -> None:
@@ -106,7 +131,8 @@ class RemoteDevice:
             self._host.post(Freeze(self.node, frozen))
 
     def come_to_rest(self) -> bool:
-        self._context.wait_until(lambda: self.settled)
+        if self._context.is_paced:
+            self._context.wait_until(lambda: self.settled)
         return self._line is not None and not self._line.unanswered
 
     def usage(self) -> Usage:
@@ -135,19 +161,13 @@ class RemoteDevice:
         self._crash()
 
     def failed(self, traceback: str) -> None:
-        """As on a real board, where a watchdog would reset it. The bug itself goes on record."""
-        now_ms, error = self._agenda.now_ms, traceback.strip().splitlines()[-1]
-        path = self._context.world.folder.log_failure(self.node, now_ms, traceback)
         self.failures += 1
-        if self.failures >= MOST_FAILURES:
-            raise ChildProcessError(f"the program of node {self.node} keeps failing ({error}): see {path}")
-        log.warning("At %.0f s, node %d failed and is restarted: %s", now_ms / 1000, self.node, error)
+        note_failure(self._context.world, self.node, traceback, self.failures)
         self._crash()
 
     def _crash(self) -> None:
         self._end_life()
-        now_ms = self._agenda.now_ms
-        self._context.world.inject(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (self.node,)))
+        note_crash(self._context.world, self.node)
 
     def _send(self, method: str, now_ms: int, args: tuple[Any, ...], lookahead_us: int) -> None:
         if self._line:

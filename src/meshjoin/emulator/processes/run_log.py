@@ -55,8 +55,8 @@ class RunLog:
             self._file.close()
             raise
 
-    def restore(self, world: World) -> Past:
-        """Put a new world where the log ends."""
+    def restore(self, world: World, not_before_ms: int = 0) -> Past:
+        """Put a new world where the log ends. Its nodes stay down until after `not_before_ms`."""
         state, folder, past = self._written, world.folder, Past()
         uncharged: list[LoggedFrame] = []
         for entry in self._entries():
@@ -79,7 +79,8 @@ class RunLog:
         world.base.orders = [Order(*order) for order in state.get("orders", ())]
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]
-        world.resume(state.get("now_ms", 0), outages, [Storm(*storm) for storm in state.get("storms", ())])
+        storms = [Storm(*storm) for storm in state.get("storms", ())]
+        world.resume(state.get("now_ms", 0), outages, storms, not_before_ms)
         past.usage = {node: Usage(*used) for node, used in usage.items()}
         return past
 

@@ -2,13 +2,15 @@
 
 Every event that is still unanswered holds mesh time back: it may not pass that event's
 `answer_by_us`. So a slow process slows the clock, and never misses a deadline that it would have met
-on real hardware. Only a process that stays silent for many real seconds is let go of.
+on real hardware. Only a process that stays silent for many real seconds is let go of. A run in real
+time ignores that horizon.
 """
 
 import select
 import socket
 import time
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple, Protocol
 
@@ -85,14 +87,11 @@ class Switchboard:
         if line.in_flight is None:
             self._next_exchange(line)
 
-    def holds_the_clock(self, node: int) -> bool:
-        line = self._busy.get(node)
-        return line is not None and any(event.answer_by_us == self.horizon_us for event in line.unanswered)
-
-    def listen(self, timeout_s: float) -> float:
-        """Wait that long at most for answers, and take in all that have come. Returns the wait."""
+    def listen(self, timeout_s: float, others: Sequence[int] = ()) -> float:
+        """Wait that long at most for answers, or for one of the other descriptors. Takes in all the answers
+        that have come, and returns the wait."""
         began_s = time.monotonic()
-        select.select([self._socket], [], [], min(timeout_s, FIRST_RESEND_S))
+        select.select([self._socket.fileno(), *others], [], [], min(timeout_s, FIRST_RESEND_S))
         waited_s = time.monotonic() - began_s
         with suppress(BlockingIOError):
             while True:

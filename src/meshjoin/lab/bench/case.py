@@ -1,6 +1,7 @@
 """One measured run: generate a scenario, simulate it, verify it, and keep the figures.
 
-Energy and delays are the verifier's, rebuilt from the frame log. Only `joined_in_mesh` is the engine's word.
+Energy and delays are the verifier's, rebuilt from the frame log. Only `joined_in_mesh` and `places` are
+the engine's word.
 """
 
 import json
@@ -11,7 +12,12 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from meshjoin.emulator.virtual import simulate
+from meshjoin.planner.placement import place
+from meshjoin.planner.rounds import round_ms
 from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.wording import where
+from meshjoin.planner.workload import Workload
+from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
 from meshjoin.scenario.model import Scenario
@@ -27,6 +33,7 @@ class Figures:
     joined_in_mesh: float  # NaN if nothing matched
     complete_share: float  # of windows, at their first report
     delay_p99_s: float
+    places: tuple[str, ...]  # where each block of each query runs
 
 
 @dataclass(frozen=True)
@@ -59,4 +66,15 @@ class Case:
             math.nan if joined_in_mesh is None else float(joined_in_mesh),
             delivery.complete_at_first / max(delivery.windows, 1),
             delivery.delay_p99_ms / 1000,
+            _places(scenario, self.strategy),
         )
+
+
+def _places(scenario: Scenario, strategy: Strategy) -> tuple[str, ...]:
+    """Placement depends on nothing that the base learns in a run, so it can be worked out again."""
+    deployment = scenario.deployment
+    queries = [plan_query(query.sql, deployment) for query in scenario.queries]
+    placed = place(
+        Workload(deployment), dict(enumerate(queries)), strategy, round_ms(deployment.settings, queries)
+    )
+    return tuple(map(where, placed.values()))

@@ -5,12 +5,16 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from meshjoin.lab.bench import limits, retries, strategies
+from meshjoin.lab.bench import limits, mixtures, retries, strategies
 from meshjoin.lab.bench.suite import Job, Options, Outcome, Suite, Table
 from meshjoin.lab.spread import Mapper
 
 STRATEGIES = Suite(strategies.jobs, strategies.tables)
-STUDIES = {"retries": Suite(retries.jobs, retries.tables), "admission": Suite(limits.jobs, limits.tables)}
+STUDIES = {
+    "mixtures": Suite(mixtures.jobs, mixtures.tables),
+    "retries": Suite(retries.jobs, retries.tables),
+    "admission": Suite(limits.jobs, limits.tables),
+}
 
 
 @dataclass(frozen=True)

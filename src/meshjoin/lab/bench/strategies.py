@@ -1,8 +1,8 @@
 """Every strategy on each case, beside the lower bound. All strategies run on the same stack and scenario."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from statistics import fmean
 
@@ -44,17 +44,16 @@ def tables(outcomes: Mapping[Key, Figures | Bound]) -> Iterator[Table]:
     for (name, strategy, _), outcome in outcomes.items():
         bounds[name].append(outcome) if isinstance(outcome, Bound) else runs[name, strategy].append(outcome)
     names, strategies = (list(dict.fromkeys(key[part] for key in runs)) for part in (0, 1))
-    seeds = sorted({seed for _, _, seed in outcomes})
-    over = f"the mean of seeds {seeds[0]} to {seeds[-1]}" if len(seeds) > 1 else f"seed {seeds[0]}"
     yield Table(
-        f"Days until the first battery is empty / radio energy in J, for {over}",
-        ["case", BOUND, *strategies, "matches that auto joins in the mesh"],
+        f"Days until the first battery is empty / radio energy in J, for {over(key[2] for key in outcomes)}",
+        ["case", BOUND, *strategies, "matches that auto joins in the mesh", "where auto runs the joins"],
         [
             [
                 f"{name} ({CASES[name].description})",
                 _days_and_joules(bounds[name]),
                 *(_days_and_joules(runs.get((name, strategy), [])) for strategy in strategies),
                 _joined(runs.get((name, Strategy.AUTO), [])),
+                places_of(runs.get((name, Strategy.AUTO), [])),
             ]
             for name in names
         ],
@@ -65,6 +64,18 @@ def tables(outcomes: Mapping[Key, Figures | Bound]) -> Iterator[Table]:
          "joined_in_mesh", "complete at first", "p99 delay s", "promises"],
         [[name, strategy, *_details(figures, bounds[name])] for (name, strategy), figures in runs.items()],
     )  # fmt: skip
+
+
+def over(seeds: Iterable[int]) -> str:
+    first, *others = sorted(set(seeds))
+    return f"the mean of seeds {first} to {others[-1]}" if others else f"seed {first}"
+
+
+def places_of(runs: Sequence[Figures]) -> str:
+    """How many blocks run in each way. Each seed has its own history, so the number may be a range."""
+    counts = [Counter(run.places) for run in runs]
+    ranges = {way: sorted({each[way] for each in counts}) for way, _ in sum(counts, Counter()).most_common()}
+    return "; ".join(f"{n[0]}{f' to {n[-1]}' * (len(n) > 1)} {way}" for way, n in ranges.items()) or "-"
 
 
 def _days_and_joules(runs: Sequence[Figures | Bound]) -> str:

@@ -6,14 +6,17 @@ keeps anything of a window, so any thread may ask, and asking twice gives the sa
 
 import re
 from collections.abc import Collection
+from contextlib import suppress
 from functools import cached_property
 
 import pyarrow as pa
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.influence import Influence
+from meshjoin.query.answers.growth import keeps_groups
+from meshjoin.query.answers.influence import Influence, Reach
 from meshjoin.query.answers.pair_listing import PairListing
+from meshjoin.query.answers.thinning import thinned
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
@@ -22,7 +25,7 @@ from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
-from meshjoin.query.sql.scope import Scopes
+from meshjoin.query.sql.scope import Scopes, Source
 from meshjoin.query.sql.statement import read_statement
 
 ANSWER_LIMIT_S = 15.0
@@ -44,12 +47,13 @@ class Answerer:
         self.is_distinct = bool(self._tree.args.get("distinct"))
         self.pair_listing = self._as_pair_listing()
         """If there is one, it gives the same rows as `answer`, faster."""
+        self._over_readings, self.thinned_sources = self._thinned() or (self._prepared, frozenset())
 
     def answer(self, readings: Readings, partials: Partials | None = None) -> pa.Table:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
-                answer = self.sandbox.run(self._prepared, readings, None, ANSWER_LIMIT_S)
+                answer = self.sandbox.run(self._over_readings, readings, None, ANSWER_LIMIT_S)
             else:
                 tables = self._as_tables(partials)
                 answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S)
@@ -62,6 +66,18 @@ class Answerer:
         if excluded and self.query.fidelity == Fidelity.WHOLE:
             return self._influence.could_change(answer, excluded)
         return [bool(excluded)] * len(answer)
+
+    def reach(self, positions: Collection[int]) -> Reach:
+        """Which nodes could matter to a row, given its values in these columns."""
+        if self.query.fidelity == Fidelity.WHOLE:
+            return self._influence.reach(positions)
+        return Reach((), {}, self._deployment.index_of.keys())
+
+    def keeps_groups(self, positions: Collection[int]) -> bool:
+        """Whether a row's values in these columns are sure to be in some row, whatever readings are added."""
+        scope = next((scope for scope in self.scopes if scope.select is self._tree), None)
+        is_understood = self.query.fidelity == Fidelity.WHOLE
+        return not self.query.is_summary or bool(is_understood and scope and keeps_groups(scope, positions))
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or its `ts`."""
@@ -86,6 +102,16 @@ class Answerer:
         result = self.query.blocks[0].result
         assert not isinstance(result, Matches)
         return {PARTIALS_TABLE: partials_table(result, self.sandbox.nodes, partials)}
+
+    def _thinned(self) -> tuple[Prepared, frozenset[Source]] | None:
+        """A SELECT with the same rows, and the tables of which it joins only one reading of each station."""
+        scope = next((scope for scope in self.scopes if scope.select is self._tree), None)
+        is_slow = not self.pair_listing and not self.query.over_partials
+        if is_slow and scope and self.query.fidelity == Fidelity.WHOLE and (thin := thinned(scope)):
+            with suppress(QueryError):
+                prepared = self.sandbox.prepare(thin.select)
+                return Prepared(prepared.select, prepared.tables, self.schema), thin.sources
+        return None
 
     def _as_pair_listing(self) -> PairListing | None:
         query = self.query

@@ -2,7 +2,8 @@
 
 The cost is counted and not timed, so admission decides alike on any machine. Readings that can meet in a
 row are the stations that can, times the readings of each. Of those, the base pairs up only the ones that
-pass their own table's filters. With no history, all are taken to.
+pass their own table's filters. With no history, all are taken to. A table that `thinning` has reduced counts
+as one reading of each station.
 
 DuckDB's time goes on the combinations that it tries, not those that it keeps. For a distance it tries all
 that are near enough from west to east, which on a large map is fifteen times as many. For a comparison
@@ -80,7 +81,8 @@ def _combinations(answerer: Answerer, variants: Callable[[str], Iterable[str]]) 
     for scope in answerer.scopes:
         join = StationJoin(scope, answerer.scopes)
         for clauses, source in {use.clauses: use.source for use in join.uses() if use.pairs_readings}.items():
-            each_has = prod(_readings(each.sensor, size_ms) for each in {*join.firm, source} if each.sensor)
+            whole = {*join.firm, source} - answerer.thinned_sources
+            each_has = prod(_readings(each.sensor, size_ms) for each in whole if each.sensor)
             for select in variants(f"SELECT count(*) {clauses}"):
                 most = max(most, _count(answerer, select) * each_has)
     return most
@@ -130,13 +132,14 @@ def _snapshots(deployment: Deployment) -> list[Boxes]:
 def _read_snapshots(deployment: Deployment) -> Iterator[Boxes]:
     """A station of which the history says nothing may have measured anything."""
     nodes = np.array([station.node for station in deployment.stations])
+    by_id = nodes.argsort()
     tables = [np.column_stack([each.ts, each.node, *each.columns]) for each in deployment.history.values()]
     tables = [rows[rows[:, 0].argsort()] for rows in tables if len(rows)]
     for ts in sorted({ts for rows in tables for ts in np.unique(rows[:, 0]).tolist()}):
         lo, hi = (np.full((len(nodes), deployment.width), end) for end in (VALUE_MIN, VALUE_MAX))
         for rows in tables:
             taken = rows[slice(*rows[:, 0].searchsorted([ts, ts + 1]))]
-            where, values = nodes.searchsorted(taken[:, 1]), taken[:, 2:]
+            where, values = by_id[nodes.searchsorted(taken[:, 1], sorter=by_id)], taken[:, 2:]
             lo[where, : values.shape[1]] = hi[where, : values.shape[1]] = values
         yield Boxes(lo, hi)
 

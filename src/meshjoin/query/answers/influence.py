@@ -10,8 +10,9 @@ is left out, and a use of a sensor table that is not understood puts every row i
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import pyarrow as pa
 from sqlglot import exp
@@ -33,6 +34,14 @@ class _Key:
     position: int
     name: str
     sql: str
+
+
+class Reach(NamedTuple):
+    """The nodes that could add, change or remove a row."""
+
+    positions: tuple[int, ...]  # in the select list
+    nodes: Mapping[tuple[object, ...], Set[int]]  # by the row's values at those positions
+    everywhere: Set[int]  # whatever its values
 
 
 class Influence:
@@ -64,6 +73,15 @@ class Influence:
             return [True] * len(answer)
         in_doubt = set().union(*(self._reach.get(node, ()) for node in nodes))
         return [key in in_doubt for key in _keys_of(answer, [key.position for key in self._keys])]
+
+    def reach(self, positions: Collection[int]) -> Reach:
+        """For rows of which only the values at these positions are known."""
+        kept = [at for at, key in enumerate(self._keys) if key.position in positions]
+        nodes: dict[tuple[object, ...], set[int]] = defaultdict(set)
+        for node, keys in self._reach.items():
+            for key in keys:
+                nodes[tuple(key[at] for at in kept)].add(node)
+        return Reach(tuple(self._keys[at].position for at in kept), nodes, self._everywhere)
 
 
 def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[Use]]:

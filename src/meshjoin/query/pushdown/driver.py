@@ -16,9 +16,9 @@ from dataclasses import replace
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.algebra import fields
-from meshjoin.query.logical import PARTIALS_TABLE, Block, Fidelity, Matches, Query, Totals
-from meshjoin.query.model import TRUE, QueryError, Static, fold_case
+from meshjoin.query.logical import PARTIALS_TABLE, Block, Fidelity, Matches, Query
+from meshjoin.query.model import TRUE, QueryError, fold_case
+from meshjoin.query.pushdown.binding import static_names
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.pushdown.fidelity import fidelity_of
 from meshjoin.query.pushdown.filters import Cover
@@ -145,11 +145,7 @@ def _named(before: exp.Expr, after: exp.Expr, name: str) -> exp.Expr:
 
 
 def _with_derived(block: Block, constants: Constants) -> Block:
-    exprs, names = [block.static, *block.own, block.joint], set()
-    if isinstance(block.result, Totals):
-        exprs += [term.expr for term in block.result.terms]
-        names = set(block.result.keys)
-    names |= {field.name for expr in exprs for field in fields(expr) if isinstance(field, Static)}
+    names = static_names(block)
     return replace(
         block, derived=tuple(constants.derived[name] for name in sorted(names & {*constants.derived}))
     )

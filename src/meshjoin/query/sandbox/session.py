@@ -12,7 +12,7 @@ from itertools import count
 import numpy as np
 import pyarrow as pa
 
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import ABSENT, Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
@@ -37,7 +37,8 @@ class Prepared:
 
 class Sandbox:
     def __init__(self, deployment: Deployment) -> None:
-        self.nodes = nodes = nodes_table(deployment)
+        self.nodes = nodes_table(deployment)
+        nodes = self.nodes.filter(pa.array([station.kind != ABSENT for station in deployment.stations]))
         self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
         self._static = {fold_case(name): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
         self._static[NODES_TABLE] = nodes

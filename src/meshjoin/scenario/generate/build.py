@@ -9,9 +9,11 @@ from pathlib import Path
 import numpy as np
 
 from meshjoin.deployment import Deployment, Settings, Station
+from meshjoin.scenario.generate.alarms import write_alarm_rules
 from meshjoin.scenario.generate.faults import draw_faults
 from meshjoin.scenario.generate.layout import place_stations
 from meshjoin.scenario.generate.links import draw_links
+from meshjoin.scenario.generate.places import ORIGIN, with_names, write_map
 from meshjoin.scenario.generate.queries import draw_queries
 from meshjoin.scenario.generate.recipe import Recipe, Workload
 from meshjoin.scenario.generate.sensors import past_season, sample_sensors, tables_for
@@ -27,6 +29,10 @@ def generate(recipe: Recipe, folder: Path) -> Scenario:
     """Writes the scenario to `folder`, which must be new or empty."""
     scenario = build_scenario(recipe, folder)
     write_scenario(scenario)
+    if recipe.named:
+        write_map(folder, scenario.deployment.stations, recipe.radio.range_m)
+    if recipe.alarms:
+        write_alarm_rules(folder, scenario.queries)
     return scenario
 
 
@@ -36,6 +42,8 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         6
     )
     stations = place_stations(recipe, for_map)
+    if recipe.named:
+        stations = with_names(stations, recipe.seed)
     lookups, draw = {}, draw_queries
     if recipe.workload in (Workload.NEIGHBOURS, Workload.EVERYDAY):
         stations, lookups = with_alarms(recipe, stations), draw_lookups(recipe, stations)
@@ -64,6 +72,7 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         faults=draw_faults(recipe, deployment),
         links=draw_links(recipe, stations, for_links),
         readings=sample_sensors(recipe, settings, stations, world, ground, for_sensors),
+        origin=ORIGIN if recipe.named else None,
         air=recipe.air,
     )
 

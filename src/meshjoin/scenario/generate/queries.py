@@ -20,6 +20,15 @@ READINGS = "g.node AS gauge, g.ts AS gauge_ts, g.mm, p.node AS probe, p.ts AS pr
 PAIRS = "DISTINCT g.node AS gauge, p.node AS probe"
 SIBLINGS = "a.node AS first_node, a.ts AS first_ts, b.node AS second_node, b.ts AS second_ts"
 ODD_WINDOWS_S = ((20, 20), (45, 45), (30, 30), (60, 60), (7, 7), (90, 90), (45, 15), (50, 20), (120, 60))
+RAIN_BY_CATCHMENT = ScheduledQuery(  # the last query of a named basin: a summary to draw on the map
+    "rain_by_catchment",
+    """CREATE QUERY rain_by_catchment AS
+SELECT catchment_name, max(mm) AS highest_mm, avg(mm) AS mean_mm
+FROM rain
+GROUP BY catchment_name
+ORDER BY highest_mm DESC, catchment_name
+WINDOW TUMBLING (SIZE 60 SECONDS)""",
+)
 
 
 @dataclass(frozen=True)
@@ -220,6 +229,8 @@ def draw_queries(recipe: Recipe, stations: tuple[Station, ...]) -> tuple[Schedul
             size_s, advance_s = dice.choice(ODD_WINDOWS_S)
             draft = replace(draft, size_s=size_s, advance_s=advance_s)
         queries.append(ScheduledQuery(name, draft.sql(name)))
+    if recipe.named and len(queries) > len(_BASIN_WIDE):
+        queries[-1] = RAIN_BY_CATCHMENT
     return on_schedule(queries, dice)
 
 

@@ -56,6 +56,7 @@ class Recipe:
     misleading_share: float = 0  # of links that work only one way, or contradict the map
     mast: bool = False  # one node, often the base, is heard by everyone, but hears only its neighbours
     battery_spread: float = 0  # batteries hold between 1 - spread and 1 times the usual
+    named: bool = False  # stations and catchments have names, and there is an origin and a map with rivers
     hardware: Hardware = Hardware()  # noqa: RUF009 (frozen)
     radio: Radio = Radio()  # noqa: RUF009 (frozen)
     air: Air = Air()  # noqa: RUF009 (frozen)
@@ -76,6 +77,7 @@ class Recipe:
     queries: int = 40
     workload: Workload = Workload.FLOOD
     flag_where: bool = False  # the first query of a flood workload asks only which probes are at risk
+    alarms: bool = False  # an alarms.toml makes alarms of the flood queries that an operator would
     scheduled_share: float = 0  # of queries that come late or are dropped early
     repeated_rows: bool = False  # also ask queries whose results hold the same row many times
 
@@ -105,7 +107,7 @@ class Recipe:
 
 
 _RECIPES = {
-    "demo": Recipe(warmup_s=360, duration_s=900, flag_where=True),
+    "demo": Recipe(warmup_s=360, duration_s=7200, flag_where=True, named=True, alarms=True),
     "small": Recipe(nodes=60, queries=5, warmup_s=300, duration_s=1200),
     "storm": Recipe(duration_s=8100),
     "dry": Recipe(weather=Weather.DRY),

@@ -5,6 +5,7 @@ an ORDER BY before a LIMIT ends with a key, and no floating-point number is sort
 """
 
 from collections.abc import Callable
+from random import Random
 from typing import NamedTuple
 
 from meshjoin.deployment import Station
@@ -14,6 +15,7 @@ from meshjoin.scenario.generate.recipe import Recipe, Shape, Workload
 from meshjoin.scenario.model import ScheduledQuery
 
 NEIGHBOURLY_SHARE = 0.85  # of the workload `neighbours`; the rest are of any shape
+ANY_WINDOW_SHARE = 0.4  # of its joins, that get an odd, long or sliding window
 SHORT_WINDOWS_S = ((30, 30), (60, 60))
 WINDOWS_S = (
     *SHORT_WINDOWS_S * 3, (20, 20), (45, 45), (90, 90), (300, 300),
@@ -251,6 +253,8 @@ def draw_shaped_queries(recipe: Recipe, stations: tuple[Station, ...]) -> tuple[
     for number in range(1, recipe.queries + 1):
         if recipe.workload == Workload.NEIGHBOURS and pieces.random() < NEIGHBOURLY_SHARE:
             shape, window = pieces.choice(_NEIGHBOURLY), pieces.choice(SHORT_WINDOWS_S)
+            if (dice := Random(f"window {recipe.seed} {number}")).random() < ANY_WINDOW_SHARE:
+                window = dice.choice(fitting[3 * len(SHORT_WINDOWS_S) :] or [window])
         else:
             shape, window = pieces.choice(SHAPES), pieces.choice(fitting or SHORT_WINDOWS_S)
         name, clause = f"{shape.__name__}_{number}", window_clause(*window)

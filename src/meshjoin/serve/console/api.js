@@ -1,6 +1,7 @@
 // The public API, which is all that the console uses. The token is kept for this tab alone.
 
 const ROOT = "/api/v1";
+const PATIENCE_MS = 15_000; // a frozen base accepts a connection and then says nothing
 const SILENT_STREAM_MS = 20_000; // several keep-alives
 
 export class ApiError extends Error {
@@ -13,6 +14,7 @@ export class ApiError extends Error {
 export const token = {
   get: () => sessionStorage.getItem("token"),
   set: (value) => sessionStorage.setItem("token", value),
+  forget: () => sessionStorage.removeItem("token"),
 };
 
 async function request(method, path, { body, signal } = {}) {
@@ -22,11 +24,19 @@ async function request(method, path, { body, signal } = {}) {
   return response;
 }
 
-export const get = async (path, signal) => (await request("GET", path, { signal })).json();
-export const send = async (method, path, body) => (await request(method, path, { body })).json();
+export async function get(path) {
+  return (await request("GET", path, { signal: AbortSignal.timeout(PATIENCE_MS) })).json();
+}
 
-export async function download(report, format) {
-  const response = await request("GET", `/reports/${report}/download?format=${format}`);
+export async function send(method, path, body) {
+  const response = await request(method, path, { body });
+  return response.status === 204 ? null : response.json();
+}
+
+export const image = async (path) => createImageBitmap(await (await request("GET", path)).blob());
+
+export async function download(path) {
+  const response = await request("GET", path);
   const link = document.createElement("a");
   link.download = response.headers.get("Content-Disposition").match(/filename="(.*)"/)[1];
   link.href = URL.createObjectURL(await response.blob());

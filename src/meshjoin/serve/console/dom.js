@@ -10,7 +10,7 @@ export function h(selector, ...children) {
     if (name.startsWith("on")) element[name] = value;
     else if (name === "style") Object.assign(element.style, value);
     else if (name.startsWith("aria-")) element.setAttribute(name, value);
-    else if (isShown(value)) element.setAttribute(name, value === true ? "" : value);
+    else if (isShown(value) || value === "") element.setAttribute(name, value === true ? "" : value);
   }
   element.append(...shown(children));
   return element;
@@ -20,8 +20,8 @@ export function patch(live, ...children) {
   patchChildren(live, h("div", children));
 }
 
-const HANDLERS = ["onclick", "oninput", "onsubmit", "onscroll", "onkeydown"];
-const isShown = (child) => child !== null && child !== undefined && child !== false;
+const HANDLERS = ["onclick", "oninput", "onchange", "onsubmit", "onscroll", "onkeydown"];
+const isShown = (child) => child !== null && child !== undefined && child !== false && child !== "";
 const shown = (children) => children.flat(Infinity).filter(isShown);
 
 function patchChildren(live, fresh) {
@@ -45,6 +45,9 @@ function patchElement(live, fresh) {
     else live.setAttribute(name, value);
   }
   for (const handler of HANDLERS) live[handler] = fresh[handler];
-  if (live.matches("input, textarea") && live !== document.activeElement) live.value = fresh.value;
+  if (live.matches("time-chart")) return live.show(fresh.chart); // which draws its own children
+  const { value } = fresh;
   patchChildren(live, fresh);
+  const isBeingTyped = live === document.activeElement && live.type !== "range";
+  if (live.matches("input, textarea, select") && !isBeingTyped) live.value = value;
 }

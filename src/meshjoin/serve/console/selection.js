@@ -3,17 +3,13 @@
 
 import { get } from "./api.js";
 import { attempt, selectedQuery, state, update } from "./state.js";
-import { keyOf, windowsOf } from "./windows.js";
+import { followSummary } from "./summary.js";
+import { keyOf, shownWindowsOf } from "./windows.js";
 
 export const PAGE_ROWS = 50;
 const PLAN_FRESH_MS = 15_000;
 
 let explainedAtMs = 0;
-
-export function select(name) {
-  update({ selected: name, explanation: null, opened: null, pinned: null, editor: null, tab: "windows" });
-  attempt(followSelection);
-}
 
 export function showTab(tab) {
   update({ tab });
@@ -29,11 +25,11 @@ export function pin(report, offset = 0) {
 export async function followSelection() {
   const query = selectedQuery();
   if (!query || query.state === "refused") return;
-  await (state.tab === "plan" ? fetchPlan(query) : fetchWindow());
+  await (state.tab === "plan" ? fetchPlan(query) : Promise.all([fetchWindow(), followSummary()]));
 }
 
 function wanted() {
-  const windows = windowsOf(state.selected);
+  const windows = shownWindowsOf(state.selected);
   if (!state.pinned) return { number: windows.at(-1)?.report, offset: 0 };
   const pinned = windows.find((report) => keyOf(report) === state.pinned.key); // unless it has scrolled away
   return { number: pinned?.report ?? state.opened?.number, offset: state.pinned.offset };
@@ -42,13 +38,16 @@ function wanted() {
 async function fetchWindow() {
   const { number, offset } = wanted();
   const isSame = (other) => other?.number === number && other?.offset === offset;
-  if (!number || isSame(state.opened)) return;
+  if (!number) return update({ opened: null });
+  if (isSame(state.opened)) return;
   const [page, revisions, { nodes }] = await Promise.all(
     [`rows?offset=${offset}&limit=${PAGE_ROWS}`, "revisions", "matches"].map((part) =>
       get(`/reports/${number}/${part}`),
     ),
   );
-  const isStillWanted = state.pinned ? isSame(wanted()) : page.report.query === state.selected;
+  const isStillWanted = state.pinned
+    ? isSame(wanted())
+    : page.report.query === state.selected && wanted().number;
   if (isStillWanted) update({ opened: { number, offset, report: page.report, page, revisions, nodes } });
 }
 

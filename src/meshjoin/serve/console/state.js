@@ -3,28 +3,45 @@
 
 export const state = {
   // As the API last gave it.
-  role: null,
+  identity: null, // { user, role }
   deployment: null,
   stations: new Map(),
   status: null,
   nodes: new Map(),
   queries: [],
   matches: [],
-  emulated: null,
+  alarms: [], // the open ones, worst first
+  endedAlarms: [],
+  rules: [],
+  latest: new Map(), // what is known of each sensor's newest reading
+  emulated: null, // null on a real mesh
+  mapProblems: [],
   connected: true,
 
+  // As the address bar has it: see route.js.
+  view: "places",
+  selected: null, // a query's name
+  alarm: null, // an alarm's id
+  station: null, // a node's id
+
   // As the operator has chosen.
-  layer: "matches",
+  search: "",
+  toggled: new Set(), // the folds that are not as they start
+  replayMs: null, // where the slider stands, or null for the present
+  past: null, // what was fetched for it: { at_ms, alarms, matches, latest, query, windows }
+  layer: "activity", // of the view "mesh"
   showRoutes: true,
   showPaths: true,
-  selected: null, // a query's name
   tab: "windows",
   explanation: null, // of the selected query
   pinned: null, // one of its windows: { key, offset }. Otherwise the newest is followed.
   opened: null, // that window: { number, offset, report, page, revisions, nodes }
+  measure: null, // the column of a summary that is charted
+  history: null, // of the chosen alarm: { alarm, events, told }
+  isAlarmGone: false,
+  readings: null, // of the chosen station
   editor: null, // { sql, replacing, explanation, busy }
   hovered: null, // a node's id
-  picked: null,
   dismissed: new Set(), // the texts of notices
   problem: null, // why the last action failed
 };
@@ -50,11 +67,17 @@ export function updateMap(changes = {}) {
   });
 }
 
-export const isOperator = () => state.role === "operator";
+export const isOperator = () => state.identity.role !== "viewer";
+export const hasEnded = () => state.status.now_ms >= (state.deployment.finish_ms ?? Infinity);
 export const selectedQuery = () => state.queries.find((query) => query.name === state.selected);
 export const runningQueries = () => state.queries.filter((query) => query.state === "running");
+export const stationsInService = () => state.deployment.stations.filter(({ retired }) => !retired);
 export const deadSensors = () =>
   state.status.nodes.filter(({ sensor }) => sensor === "no readings").map(({ node }) => node);
+
+// The alarms, matches and newest readings of the time on show. The header alone always tells of the present.
+export const shown = () => state.past ?? state;
+export const shownMs = () => state.past?.at_ms ?? state.status.now_ms;
 
 // Does something on the operator's behalf. If it fails, the banner says why.
 export async function attempt(action) {
@@ -62,6 +85,7 @@ export async function attempt(action) {
   try {
     await action();
   } catch (error) {
+    if (!error.status) console.error(error);
     update({
       problem: error.status ? error.message : "The base station did not answer. Check what took effect.",
     });

@@ -1,12 +1,13 @@
 // Each query's recent windows, and the one place that decides what may be said of a result.
 //
 // Only a complete window with no rows, in which every source took readings, is ever called "no matches".
-// Anything less sure is "incomplete", "no reading" or "no data", in other words and other colours.
-// A summary, such as a total for each catchment, may have rows on any day, so they raise no alarm. More
+// Anything less sure is "incomplete", "no reading" or "no data", in other words and other colours. But a
+// listing's rows are true whoever is missing, so a window with matches is red even when it is incomplete.
+// A summary, such as a total for each catchment, may have rows on any day, so they are not red. More
 // readings can take its rows away, so an incomplete one is never said to have "at least" so many.
 
 import { count, number } from "./format.js";
-import { state } from "./state.js";
+import { hasEnded, runningQueries, shown, state } from "./state.js";
 
 export const KEPT_WINDOWS = 120;
 
@@ -45,7 +46,7 @@ export function verdictOf(report) {
   }
   if (report.status !== "complete") {
     const rows = report.total_rows ? `at least ${count(report.total_rows, "row")}` : "matches unknown";
-    return { kind: "incomplete", text: `Incomplete · ${rows}` };
+    return { kind: report.total_rows ? "matches" : "incomplete", text: `Incomplete · ${rows}` };
   }
   const blind = report.no_reading.length && `No reading from ${count(report.no_reading.length, "source")}`;
   if (report.total_rows) {
@@ -57,15 +58,44 @@ export function verdictOf(report) {
 }
 
 // What is known of a query now, which is nothing unless its newest window is recent.
-// Once the run has ended, its last windows stay on show.
+// Once an emulated run has ended, its last windows stay on show.
 export function presentOf(query) {
   const unknown = (text) => ({ kind: "nodata", text });
   if (query.state !== "running") return unknown(query.state[0].toUpperCase() + query.state.slice(1));
   if (!state.connected) return unknown("No data");
   const report = windowsOf(query.name).at(-1);
-  const { duration_ms, finish_ms, deadline_ms } = state.deployment;
-  const now_ms = state.status.now_ms < finish_ms ? state.status.now_ms : duration_ms;
+  const { duration_ms, deadline_ms } = state.deployment;
+  const now_ms = hasEnded() ? duration_ms : state.status.now_ms;
   const isFresh = report && now_ms <= report.window_end_ms + query.advance_ms + deadline_ms;
   if (isFresh) return { ...verdictOf(report), report };
   return unknown(report?.query_id === query.query_id ? "No recent data" : "No data yet");
+}
+
+// What is known of a query at the time on show, which is the present unless the past is being replayed.
+export function shownOf(query) {
+  if (!state.past) return presentOf(query);
+  const report = state.past.matches.find(({ report }) => report.query === query.name)?.report;
+  return report ? { ...verdictOf(report), report } : { kind: "nodata", text: "No data" };
+}
+
+export function shownWindowsOf(name) {
+  if (!state.past) return windowsOf(name);
+  if (state.past.query === name) return state.past.windows;
+  return windowsOf(name).filter((report) => report.window_end_ms <= state.past.at_ms);
+}
+
+// Each query's newest window at the time on show, with the nodes that match in it. With the base away,
+// the last that was known stays on the map: an empty one would look like a dry night.
+export function currentMatches(at) {
+  if (at !== state || !state.connected) return at.matches;
+  const current = new Set(runningQueries().flatMap((query) => (presentOf(query).report ? [query.name] : [])));
+  return at.matches.filter(({ report }) => current.has(report.query));
+}
+
+// The names of the listings that each node matches.
+export function matchesByNode(at = shown()) {
+  const names = new Map();
+  for (const { report, nodes } of currentMatches(at).filter(({ report }) => !isSummary(report)))
+    for (const node of nodes) names.set(node, [...(names.get(node) ?? []), report.query]);
+  return names;
 }

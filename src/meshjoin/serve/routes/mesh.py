@@ -1,40 +1,44 @@
 """The deployment, and the state of its mesh as the base knows it."""
 
-from typing import Annotated
-
 from fastapi import APIRouter
 
-from meshjoin.serve.access import Role
+from meshjoin.base.catalog.fleet import Fleet
+from meshjoin.deployment import ENDLESS_MS
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.routes.needs import ANY_TOKEN, Served
+from meshjoin.serve.routes.needs import Caller, Served
 from meshjoin.serve.schemas import Deployment, Identity, Station, Status
 
 router = APIRouter(tags=["mesh"])
 
 
 @router.get("/identity")
-def get_identity(role: Annotated[Role, ANY_TOKEN]) -> Identity:
-    """What this token may do."""
-    return Identity(role=role)
+def get_identity(user: Caller) -> Identity:
+    """Whose token this is, and what they may do."""
+    return Identity(user=user.name, role=user.role)
 
 
 @router.get("/deployment")
 def get_deployment(backend: Served) -> Deployment:
-    """It never changes during a run."""
+    """Only its stations ever change."""
+    fleet = backend.archive.fleet()
     settings, origin = backend.host.deployment.settings, backend.results.origin
+    is_endless = settings.duration_ms >= ENDLESS_MS
     return Deployment(
         name=settings.name,
         run_id=backend.access.run_id,
-        start=origin.start if origin else None,
+        start=origin.time_of(0) if origin else None,
+        time_zone=origin.zone if origin else None,
+        emulated=backend.host.emulator is not None,
         warmup_ms=settings.warmup_ms,
-        duration_ms=settings.duration_ms,
-        finish_ms=settings.finish_ms,
+        duration_ms=None if is_endless else settings.duration_ms,
+        finish_ms=None if is_endless else settings.finish_ms,
         deadline_ms=settings.deadline_ms,
         season_days=settings.season_days,
         range_m=settings.radio.range_m,
         ram_bytes=settings.hardware.ram_bytes,
         tables={name: [column.name for column in table.columns] for name, table in settings.tables.items()},
-        stations=_stations(backend),
+        fleet_version=fleet.version,
+        stations=_stations(backend, fleet),
     )
 
 
@@ -44,10 +48,13 @@ def get_status(backend: Served) -> Status:
     return backend.status()
 
 
-def _stations(backend: Backend) -> list[Station]:
-    deployment, results, stations = backend.host.deployment, backend.results, []
-    for station in deployment.stations:
-        longitude, latitude = results.position(station.node) if results.origin else (None, None)
-        battery_j = deployment.battery_j(station)
-        stations.append(Station(**vars(station), latitude=latitude, longitude=longitude, battery_j=battery_j))
+def _stations(backend: Backend, fleet: Fleet) -> list[Station]:
+    deployment, results, stations = fleet.deployment, backend.results, []
+    for station in fleet.stations.values():
+        longitude, latitude = results.position(station) if results.has_place else (None, None)
+        battery_j = fleet.capacity_j.get(station.node) or deployment.battery_j(station)
+        more = {"latitude": latitude, "longitude": longitude, "battery_j": battery_j}
+        stations.append(
+            Station.model_validate(vars(station) | more | {"retired": station.node in fleet.retired})
+        )
     return stations

@@ -8,12 +8,12 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request
 from meshjoin.base.catalog import Decision
 from meshjoin.base.past import questions
 from meshjoin.serve.downloads import plain_rows
-from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
-from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.needs import CAUGHT_UP, OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import HOW_TO_OVERRIDE, REFUSED
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS
+from meshjoin.serve.schemas.questions import Answer, Asking, Question, QuestionPreview
 
-router = APIRouter(tags=["questions about the past"])
+router = APIRouter(tags=["questions about the past"], dependencies=[CAUGHT_UP])
 
 UNKNOWN = problems(http_404="No question has this id.")
 

@@ -6,10 +6,10 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Request
 
 from meshjoin.base import catalog
 from meshjoin.query.statements import NAME, statement_name
-from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.needs import CAUGHT_UP, OPERATOR, Served, problems
 from meshjoin.serve.schemas import Decision, Explanation, Override, Query, Sql, Submission
 
-router = APIRouter(tags=["queries"])
+router = APIRouter(tags=["queries"], dependencies=[CAUGHT_UP])
 
 REFUSED = problems(http_409="Refused, and nothing has changed. The reason names the budget or the mistake.")
 UNKNOWN = problems(http_404="No query has this name.")

@@ -12,7 +12,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query
 from fastapi.concurrency import run_in_threadpool
-from fastapi.responses import StreamingResponse
+from fastapi.responses import Response, StreamingResponse
 
 from meshjoin.base import store
 from meshjoin.base.results.archive import PAGE_REPORTS
@@ -42,28 +42,48 @@ ScopeOfRows = Annotated[
 def _numbered(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> store.Report:
     if report := backend.archive.report(number):
         return report
+    if number <= backend.archive.last_expired():
+        raise HTTPException(410, f"there is no report {number}: retention has removed reports as old as that")
     raise HTTPException(404, f"there is no report {number}")
 
 
 Numbered = Annotated[store.Report, Depends(_numbered)]
 
 
-@router.get("/reports")
-def list_reports(backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+def _listed(backend: Backend, reports: list[store.Report]) -> Response:
+    return Response(f"[{','.join(map(backend.results.as_json, reports))}]", media_type="application/json")
+
+
+@router.get("/reports", response_model=list[Report])
+def list_reports(backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100) -> Response:
     """In order of publication. For the next page, pass the last `report` as `after`."""
-    return [backend.results.describe(r) for r in backend.archive.reports(after, query or None, limit)]
+    return _listed(backend, backend.archive.reports(after, query or None, limit))
 
 
-@router.get("/latest")
-def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+@router.get("/latest", response_model=list[Report])
+def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> Response:
     """The most recent reports, oldest first."""
-    return [backend.results.describe(r) for r in backend.archive.latest_reports(query or None, limit)]
+    return _listed(backend, backend.tally.latest(query or None, limit))
+
+
+@router.get("/windows")
+def list_windows(
+    backend: Served,
+    query: Annotated[str, Query(pattern=f"^{NAME.pattern}$")],
+    to_ms: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = LARGEST_NUMBER,
+    limit: Limit = 100,
+) -> list[Report]:
+    """The last word on each of a query's latest windows that end by `to_ms`, oldest first."""
+    return [backend.results.describe(r) for r in backend.results.windows_until(query, to_ms, limit)]
 
 
 @router.get("/matches")
-def live_matches(backend: Served) -> list[Matches]:
-    """For each running query, its newest window and the nodes that match in it."""
-    return backend.matches()
+def live_matches(
+    backend: Served,
+    at_ms: Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="A past time. 0 is the present.")] = 0,
+) -> list[Matches]:
+    """For each running query, the last word on its newest window, and the nodes that match in it."""
+    return backend.results.matches_at(at_ms) if at_ms else backend.matches()
 
 
 @router.get(
@@ -117,6 +137,8 @@ def get_rows(
     return Rows(
         report=backend.results.describe(report),
         columns=table.column_names,
+        node_columns=backend.results.node_columns(report.query_id),
+        time_columns=backend.archive.answerer(report.query_id).columns_showing("ts"),
         rows=plain_rows(table.slice(min(offset, len(table)), limit)),
         total=len(table),
         next_offset=offset + limit if offset + limit < len(table) else None,
@@ -128,14 +150,13 @@ def get_rows(
     response_class=StreamingResponse,
     responses={200: {"content": {writer.media_type: {} for writer in WRITERS.values()}}} | UNKNOWN,
 )
-def download_rows(
+async def download_rows(
     backend: Served, report: Numbered, format: Format = "csv", scope: ScopeOfRows = "window"
 ) -> StreamingResponse:
-    results, writer = backend.results, WRITERS[format]
-    described = results.describe(report)
+    described = backend.results.describe(report)
     return StreamingResponse(
-        writer.write(results, described, results.table(report.report, scope)),
-        media_type=writer.media_type,
+        await backend.renderers.render(described, scope, format),
+        media_type=WRITERS[format].media_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name(described, format)}"'},
     )
 

@@ -16,10 +16,10 @@ from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.downloads import plain_rows
-from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.needs import CAUGHT_UP, OPERATOR, Served, problems
 from meshjoin.serve.schemas import LookupTable, TableChange, TableFile
 
-router = APIRouter(tags=["tables"])
+router = APIRouter(tags=["tables"], dependencies=[CAUGHT_UP])
 
 Name = Annotated[str, Path(pattern=f"^{NAME.pattern}$")]
 

@@ -1,62 +1,60 @@
-// The map's canvas: its size, and dragging, zooming and pointing.
+// The canvas that lies over the ground and shows the stations: its size, and pointing at them.
 
-import { state, update, updateMap } from "../state.js";
+import { aimAt, isAiming } from "../panels/emulator.js";
+import { showStation } from "../route.js";
+import { state, stationsInService, update, updateMap } from "../state.js";
+import { loadGround, shadeGround } from "./ground.js";
 import { paint } from "./paint.js";
-import { view } from "./view.js";
+import { STRIP_PX, view } from "./view.js";
 
-const HOVER_PX = 14;
-const PICK_PX = 40;
-const DRAG_PX = 4; // a click that moves further is a drag
+const HOVER_PX = 12;
+const PICK_PX = 24; // a fingertip
+
+let clicked = null;
 
 // Returns the function that draws a scene on it.
-export function startMap(canvas) {
+export function startMap(ground, canvas) {
+  let followed = null;
+  view.start(ground);
+  loadGround();
+  listen(view.map);
   new ResizeObserver(() => update()).observe(canvas);
-  listen(canvas);
   return (scene) => {
     const { clientWidth: width, clientHeight: height } = canvas;
+    if (!width || !height) return;
     if (width !== view.width || height !== view.height) {
       Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
-      Object.assign(view, { width, height });
-      if (view.isFitted) view.fit(state.deployment.stations);
+      view.resize(width, height);
+      followed = null;
     }
+    const focus = `${scene.focus?.x} ${scene.focus?.y}`;
+    if (focus !== followed)
+      view.follow(scene.focus, height < STRIP_PX || state.station !== clicked || clicked === null);
+    followed = focus;
+    shadeGround(scene.areas);
     const context = canvas.getContext("2d");
     context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
     paint(context, scene);
   };
 }
 
-function listen(canvas) {
-  let draggedPx = 0;
-  canvas.onpointerdown = (event) => {
-    draggedPx = 0;
-    canvas.setPointerCapture(event.pointerId);
-  };
-  canvas.onpointermove = (event) => {
-    if (event.buttons) {
-      draggedPx += Math.hypot(event.movementX, event.movementY);
-      if (draggedPx > DRAG_PX) view.pan(event.movementX, event.movementY);
-      updateMap({ hovered: null });
-    } else {
-      const hovered = nearest(event, HOVER_PX);
-      if (hovered !== state.hovered) updateMap({ hovered });
-    }
-  };
-  canvas.onpointerleave = () => updateMap({ hovered: null });
-  canvas.onclick = (event) => {
-    if (draggedPx <= DRAG_PX) update({ picked: nearest(event, PICK_PX) });
-  };
-  canvas.onwheel = (event) => {
-    event.preventDefault();
-    view.zoom(Math.exp(-event.deltaY / 500), event.offsetX, event.offsetY);
-    updateMap();
-  };
+function listen(map) {
+  map.on("move zoom mouseout", () => updateMap({ hovered: null }));
+  map.on("mousemove", ({ containerPoint, originalEvent }) => {
+    const hovered = originalEvent.buttons ? null : nearest(containerPoint, HOVER_PX);
+    if (hovered !== state.hovered) updateMap({ hovered });
+  });
+  map.on("click", ({ containerPoint }) => {
+    if (isAiming()) return aimAt(nearest(containerPoint, Infinity));
+    clicked = nearest(containerPoint, PICK_PX);
+    if (clicked !== null) showStation(clicked);
+  });
 }
 
-function nearest({ offsetX, offsetY }, withinPx) {
+function nearest(point, withinPx) {
   let found = null;
-  for (const station of state.deployment.stations) {
-    const [x, y] = view.pixelOf(station);
-    const distancePx = Math.hypot(x - offsetX, y - offsetY);
+  for (const station of stationsInService()) {
+    const distancePx = point.distanceTo(view.pixelOf(station));
     if (distancePx < withinPx) [found, withinPx] = [station.node, distancePx];
   }
   return found;

@@ -1,73 +1,121 @@
 // Decides what the map shows, from the state alone. Painting it is another module's business.
 
+import { isOfWeather, placeKey } from "../alarms.js";
 import { clock, span } from "../format.js";
-import { deadSensors, runningQueries, state } from "../state.js";
-import { isSummary, presentOf } from "../windows.js";
-import { COLOURS, NODE_STATES, heatColour } from "./palette.js";
-
-const currentQueries = () => runningQueries().filter((query) => presentOf(query).report);
-
-// How many queries each node matches, in their newest windows. With the base away, the last that was
-// known stays on the map: an empty one would look like a dry night.
-export function matchesByNode() {
-  const current = new Set(currentQueries().map(({ name }) => name));
-  const counts = new Map();
-  for (const { report, nodes } of state.matches) {
-    if (!isSummary(report) && (!state.connected || current.has(report.query)))
-      for (const node of nodes) counts.set(node, (counts.get(node) ?? 0) + 1);
-  }
-  return counts;
-}
+import { searchedAlarms } from "../panels/places.js";
+import { deadSensors, shown, shownMs, state } from "../state.js";
+import { areasOf } from "../summary.js";
+import { currentMatches, matchesByNode } from "../windows.js";
+import { areaProperties } from "./ground.js";
+import { COLOURS, NODE_STATES, amountColour, heatColour } from "./palette.js";
 
 export function daysRange() {
   const days = state.status.nodes.map((node) => node.days_left);
   return [Math.min(...days), Math.max(...days)];
 }
 
-// `matches` and `missing` are of one window, or of the present. `plan` is there if a plan is on show.
+// `layer` says what a station's colour means. `plan` and `areas` are there if a plan or a summary is on show.
 export function buildScene() {
-  const subject = chooseSubject();
-  return { matches: new Map(), missing: new Set(), paths: [], ...subject, colourOf: nodeColours(subject) };
+  const scene = {
+    layer: "matches",
+    matches: new Map(),
+    missing: new Set(),
+    paths: [],
+    alarms: [],
+    areas: null,
+  };
+  Object.assign(scene, chooseSubject());
+  const place = state.history?.alarm.place;
+  const focus = state.stations.get(state.station) ?? (place && place.x !== null ? place : null);
+  return { ...scene, focus, colourOf: nodeColours(scene) };
+}
+
+const unseenIn = (report) => [...report.missing.map(({ node }) => node), ...report.no_reading];
+
+function unreachable() {
+  const { nodes, commissioned } = state.status;
+  return nodes.filter((node) => commissioned && node.state === "unreachable").map(({ node }) => node);
 }
 
 function chooseSubject() {
-  const { editor, selected, opened, explanation, status } = state;
-  const unreachable = status.nodes
-    .filter((node) => status.commissioned && node.state === "unreachable")
-    .map(({ node }) => node);
-  const planned = (title, plan) => ({ title, plan, paths: plan?.paths ?? [], missing: new Set(unreachable) });
-  const nodesOf = (report) => [...report.missing.map(({ node }) => node), ...report.no_reading];
+  const { editor, selected, opened, explanation } = state;
+  const planned = (title, plan) => {
+    const showsRoutes = state.showRoutes;
+    return {
+      title,
+      layer: "plan",
+      plan,
+      paths: plan?.paths ?? [],
+      missing: new Set(unreachable()),
+      showsRoutes,
+    };
+  };
   if (editor) return planned("Plan of the query being written", editor.explanation?.plan);
   if (selected && state.tab === "plan") return planned(`Plan of ${selected}`, explanation?.plan);
-  if (selected && !opened) return { title: `${selected} · no data` };
-  if (selected) {
-    return {
-      title: `${selected} · ${span(opened.report)}`,
-      matches: new Map(opened.nodes.map((node) => [node, 1])),
-      missing: new Set(nodesOf(opened.report)),
-    };
+  if (selected) return opened ? windowSubject(opened) : { title: `${selected} · no data` };
+  if (state.view === "mesh") {
+    const title = `The mesh, as the base knew it at ${clock(state.status.now_ms)}`;
+    const missing = new Set([...unreachable(), ...deadSensors()]);
+    return { title, layer: state.layer, missing, showsRoutes: state.showRoutes };
   }
+  const missing = new Set([
+    ...(state.past ? [] : [...unreachable(), ...deadSensors()]),
+    ...currentMatches(shown()).flatMap(({ report }) => unseenIn(report)),
+  ]);
+  const [matches, at] = [matchesByNode(), clock(shownMs())];
+  if (state.view === "queries") return { title: `All queries at ${at}`, matches, missing };
   return {
-    title: `All queries · as the base knew it at ${clock(status.now_ms)}`,
-    matches: matchesByNode(),
-    missing: new Set([
-      ...unreachable,
-      ...deadSensors(),
-      ...currentQueries().flatMap((query) => nodesOf(presentOf(query).report)),
-    ]),
+    title: titleOfAlarms(at),
+    layer: "alarms",
+    matches,
+    missing,
+    alarms: placedAlarms(),
   };
 }
 
-function nodeColours({ plan, matches }) {
-  if (state.layer === "battery") {
+function titleOfAlarms(at) {
+  const [when, which] = [
+    state.past && `at ${at}`,
+    state.search.trim() && `that fit “${state.search.trim()}”`,
+  ];
+  return (when || which) && ["Alarms", when, which].filter(Boolean).join(" ");
+}
+
+function windowSubject(opened) {
+  const { report, nodes } = opened;
+  const areas = areasOf(opened);
+  return {
+    title: `${report.query} · ${span(report)}`,
+    layer: areas ? "areas" : "matches",
+    areas,
+    matches: new Map(areas ? [] : nodes.map((node) => [node, [report.query]])),
+    missing: new Set(unseenIn(report)),
+  };
+}
+
+// The worst alarm of each place, worst first.
+function placedAlarms() {
+  const placed = searchedAlarms().filter((alarm) => isOfWeather(alarm) && alarm.place.x !== null);
+  return [...Map.groupBy(placed, placeKey).values()].map(([worst]) => worst);
+}
+
+function nodeColours({ layer, plan, matches, areas }) {
+  if (layer === "battery") {
     const [least, most] = daysRange();
     return (node) => heatColour((node.days_left - least) / (most - least || 1));
   }
-  if (state.layer === "activity") return (node) => NODE_STATES[node.state]?.colour ?? COLOURS.idle;
+  if (layer === "activity") return (node) => NODE_STATES[node.state]?.colour ?? COLOURS.idle;
+  if (areas && areaProperties.has(areas.column)) return () => COLOURS.idle;
+  if (areas) {
+    return ({ node }) => {
+      const amount = areas.ofStation(state.stations.get(node));
+      return amount ? amountColour(amount.value, areas) : COLOURS.bystander;
+    };
+  }
   if (plan) {
     const operands = plan.operands.map(({ sources }) => new Set(sources));
-    return ({ node }) =>
-      COLOURS.sources[operands.findIndex((sources) => sources.has(node)) % COLOURS.sources.length] ?? COLOURS.bystander;
+    const sideOf = (node) => operands.findIndex((sources) => sources.has(node));
+    return ({ node }) => COLOURS.sources[sideOf(node) % COLOURS.sources.length] ?? COLOURS.bystander;
   }
-  return ({ node }) => (matches?.has(node) ? COLOURS.match : COLOURS.idle);
+  return ({ node }) => (matches.has(node) ? COLOURS.match : COLOURS.idle);
 }

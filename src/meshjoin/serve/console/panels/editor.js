@@ -4,10 +4,10 @@
 import { send } from "../api.js";
 import { h } from "../dom.js";
 import { refresh } from "../live.js";
-import { select } from "../selection.js";
+import { showQuery, showStation } from "../route.js";
 import { attempt, state, update } from "../state.js";
 import { examplesFor } from "./examples.js";
-import { notice } from "./parts.js";
+import { notice, panel } from "./parts.js";
 import { planView } from "./plan.js";
 
 const TYPING_PAUSE_MS = 700; // a preview takes the base's time, so not one for each key
@@ -16,6 +16,7 @@ let pause = null;
 
 export function openEditor(sql = Object.values(examplesFor(state.deployment.tables))[0], replacing = null) {
   update({ editor: { replacing, busy: false } });
+  showStation(null);
   setText(state.editor, sql, 0);
 }
 
@@ -42,7 +43,7 @@ async function submit(editor, override_energy = false) {
     : send("POST", "/queries", { sql, override_energy });
   const { query } = await answer.finally(() => (editor.busy = false));
   await refresh();
-  select(query);
+  showQuery(query);
 }
 
 export function editorPanel(editor) {
@@ -51,39 +52,30 @@ export function editorPanel(editor) {
   const objection = explanation && objectionTo(explanation, replacing);
   const example = ([label, sql]) => h("button.chip", { onclick: () => setText(editor, sql, 0) }, label);
   const disabled = !explanation || Boolean(objection) || editor.busy;
-  return h(
-    ".panel",
-    { "data-key": "editor" },
+  const title = replacing ? `Replace ${replacing}` : "New query";
+  return panel(
+    { key: "editor", title, close: () => update({ editor: null }) },
+    !replacing && h(".chips", h("span.faint", "Examples"), Object.entries(examplesFor(tables)).map(example)),
+    textBox(editor),
     h(
-      ".heading",
-      h("h2", replacing ? `Replace ${replacing}` : "New query"),
-      h("button.close", { "aria-label": "Close", onclick: () => update({ editor: null }) }, "×"),
-    ),
-    h(
-      ".body",
-      !replacing &&
-        h(".chips", h("span.faint", "Examples"), Object.entries(examplesFor(tables)).map(example)),
-      textBox(editor),
+      ".row.spread",
       h(
-        ".row.spread",
-        h(
-          "span.faint",
-          Object.entries(tables)
-            .map(([name, columns]) => `${name}(${columns.join(", ")})`)
-            .join(" · "),
-        ),
-        h(
-          "button.primary",
-          { disabled, onclick: () => attempt(() => submit(editor)) },
-          replacing ? "Replace" : "Submit",
-        ),
+        "span.faint",
+        Object.entries(tables)
+          .map(([name, columns]) => `${name}(${columns.join(", ")})`)
+          .join(" · "),
       ),
-      explanation
-        ? (objection ?? consent(explanation))
-        : editor.sql.trim() && h("p.faint", "Asking the planner…"),
-      explanation?.can_override && !nameProblem(explanation, replacing) && overrideButton(editor),
-      explanation?.plan && planView(explanation.plan),
+      h(
+        "button.primary",
+        { disabled, onclick: () => attempt(() => submit(editor)) },
+        replacing ? "Replace" : "Submit",
+      ),
     ),
+    explanation
+      ? (objection ?? consent(explanation))
+      : editor.sql.trim() && h("p.faint", "Asking the planner…"),
+    explanation?.can_override && !nameProblem(explanation, replacing) && overrideButton(editor),
+    explanation?.plan && planView(explanation.plan),
   );
 }
 

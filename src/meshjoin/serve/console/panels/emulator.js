@@ -11,15 +11,23 @@ const ACTIONS = { crash: "Crash a node", partition: "Cut off an area", storm: "S
 const DOWNPOUR = { mm: 25, saturation: 99 };
 const STORM_S = 600;
 
-const form = { action: null, radiusM: 300, durationS: "", values: {}, outcome: "" };
+const form = { action: null, node: null, radiusM: 300, durationS: "", values: {}, outcome: "" };
+
+export const isAiming = () => form.action !== null;
+
+export function aimAt(node) {
+  form.node = node;
+  update();
+}
 
 // The circle that the chosen action would strike, for the map to show.
 export function aimedArea() {
-  const centre = form.action && state.stations.get(state.picked);
-  return centre && { x: centre.x, y: centre.y, radiusM: form.action === "crash" ? 0 : Number(form.radiusM) };
+  const centre = form.action && state.stations.get(form.node);
+  return centre && { ...centre, radiusM: form.action === "crash" ? 0 : Number(form.radiusM) };
 }
 
 export function emulatorBar() {
+  if (!state.emulated) return null;
   const { faults } = state.emulated;
   const struck = new Set(faults.flatMap(({ nodes }) => nodes)).size;
   const choose = (action) => {
@@ -28,13 +36,12 @@ export function emulatorBar() {
   };
   return [
     h(
-      ".row",
-      h("h3", "Emulator"),
-      h("span.faint", "Not part of a real base station. The map learns of these only over the air."),
-    ),
-    h(
       ".row.spread",
-      choices(ACTIONS, form.action, choose),
+      h(
+        ".row",
+        h("h3", { title: "Not part of a real base station" }, "Emulator"),
+        choices(ACTIONS, form.action, choose),
+      ),
       h(
         ".row",
         h(
@@ -46,10 +53,10 @@ export function emulatorBar() {
     ),
     form.action &&
       h(
-        ".row.fields",
+        ".row.orders",
         fields(),
         operatorButton(".strike", "Apply", () => attempt(apply), !aimedArea()),
-        h("span.faint", form.outcome),
+        h("span.faint", form.outcome || "The base will learn of it only over the air."),
       ),
   ];
 }
@@ -74,12 +81,7 @@ function fields() {
     ),
   );
   return [
-    field(
-      "At node",
-      state.picked ?? "",
-      (text) => (state.picked = text === "" ? null : Number(text)),
-      "click map",
-    ),
+    field("At node", form.node ?? "", (text) => (form.node = text === "" ? null : Number(text)), "click map"),
     h(
       "div",
       { hidden: form.action === "crash" },
@@ -105,7 +107,7 @@ async function apply() {
     form.outcome = `Raining on ${count((await send("POST", "/emulator/storms", order)).sensors, "sensor")}.`;
   } else {
     const inside = state.deployment.stations.slice(1).filter((s) => Math.hypot(s.x - x, s.y - y) <= radiusM);
-    const nodes = form.action === "crash" ? [state.picked] : inside.map(({ node }) => node);
+    const nodes = form.action === "crash" ? [form.node] : inside.map(({ node }) => node);
     await send("POST", "/emulator/faults", { kind: form.action, nodes, duration_s });
     form.outcome = `Struck ${count(nodes.length, "node")}.`;
   }

@@ -4,17 +4,16 @@ import { h } from "../dom.js";
 import { clock, count, days, number, percent, seconds } from "../format.js";
 import { NODE_STATES } from "../map/palette.js";
 import { deadSensors, state } from "../state.js";
-import { bar, figure, nodeChip, section, table } from "./parts.js";
+import { bar, figure, nodeChip, nodeChips, section, table } from "./parts.js";
 
 const HOTTEST_SHOWN = 6;
-const SILENT_SHOWN = 60;
 
 export function healthPanel() {
   return h(
     ".panel",
     { "data-key": "health" },
     h(".heading", h("h2", "Mesh health"), h("span.faint", `strategy ${state.status.strategy}`)),
-    h(".body", delivery(), silent(), sensors(), activity(), hottest(), notices(), memory()),
+    h(".body", delivery(), silent(), sensors(), activity(), hottest(), notices(), state.emulated && memory()),
   );
 }
 
@@ -38,17 +37,15 @@ function silent() {
   const group = (nodeState, kind) => {
     const found = nodes.filter((node) => node.state === nodeState);
     const heardMs = Math.max(-1, ...found.map((node) => node.heard_ms ?? -1));
-    const more = found.length - SILENT_SHOWN;
     return (
       found.length > 0 && [
         h(
           "p.faint",
           `${number(found.length)} ${nodeState}, ${heardMs < 0 ? "never heard" : `none heard since ${clock(heardMs)}`}`,
         ),
-        h(
-          ".chips",
-          found.slice(0, SILENT_SHOWN).map(({ node }) => nodeChip(node, kind)),
-          more > 0 && `and ${more} more`,
+        nodeChips(
+          found.map(({ node }) => node),
+          kind,
         ),
       ]
     );
@@ -64,13 +61,11 @@ function sensors() {
   const total = (health) => number(state.status.nodes.filter(({ sensor }) => sensor === health).length);
   return section(
     "Sensors",
-    h("p.faint", `${total("ok")} ok, ${total("unknown")} unknown, ${total("no readings")} taking no readings`),
     h(
-      ".chips",
-      deadSensors()
-        .slice(0, SILENT_SHOWN)
-        .map((node) => nodeChip(node, "incomplete")),
+      "p.faint",
+      `${total("ok")} ok, ${total("unknown")} unknown, ${total("no readings")} taking no readings`,
     ),
+    nodeChips(deadSensors(), "incomplete"),
   );
 }
 

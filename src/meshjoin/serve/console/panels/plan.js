@@ -1,4 +1,4 @@
-// A plan: where the query is joined, along which paths, and what each strategy would cost.
+// A plan: where the query is joined and why, along which paths, and what each strategy would cost.
 
 import { h } from "../dom.js";
 import { count, number, percent, seconds } from "../format.js";
@@ -21,15 +21,39 @@ export function planView(plan) {
       h("p.faint", "It adds nothing at the weakest node: queries share the readings that they need."),
     section(
       `Place: ${PLACES[plan.place]}, in rounds of ${seconds(plan.round_ms)}`,
-      plan.blocks.map(({ tables, pairs, how }) =>
-        h("p", h("b", tables.join(" and ")), pairs !== null && `, ${count(pairs, "pair")}`, `. ${how}`),
-      ),
+      plan.blocks.map(block),
       plan.notes.map((note) => h("p.faint", note)),
     ),
     plan.paths.length > 0 && paths(plan),
     section("Expected over the season, for this query alone", prices(plan), operands(plan)),
-    plan.measured && section("Measured in the latest round", operands(plan.measured)),
+    plan.measured && measured(plan.measured),
   ];
+}
+
+function block({ tables, pairs, how, why, alternatives }) {
+  const row = ({ where, bits, verdict }) =>
+    verdict === "chosen" ? [h("b", where), number(bits), "✓"] : [where, number(bits), verdict];
+  return [
+    h("p", h("b", tables.join(" and ")), pairs !== null && `, ${count(pairs, "pair")}`, `. ${how}`),
+    h("p", h("b", "Why. "), why),
+    alternatives.length > 1 && table(["it could run", "bits a round", ""], alternatives.map(row)),
+  ];
+}
+
+function measured({ branches }) {
+  const row = ({ node, covered, readings, digests, results }) => [
+    node === null ? "?" : nodeChip(node),
+    ...[covered, readings, digests, results].map((figure) => number(figure)),
+  ];
+  return section(
+    "Measured at the base, in the query's latest round",
+    h(
+      "p.faint",
+      "Through each of the base's neighbours: the sources that the batches covered, those whose readings ",
+      "(for any query) or digests came out, and the results. No node reports on the paths within a branch.",
+    ),
+    table(["through", "covered", "readings", "digests", "results"], branches.map(row)),
+  );
 }
 
 function paths({ paths, paths_are_laid }) {

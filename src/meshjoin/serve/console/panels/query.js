@@ -4,38 +4,32 @@ import { send } from "../api.js";
 import { h } from "../dom.js";
 import { clock, seconds } from "../format.js";
 import { refresh } from "../live.js";
-import { pin, select, showTab } from "../selection.js";
+import { showQuery } from "../route.js";
+import { pin, showTab } from "../selection.js";
 import { attempt, state } from "../state.js";
-import { presentOf, windowsOf } from "../windows.js";
+import { shownOf, shownWindowsOf } from "../windows.js";
 import { confirmOverride, openEditor } from "./editor.js";
-import { choices, notice, operatorButton, timeline } from "./parts.js";
+import { choices, notice, operatorButton, panel, timeline } from "./parts.js";
 import { planView } from "./plan.js";
+import { rulesView } from "./rule.js";
+import { summaryChart } from "./summary.js";
 import { windowView } from "./window.js";
 
-const TABS = { windows: "Windows", plan: "Plan", sql: "SQL" };
+const TABS = { windows: "Windows", alarm: "Alarm", plan: "Plan", sql: "SQL" };
 
 export function queryPanel(query) {
-  const heading = h(
-    ".heading",
-    h("h2", query.name),
-    h(`span.state.${query.state}`, query.state),
-    h("button.close", { "aria-label": "Close", onclick: () => select(null) }, "×"),
-  );
-  return h(
-    ".panel",
-    { "data-key": `query ${query.name}` },
-    heading,
-    h(
-      ".body",
-      query.state === "refused"
-        ? [notice("problem", h("b", "Refused"), query.reason), sqlView(query), h(".row", controls(query))]
-        : [
-            h(".row.spread", choices(TABS, state.tab, showTab), h(".row", controls(query))),
-            query.state === "suspended" && notice("problem", h("b", "Suspended by the base"), query.suspended),
-            query.overridden && notice("incomplete", h("b", "An operator overrode its refusal"), query.overridden),
-            { windows: windowsView, plan: runningPlanView, sql: sqlView }[state.tab](query),
-          ],
-    ),
+  const badge = h(`span.state.${query.state}`, query.state);
+  return panel(
+    { key: `query ${query.name}`, title: query.name, badge, close: () => showQuery(null) },
+    query.state === "refused"
+      ? [notice("problem", h("b", "Refused"), query.reason), sqlView(query), h(".row", controls(query))]
+      : [
+          h(".row.spread", choices(TABS, state.tab, showTab), h(".row", controls(query))),
+          query.state === "suspended" && notice("problem", h("b", "Suspended by the base"), query.suspended),
+          query.overridden &&
+            notice("incomplete", h("b", "An operator overrode its refusal"), query.overridden),
+          { windows: windowsView, alarm: rulesView, plan: runningPlanView, sql: sqlView }[state.tab](query),
+        ],
   );
 }
 
@@ -63,12 +57,12 @@ async function resume({ name, sql }) {
 }
 
 function windowsView(query) {
-  const windows = windowsOf(query.name);
-  const { kind, text } = presentOf(query);
+  const windows = shownWindowsOf(query.name);
+  const { kind, text } = shownOf(query);
   const explained =
     query.state === "running" && !windows.length
       ? "The first window begins once the mesh has formed, and two minutes after the query was submitted."
-      : "Nothing is known about the present.";
+      : "Nothing is known about this time.";
   return [
     kind === "nodata" &&
       notice("nodata", h("b", text), `${explained} This does not mean that nothing matches.`),
@@ -84,6 +78,7 @@ function windowsView(query) {
         ),
         h(".timeline.large", timeline(windows, { chosen: state.opened?.report, choose: pin })),
       ),
+    summaryChart(windows),
     state.opened && windowView(state.opened),
   ];
 }

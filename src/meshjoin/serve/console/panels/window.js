@@ -2,11 +2,13 @@
 
 import { download } from "../api.js";
 import { h } from "../dom.js";
-import { cell, clock, count, number, seconds, span } from "../format.js";
+import { cell, clock, count, nodeName, number, seconds, span } from "../format.js";
 import { PAGE_ROWS, pin } from "../selection.js";
-import { attempt } from "../state.js";
+import { showStation } from "../route.js";
+import { attempt, state } from "../state.js";
+import { ownColumns, recordsOf } from "../summary.js";
 import { isSummary, verdictOf } from "../windows.js";
-import { nodeChip, notice, section, table } from "./parts.js";
+import { nodeChips, notice, section, table } from "./parts.js";
 
 const FORMATS = { csv: "CSV", geojson: "GeoJSON", parquet: "Parquet" };
 const CAUSES = {
@@ -21,14 +23,11 @@ export function windowView({ report, page, offset, revisions }) {
     ".stack",
     { role: "region", "aria-label": "Window" },
     verdict(report),
+    page.total > 0 && rows(report, page, offset),
     report.missing.length > 0 && section("Missing nodes", missing(report)),
     report.excluded.length > 0 && section("Left out of this answer", excluded(report)),
     report.no_reading.length > 0 && section("Sources that took no reading", blind(report)),
-    section(
-      "Reports",
-      table(["revision", "at", "delay", "status", rowsHeading], revisions.map(revisionRow)),
-    ),
-    page.total > 0 && rows(report, page, offset),
+    section("Reports", table(["revision", "at", "delay", "status", rowsHeading], revisions.map(revisionRow))),
   );
 }
 
@@ -43,7 +42,7 @@ function verdict(report) {
       ? "provisional rows may change or go, and others may come."
       : "all that they measured is counted.";
   const [title, meaning] =
-    kind === "incomplete"
+    report.status !== "complete"
       ? [text, `${count(report.missing.length, "node")} missing: ${doubt}`]
       : [kind === "blind" ? text : `Complete · ${text.toLowerCase()}`, accounted];
   return notice(kind, h("b", title), `${span(report)}. ${meaning}`);
@@ -52,9 +51,9 @@ function verdict(report) {
 function missing(report) {
   return [...Map.groupBy(report.missing, ({ cause }) => cause)].map(([cause, sources]) => [
     h("p.faint", CAUSES[cause] ?? cause),
-    h(
-      ".chips",
-      sources.map(({ node }) => nodeChip(node, "incomplete")),
+    nodeChips(
+      sources.map(({ node }) => node),
+      "incomplete",
     ),
   ]);
 }
@@ -62,20 +61,14 @@ function missing(report) {
 function excluded(report) {
   return [
     h("p.faint", "None of their readings count here. Each revision replaces the whole answer."),
-    h(
-      ".chips",
-      report.excluded.map((node) => nodeChip(node, "incomplete")),
-    ),
+    nodeChips(report.excluded, "incomplete"),
   ];
 }
 
 function blind(report) {
   return [
     h("p.faint", "Their radios work, but their sensors gave nothing in this window."),
-    h(
-      ".chips",
-      report.no_reading.map((node) => nodeChip(node, "incomplete")),
-    ),
+    nodeChips(report.no_reading, "incomplete"),
   ];
 }
 
@@ -89,16 +82,22 @@ function revisionRow(report) {
   return [report.revision || "first", clock(report.reported_at_ms), delay, status, number(report.rows)];
 }
 
-// A summary's column `provisional` is shown only where it is true of some row.
-function answer(report, { columns, rows }) {
-  const flag = isSummary(report) ? columns.indexOf("provisional") : -1;
-  const isShown = (_, column) => column !== flag || report.provisional_rows > 0;
-  const text = (value, column) => (column === flag ? (value ? "may change" : "") : cell(value));
-  return table(
-    columns.filter(isShown),
-    rows.map((row) => row.map(text).filter(isShown)),
-    (index) => (rows[index][flag] ? "provisional" : ""),
-  );
+// Nodes are given by name and times by the clock. A column `provisional` shows only if it is true of some row.
+function answer(report, page) {
+  const [columns, records] = [ownColumns(page), recordsOf(page)];
+  const isFlagged = isSummary(report) && report.provisional_rows > 0;
+  const text = (name, value) => {
+    if (page.node_columns.includes(name) && state.stations.has(value))
+      return h("button.link", { title: `Node ${value}`, onclick: () => showStation(value) }, nodeName(value));
+    const isTime = page.time_columns.includes(name) && Number.isInteger(value) && Math.abs(value) < 2 ** 42;
+    return isTime ? clock(value) : cell(value);
+  };
+  const row = (record) => [
+    ...columns.map((name) => text(name, record[name])),
+    ...(isFlagged ? [record.provisional ? "may change" : ""] : []),
+  ];
+  const classOf = (index) => (isFlagged && records[index].provisional ? "provisional" : "");
+  return table(isFlagged ? [...columns, "provisional"] : columns, records.map(row), classOf);
 }
 
 function rows(report, page, offset) {
@@ -109,7 +108,11 @@ function rows(report, page, offset) {
       label,
     );
   const save = ([format, label]) =>
-    h("button.link", { onclick: () => attempt(() => download(report.report, format)) }, label);
+    h(
+      "button.link",
+      { onclick: () => attempt(() => download(`/reports/${report.report}/download?format=${format}`)) },
+      label,
+    );
   const shown = `${number(offset + 1)}–${number(offset + page.rows.length)} of ${number(page.total)}`;
   return h(
     "section",

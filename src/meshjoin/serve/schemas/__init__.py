@@ -1,0 +1,339 @@
+"""What the API takes and gives. The server, its OpenAPI description and the client all use these.
+
+Here are the mesh, its queries, their plans and their reports. Each other subject has a module beside this.
+
+Fields that end in `_ms` are in mesh time. Where the deployment has a calendar and a place, real times and
+coordinates stand beside them.
+"""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, JsonValue
+
+from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.serve.access import Role
+
+LONGEST_SQL = 16_384
+FOR_EVER_DAYS = 99_999  # JSON has no infinity
+
+Days = Annotated[float, BeforeValidator(lambda days: min(days, FOR_EVER_DAYS))]
+# JSON does not tell 7.0 from 7.
+Whole = BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() else n)
+NodeId = Annotated[int, Field(ge=0, le=MAX_NODE_ID), Whole]
+QueryState = Literal["running", "paused", "suspended", "dropped", "refused"]
+Scope = Literal["window", "report"]
+Format = Literal["csv", "geojson", "parquet"]
+TableFormat = Literal["csv", "geojson"]
+Value = JsonValue
+
+
+class Body(BaseModel):
+    # Of a request. Unlike an answer, it is read strictly.
+    model_config = ConfigDict(extra="forbid", strict=True, allow_inf_nan=False)
+
+
+class Problem(BaseModel):
+    """The body of every answer that is not a success."""
+
+    reason: str
+
+
+class Health(BaseModel):
+    status: Literal["ok", "stalled", "ended"]
+    now_ms: int
+
+
+class Identity(BaseModel):
+    user: str
+    role: Role
+
+
+class Station(BaseModel):
+    node: int
+    kind: str
+    x: int
+    y: int
+    latitude: float | None
+    longitude: float | None
+    battery_j: float
+    static: dict[str, int | float | str | None]
+    retired: bool
+
+
+class Deployment(BaseModel):
+    name: str
+    run_id: str
+    start: datetime | None = Field(description="When time 0 was, if the scenario says.")
+    time_zone: str | None = Field(description="Of all real times, such as Europe/London. Or else as `start`.")
+    emulated: bool = Field(description="Whether the gateway is an emulator, which takes faults and storms.")
+    warmup_ms: int
+    duration_ms: int | None
+    finish_ms: int | None = Field(description="When the run ends, if it does. Nothing changes after that.")
+    deadline_ms: int
+    season_days: float
+    range_m: float
+    ram_bytes: int
+    tables: dict[str, list[str]] = Field(description="The measured columns of each table.")
+    fleet_version: int = Field(description="0 until the fleet is first changed.")
+    stations: list[Station] = Field(description="Those that are retired too, since old reports name them.")
+
+
+class Node(BaseModel):
+    node: int
+    parent: int | None
+    state: str = Field(description="dormant, quiet, sending, doubted or unreachable.")
+    heard_ms: int | None
+    sensor: Literal["ok", "no readings", "unknown"] | None = Field(description="Null for a relay.")
+    last_reading_ms: int | None = Field(description="The newest that the base knows it to have taken.")
+    radio_mw: float
+    battery_j: float
+    days_left: Days
+
+
+class Delay(BaseModel):
+    """From the end of a window to its first report, over recent windows."""
+
+    p50_ms: int
+    p99_ms: int
+    max_ms: int
+
+
+class Notice(BaseModel):
+    at_ms: int
+    text: str
+
+
+class Status(BaseModel):
+    """The mesh as the base knows it, which is only what has come over the air."""
+
+    now_ms: int
+    strategy: str
+    commissioned: bool = Field(description="False while the mesh is still surveying its links.")
+    round_ms: int
+    days_left: Days
+    weakest_node: int
+    warnings: list[str]
+    notices: list[Notice] = Field(description="What the store has lost, or may have. The newest is last.")
+    windows: int
+    complete_at_first: int
+    incomplete_windows: int = Field(description="Those that are still waiting for a source.")
+    rejected_frames: int = Field(description="Forged, stale or broken frames that reached the base.")
+    repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
+    delay: Delay | None
+    fleet_version: int = Field(description="When it changes, so do the deployment's stations.")
+    nodes: list[Node] = Field(description="Those that are in service.")
+
+
+class Missing(BaseModel):
+    node: int
+    cause: str = Field(description="unreachable, hole (its log lacks the window) or late.")
+
+
+class Report(BaseModel):
+    id: str = Field(description="Unique across runs. Drop a report whose id you have seen.")
+    report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
+    follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
+    query: str
+    query_id: int = Field(
+        description="Changes when it is replaced, resumed or given a new table. Never used again."
+    )
+    window_start_ms: int
+    window_end_ms: int
+    reported_at_ms: int
+    window_start: datetime | None
+    window_end: datetime | None
+    reported_at: datetime | None
+    kind: Literal["listing", "summary"] = Field(
+        description="A revision adds rows to a listing, and replaces all the rows of a summary."
+    )
+    revision: int
+    status: Literal["complete", "incomplete"]
+    missing: list[Missing]
+    excluded: list[int] = Field(description="The missing nodes whose readings a summary leaves out.")
+    no_reading: list[int] = Field(
+        description="Sources that are known to have taken no reading. They hide no row, but saw nothing."
+    )
+    rows: int = Field(description="How many rows this revision adds, or all of a summary's.")
+    total_rows: int = Field(description="How many the window has so far.")
+    provisional_rows: int = Field(description="How many of a summary's the excluded nodes could change.")
+
+
+class Rows(BaseModel):
+    """Rows never come without the report that says whether they are all there is."""
+
+    report: Report
+    columns: list[str]
+    node_columns: list[str] = Field(description="Those that say which node a reading came from.")
+    time_columns: list[str] = Field(description="Those that say when a reading was taken.")
+    rows: list[list[Value]]
+    total: int
+    next_offset: int | None
+
+
+class Matches(BaseModel):
+    """Where the rows of one window come from."""
+
+    report: Report
+    nodes: list[int]
+
+
+class Sql(Body):
+    sql: str = Field(min_length=1, max_length=LONGEST_SQL, description="One CREATE QUERY statement.")
+
+
+class Override(Body):
+    override_energy: bool = Field(
+        False, description="Admit it even if a battery would not last the season. That goes on the record."
+    )
+
+
+class Submission(Sql, Override):
+    pass
+
+
+class Decision(BaseModel):
+    query: str
+    admitted: bool
+    reason: str | None = Field(description="Why it was refused.")
+    warning: str | None
+    overridden: str | None = Field(default=None, description="The refusal that an operator overrode.")
+    can_override: bool = Field(default=False, description="It was refused for energy alone.")
+
+
+class Query(BaseModel):
+    name: str
+    query_id: int
+    sql: str
+    state: QueryState
+    reason: str | None
+    warning: str | None
+    suspended: str | None = Field(description="Why the base stopped it.")
+    overridden: str | None = Field(description="The refusal that an operator overrode.")
+    submitted_ms: int
+    dropped_ms: int | None
+    size_ms: int | None
+    advance_ms: int | None
+    latest: Report | None = Field(description="The last word on its newest window.")
+
+
+class TableFile(Body):
+    text: str = Field(description="The whole table, as it would stand in a scenario's tables/ folder.")
+    format: TableFormat = "csv"
+
+
+class LookupTable(BaseModel):
+    name: str
+    version: int = Field(description="Rises with each load of any table. The scenario's own have 0.")
+    loaded_ms: int
+    columns: list[str]
+    rows: list[list[Value]]
+
+
+class TableChange(BaseModel):
+    name: str
+    version: int
+    first_windows_ms: dict[str, int] = Field(
+        description="For each running query that reads it, the start of the first window that uses it."
+    )
+
+
+class SqlError(BaseModel):
+    problem: str
+    line: int
+    column: int
+
+
+class Operand(BaseModel):
+    """The shares are of the sources, in an average round."""
+
+    table: str
+    sources: list[int]
+    passing: float
+    matching: float
+    sent: float
+
+
+class Branch(BaseModel):
+    """What reached the base through one of its neighbours in one round. Only the query's sources count."""
+
+    node: int | None = Field(description="The neighbour. Null for what came while the base was starting.")
+    covered: int = Field(description="Sources that the batches spoke for, whether or not they had a tuple.")
+    readings: int = Field(description="Sources whose readings came out, for this query or for another.")
+    digests: int = Field(description="Sources whose digests came out, for the base to join.")
+    results: int = Field(description="Flags and partial aggregates.")
+
+
+class Measured(BaseModel):
+    """Only what the base has heard. No node reports on the paths within a branch, which would cost frames."""
+
+    round_end_ms: int = Field(description="Of the latest round in which the mesh worked on the query.")
+    branches: list[Branch] = Field(description="Without what the base asked for afterwards.")
+
+
+class Alternative(BaseModel):
+    """One way to run a block, with the other blocks of all the queries left where they are."""
+
+    where: str
+    bits: int = Field(description="That all queries would send the base in a round of busy weather.")
+    verdict: Literal["chosen", "possible", "does not fit", "not allowed"]
+
+
+class Block(BaseModel):
+    """One or two of the query's sensor tables, and where their readings are worked on."""
+
+    tables: list[str]
+    mode: Literal["filter", "band", "matches", "flags", "totals"]
+    in_mesh: bool
+    where: str
+    how: str
+    why: str
+    alternatives: list[Alternative] = Field(description="The cheapest first. None if the strategy forces it.")
+    pairs: int | None = Field(description="Of sources that could match. Null for one table.")
+
+
+class Price(BaseModel):
+    """What the query would cost on its own under this strategy, over a season like the past one."""
+
+    strategy: str
+    radio_j_per_hour: float
+    hottest_radio_mw: float
+    days: Days
+
+
+class Path(BaseModel):
+    """A stretch of the collection tree. Tuples are counted for a round in which every source has one."""
+
+    nodes: list[int] = Field(description="From its far end. The last is on another path, or is the base.")
+    tuples_in: int = Field(description="From its own sources, and from the paths that end on it.")
+    tuples_out: int = Field(description="Those that go on unjoined. Of the others, only results do.")
+
+
+class Plan(BaseModel):
+    sql: str
+    strategy: str
+    place: Literal["mesh", "base", "both"]
+    round_ms: int
+    notes: list[str] = Field(description="What was pushed down into the mesh, what was not, and why.")
+    blocks: list[Block]
+    operands: list[Operand]
+    measured: Measured | None = Field(description="For a query that is running.")
+    prices: list[Price]
+    paths: list[Path]
+    paths_are_laid: bool = Field(description="False before the survey: they are then a sketch on the map.")
+    season_days_without: Days
+    season_days_with: Days
+
+
+class Explanation(Decision):
+    """There is a plan unless the text has an error."""
+
+    error: SqlError | None
+    plan: Plan | None
+
+    @classmethod
+    def of(cls, described: dict[str, object]) -> "Explanation":
+        """From what the base's desk says."""
+        return cls.model_validate(
+            {"error": None, "plan": described if "place" in described else None} | described
+        )
