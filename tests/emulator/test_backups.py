@@ -1,4 +1,6 @@
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 from functools import partial
 from random import Random
@@ -58,3 +60,35 @@ def test_backups_that_no_rollback_can_reach_are_removed(tmp_path):
             store.execute("INSERT INTO things VALUES (?, 0)", [minute])
             backups.update(minute * 60_000)
     assert len(list((tmp_path / "base.backups").glob("*.copy"))) == 11
+
+
+LIFE = """
+import os, sqlite3, sys
+path, is_killed, *rows = sys.argv[1:]
+store = sqlite3.connect(path, isolation_level=None)
+index = open(path + "-shm", "r+b", buffering=0)
+before = index.read(96)
+for row in rows:
+    store.execute("INSERT INTO things VALUES (NULL, zeroblob(?))", [int(row)])
+if is_killed:  # as a kill leaves a commit: whole in the log, and unknown to the log's index
+    os.pwrite(index.fileno(), before, 0)
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("cut_short_bytes", [1, 50_000])  # later commits cover it at once, or bit by bit
+@pytest.mark.parametrize("back_to_ms", [3_000, 4_000, 5_000])
+def test_a_commit_that_a_kill_cut_short_does_not_spoil_a_later_rollback(
+    tmp_path, cut_short_bytes, back_to_ms
+):
+    path, held = tmp_path / "base.sqlite", {}
+    backups, lives = Backups(path, 600_000), [[2], [cut_short_bytes], [3], [4, 5], [90_000]]
+    with closing(opened(path)) as reader:  # any reader keeps the index alive
+        for second, rows in enumerate(lives, 1):
+            is_killed = "yes" if second == 2 else ""
+            subprocess.run([sys.executable, "-c", LIFE, path, is_killed, *map(str, rows)], check=True)
+            backups.update(second * 1000)
+            held[second * 1000] = contents(reader)
+    backups.roll_back(10_000, 10_000 - back_to_ms)
+    with closing(opened(path)) as store:
+        assert contents(store) == held[back_to_ms]

@@ -3,8 +3,8 @@
 The store is SQLite with a write-ahead log. A *generation* is one full copy of it, followed by the log's
 bytes as they were committed, each piece stamped with mesh time. To restore is to put back the copy and
 the log up to a moment, and to let SQLite recover as it would after a crash. A new generation begins
-whenever the log starts afresh, so no commit can be missed, and the rest of the time a backup costs only
-as much as was written. Nobody may be writing to the store during a call.
+whenever the log starts afresh or is written over, so no commit can be missed, and the rest of the time a
+backup costs only as much as was written. Nobody may be writing to the store during a call.
 """
 
 import os
@@ -32,16 +32,18 @@ class Backups:
         self._folder.mkdir(exist_ok=True)
         self._identity: object = None  # of the log that the newest generation follows
         self._generation_ms = self._copied_bytes = 0
+        self._last_piece = b""
 
     def update(self, now_ms: int) -> None:
         """Record whatever has been committed since the last call."""
         with self._open_log() as log:
             identity = log.read(_LOG_HEADER.size) or self._stamp_of_store()
-            if identity != self._identity:
+            if identity != self._identity or self._is_written_over(log):
                 self._identity = identity
                 self._begin_generation(now_ms)
             if piece := _commits(log, self._copied_bytes):
                 self._copied_bytes += len(piece)
+                self._last_piece = piece
                 with self._path(self._generation_ms, "log").open("ab") as file:
                     file.write(_PIECE.pack(now_ms, len(piece)) + piece)
 
@@ -50,6 +52,12 @@ class Backups:
 
     def roll_back(self, now_ms: int, back_ms: int) -> None:
         self._go_back(now_ms - back_ms, now_ms)
+
+    def _is_written_over(self, log: BinaryIO) -> bool:
+        """A writer that is killed may leave a whole commit that the log's index does not know, and the next
+        one writes over it. Writers go in order, so only the last piece can hold such a commit."""
+        log.seek(self._copied_bytes - len(self._last_piece))
+        return log.read(len(self._last_piece)) != self._last_piece
 
     def _go_back(self, then_ms: int, now_ms: int) -> None:
         """What is lost is lost from the backups too. The contract counts it as an outage of the base,
@@ -66,7 +74,7 @@ class Backups:
         self.update(now_ms)
 
     def _begin_generation(self, now_ms: int) -> None:
-        self._generation_ms, self._copied_bytes = now_ms, 0
+        self._generation_ms, self._copied_bytes, self._last_piece = now_ms, 0, b""
         self._path(now_ms, "log").write_bytes(b"")
         (draft := self._folder / "draft").write_bytes(b"")
         if self._store_path.exists():
