@@ -32,6 +32,12 @@ class Column:
     nullable: bool = False
 
 
+def value_range(column: Column) -> tuple[int, int]:
+    """The scaled values that fit both the column's digits and a node's 16 bits."""
+    most = 10**column.precision - 1
+    return max(NULL_VALUE + 1 if column.nullable else VALUE_MIN, -most), min(VALUE_MAX, most)
+
+
 @dataclass(frozen=True)
 class Table:
     name: str

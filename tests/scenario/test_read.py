@@ -181,3 +181,33 @@ def test_a_file_that_is_garbage_or_absent_is_named(folder, file):
     assert complaint(folder).startswith(file)
     (folder / file).unlink()
     assert complaint(folder).startswith(file)
+
+
+@pytest.mark.parametrize(
+    ("column", "values"),
+    [
+        ("mm", pa.array([8.04, 1])),
+        ("mm", pa.array([8.04, 1], pa.float32())),
+        ("mm", pa.array([8.000000000000002, 1])),
+        ("mm", pa.array([1e-60, 1])),
+        ("mm", pa.array([1e200, 1])),
+        ("mm", pa.array([float("nan"), 1])),
+        ("mm", pa.array([str(2**128 + 5), "1"])),
+        ("ts", pa.array([29_999.6, 1])),
+        ("node", pa.array([40.2, 40])),
+    ],
+)
+@pytest.mark.parametrize("part", ["readings", "history"])
+def test_a_number_that_would_be_rounded_is_refused_whatever_its_type(folder, part, column, values):
+    (folder / part).mkdir(exist_ok=True)
+    pq.write_table(pa.table(READINGS | {column: values}), folder / part / "rain.parquet")
+    assert complaint(folder).startswith(f"{part}/rain.parquet: {column} must hold numbers with")
+
+
+@pytest.mark.parametrize("kind", [pa.float32(), pa.float64()])
+def test_floating_point_numbers_that_fit_are_read_exactly(folder, kind):
+    columns = {"node": [40.0] * 3, "ts": [0.0, 1e4, 1e7], "mm": [8.1, -0.0, -3276.8]}
+    table = pa.table({name: pa.array(values, kind) for name, values in columns.items()})
+    pq.write_table(table, folder / "readings" / "rain.parquet")
+    trace = read_scenario(folder).readings[40]
+    assert (trace.ts.tolist(), trace.values.tolist()) == ([0, 10**4, 10**7], [[81], [0], [-32_768]])

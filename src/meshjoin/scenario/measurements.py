@@ -1,6 +1,7 @@
 """Parquet files of measurements, both ways: exact decimals on disk, scaled integers in memory.
 
 A decimal is stored as its scaled integer, so the conversion reinterprets bytes and never rounds.
+A floating-point number stands for the shortest decimal that it prints as, which must fit just as exactly.
 """
 
 from collections.abc import Collection, Iterator
@@ -12,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN, Column, Table
+from meshjoin.deployment import NULL_VALUE, Table, value_range
 from meshjoin.scenario.model import ScenarioError, Trace
 
 _WIDEST = 38  # digits in a 128-bit decimal
@@ -32,12 +33,6 @@ class Measurements:
         for node in nodes:
             first, last = np.searchsorted(by_node, [node, node + 1])
             yield node, Trace(ts[first:last], values[first:last])
-
-
-def value_range(column: Column) -> tuple[int, int]:
-    """The scaled values that fit both the column's digits and a node's 16 bits."""
-    most = 10**column.precision - 1
-    return max(NULL_VALUE + 1 if column.nullable else VALUE_MIN, -most), min(VALUE_MAX, most)
 
 
 def read_measurements(path: Path, table: Table, sensors: Collection[int], earliest_ms: float) -> Measurements:
@@ -67,20 +62,31 @@ def read_measurements(path: Path, table: Table, sensors: Collection[int], earlie
 def _integers(
     path: Path, stored: pa.Table, name: str, scale: int, nullable: bool = False
 ) -> NDArray[np.int64]:
-    if name not in stored.column_names:
-        raise ScenarioError.at(path, None, f"has no column {name}")
+    if (named := stored.column_names.count(name)) != 1:
+        raise ScenarioError.at(path, None, f"has {'more than one' if named else 'no'} column {name}")
     column = stored[name]
     if not len(column):
         return np.zeros(0, dtype=np.int64)
     is_null = column.is_null().to_numpy()
     _refuse(path, is_null & (not nullable), f"{name} is empty")
     try:
-        decimals = column.cast(pa.decimal128(_WIDEST, scale)).combine_chunks()
+        decimals = _exactly(column, pa.decimal128(_WIDEST, scale)).combine_chunks()
     except pa.ArrowException:
         raise ScenarioError.at(path, None, f"{name} must hold numbers with {scale} decimal places") from None
     low, high = np.frombuffer(decimals.buffers()[1], dtype=np.int64, count=2 * len(column)).reshape(-1, 2).T
     _refuse(path, (high != low >> 63) & ~is_null, f"{name} is too large")
     return np.where(is_null, 0, low)
+
+
+def _exactly(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """Raises ArrowException. Arrow would round a double, and lose count of very long numbers in text."""
+    if pa.types.is_integer(column.type) or pa.types.is_decimal(column.type):
+        return column.cast(kind)
+    text = column.cast(pa.string())
+    decimals = text.cast(kind)
+    if not decimals.cast(pa.string()).cast(pa.float64()).equals(text.cast(pa.float64())):
+        raise pa.ArrowInvalid("a number has changed")
+    return decimals
 
 
 def _refuse(path: Path, bad: NDArray[np.bool_], problem: str) -> None:

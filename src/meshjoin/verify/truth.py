@@ -17,8 +17,8 @@ import numpy as np
 import pyarrow as pa
 from sqlglot import exp
 
-from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table
-from meshjoin.scenario.measurements import as_arrow, gathered, value_range
+from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table, value_range
+from meshjoin.scenario.measurements import as_arrow, gathered
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import shape
 from meshjoin.verify.geometry import lies_within

@@ -17,7 +17,7 @@ from pkgutil import resolve_name
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment, Table
+from meshjoin.deployment import Deployment, Table, value_range
 from meshjoin.scenario.model import DEFAULT_BACK_MS, Fault
 
 T = TypeVar("T")
@@ -110,8 +110,9 @@ def _scaled(table: Table, values: Mapping[str, float]) -> dict[int, int]:
         if name not in index_of:
             raise ValueError(f"table {table.name} has no column {name!r}")
         column = table.columns[index_of[name]]
-        units = Decimal(str(value)).scaleb(column.scale).to_integral_value()
-        if not (units.is_finite() and VALUE_MIN <= units <= VALUE_MAX and abs(units) < 10**column.precision):
+        units = Decimal(str(value)).scaleb(column.scale)
+        least, most = value_range(column)
+        if not (units.is_finite() and least <= units <= most and units == int(units)):
             raise ValueError(f"{value} does not fit {table.name}.{name}")
         scaled[index_of[name]] = int(units)
     return scaled

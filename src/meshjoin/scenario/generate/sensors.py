@@ -6,10 +6,10 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
-from meshjoin.deployment import Column, History, Settings, Station, Table
+from meshjoin.deployment import Column, History, Settings, Station, Table, value_range
 from meshjoin.scenario.generate.recipe import Past, Recipe, Weather
 from meshjoin.scenario.generate.weather import Conditions, Ground, Stage, conditions
-from meshjoin.scenario.measurements import gathered, value_range
+from meshjoin.scenario.measurements import gathered
 from meshjoin.scenario.model import Trace
 from meshjoin.scenario.read import as_history
 

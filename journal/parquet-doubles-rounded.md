@@ -1,0 +1,15 @@
+# Readings that came as doubles in a Parquet file were rounded in silence
+
+**How it showed.** 8.04 in a `DECIMAL(5,1)` column became 8.0, so `mm > 8` found nothing in a complete window. So it was
+with `ts` and `node`, in `history/`, and with the values of a live storm.
+
+**Cause.** Arrow's cast from a double to a decimal rounds. Only its casts from decimals and text refuse.
+
+**Fix.** A floating-point number stands for the shortest decimal that it prints as, and that must fit exactly. A storm's
+values must fit as a file's do.
+
+**Test.** `tests/scenario/test_read.py::test_a_number_that_would_be_rounded_is_refused_whatever_its_type`,
+`tests/emulator/processes/test_service.py`
+
+**Cost.** A file with the noise of arithmetic in it, such as 0.30000000000000004, is refused until its owner has rounded
+it.
