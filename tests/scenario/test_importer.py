@@ -241,3 +241,8 @@ def test_a_flagged_gap_is_null_to_every_query(tmp_path):
     for name, (_, expected) in GAPPY.items():
         rows = [tuple(row.values()) for row in pq.read_table(run / f"rows/{name}.parquet").to_pylist()]
         assert [row[1 : 1 + len(expected[0])] for row in rows if row[0] == rows[0][0]] == expected, name
+
+
+def test_a_stray_quote_stops_the_import_before_it_swallows_readings(tmp_path):
+    with pytest.raises(ScenarioError, match=r"rain\.csv:4: a quote"):
+        imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2", '"3', "4", "5"))

@@ -76,3 +76,24 @@ def test_a_bad_table_is_named(tables, file, text, expected):
     (tables / file).write_text(text)
     with pytest.raises(ScenarioError, match=expected):
         read_scenario(tables.parent)
+
+
+@pytest.mark.parametrize(
+    ("text", "line"),
+    [
+        ('a,note\n2,"upper valley\n1,town\n', 2),
+        ('a,note\n2,"upper valley\n1,"town"\n3,weir\n', 2),
+        ('a,note\n3,weir\n2,"\n\n1,"\n', 3),
+        ('a,"note\n2,weir\n', 1),
+    ],
+)
+def test_a_stray_quote_is_named_and_swallows_no_row(tables, text, line):
+    (tables / "t.csv").write_text(text)
+    with pytest.raises(ScenarioError, match=f"t.csv:{line}: a quote"):
+        read_scenario(tables.parent)
+
+
+def test_a_note_may_hold_quotes_and_a_line_break(tables):
+    (tables / "t.csv").write_text('a,b,note\n1,2,"the ""old""\nweir, left"\n3,4,5" pipe\n')
+    rows = read_scenario(tables.parent).deployment.lookups["t"].rows
+    assert rows == ((1, 2, 'the "old"\nweir, left'), (3, 4, '5" pipe'))

@@ -7,6 +7,7 @@ each feature: its properties, and then its geometry as GeoJSON text. Coordinates
 import json
 import math
 from collections.abc import Collection, Mapping, Sequence
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,7 @@ from meshjoin.scenario.rows import read_header, read_rows, read_text
 from meshjoin.scenario.static_columns import typed_column
 
 
-def read_lookups(folder: Path, sensor_tables: Collection[str]) -> dict[str, Lookup]:
+def read_lookups(folder: Path, sensor_tables: Collection[str], may_round: bool = True) -> dict[str, Lookup]:
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
     lookups = {}
     for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
@@ -29,7 +30,7 @@ def read_lookups(folder: Path, sensor_tables: Collection[str]) -> dict[str, Look
         cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path)
         if not cells or len({name.lower() for name in cells}) < len(cells):
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
-        columns = [typed_column(path, name, column) for name, column in cells.items()]
+        columns = [typed_column(path, name, column, may_round) for name, column in cells.items()]
         lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
     return lookups
 
@@ -60,6 +61,8 @@ def _cell(value: object) -> str:
     """A JSON value as it would stand in a CSV file."""
     if value is None:
         return ""
+    if isinstance(value, float):
+        return f"{Decimal(repr(value)):f}"  # with an exponent, it would make its column text
     return value.strip() if isinstance(value, str) else json.dumps(value, separators=(",", ":"))
 
 

@@ -72,26 +72,40 @@ class Row:
 
 
 def read_header(path: Path) -> list[str]:
-    try:
-        return [name.strip() for name in next(csv.reader(io.StringIO(read_text(path))), [])]
-    except csv.Error as error:
-        raise ScenarioError.at(path, 1, str(error)) from None
+    return next((cells for _, cells in _records(path)), [])
 
 
 def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
-    reader = csv.reader(io.StringIO(read_text(path)))
+    records = _records(path)
+    header = next((cells for _, cells in records), [])
+    if lacking := [name for name in required if name not in header]:
+        raise ScenarioError.at(path, 1, f"the header lacks {', '.join(lacking)}")
+    if len(set(header)) < len(header):
+        raise ScenarioError.at(path, 1, "the header names a column twice")
+    for line, cells in records:
+        if any(cells[len(header) :]):
+            raise ScenarioError.at(path, line, f"{len(cells)} cells for {len(header)} columns")
+        if any(cells):
+            cells += [""] * (len(header) - len(cells))
+            yield Row(path, line, dict(zip(header, cells, strict=False)))
+
+
+def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
+    """Each with the line that it starts on. A stray quote must not swallow the lines after it.
+
+    Two of them, such as ditto marks, make a well-formed cell. So a cell may hold a line break only if the
+    lines could not as well be rows of their own."""
+    lines = io.StringIO(read_text(path)).readlines()
+    reader, before = csv.reader(lines, strict=True), 0
     try:
-        header = [name.strip() for name in next(reader, [])]
-        if lacking := [name for name in required if name not in header]:
-            raise ScenarioError.at(path, 1, f"the header lacks {', '.join(lacking)}")
-        if len(set(header)) < len(header):
-            raise ScenarioError.at(path, 1, "the header names a column twice")
         for record in reader:
-            cells = [cell.strip() for cell in record]
-            if any(cells[len(header) :]):
-                raise ScenarioError.at(path, reader.line_num, f"{len(cells)} cells for {len(header)} columns")
-            if any(cells):
-                cells += [""] * (len(header) - len(cells))
-                yield Row(path, reader.line_num, dict(zip(header, cells, strict=False)))
+            own = [line for line in lines[before : reader.line_num] if line.strip()]
+            if len(own) > 1 and all(line.count(",") >= len(record) - 1 for line in own):
+                problem = f"a quote that opens here swallows the rows up to line {reader.line_num}"
+                raise ScenarioError.at(path, before + 1, problem)
+            yield before + 1, [cell.strip() for cell in record]
+            before = reader.line_num
     except csv.Error as error:
-        raise ScenarioError.at(path, reader.line_num, str(error)) from None
+        raise ScenarioError.at(
+            path, before + 1, f"a quote is not closed where its cell ends ({error})"
+        ) from None

@@ -11,6 +11,7 @@ from decimal import ROUND_HALF_UP, Decimal
 from pathlib import Path
 
 from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, StaticValue
+from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import warn
 
 _INTEGER = re.compile(r"[+-]?(0|[1-9][0-9]{0,17})")
@@ -36,10 +37,13 @@ def first_rounded(cells: Sequence[str], values: Sequence[StaticValue]) -> int | 
     )
 
 
-def typed_column(path: Path, name: str, cells: Sequence[str]) -> list[StaticValue]:
-    """As `typed`, with a warning if a value is rounded."""
+def typed_column(path: Path, name: str, cells: Sequence[str], may_round: bool = True) -> list[StaticValue]:
+    """As `typed`, with a warning if a value is rounded, or else an error."""
     values = typed(cells)
     if (index := first_rounded(cells, values)) is not None:
+        if not may_round:
+            problem = f"{name} is {cells[index]}, but a column holds {STATIC_SCALE} decimal places"
+            raise ScenarioError.at(path, None, f"{problem}. Round it, or give it in a smaller unit")
         warn(
             path,
             None,

@@ -49,3 +49,16 @@ def test_the_commands_load_list_and_show(mesh, tmp_path, monkeypatch):
     assert meshjoin("table", "load", tmp_path / "areas.geojson").stdout == "Loaded areas.\n"
     assert "zone, geometry" in meshjoin("table", "list").stdout
     assert meshjoin("table", "show", "areas").stdout.splitlines()[1].startswith('West  {"type":"Polygon"')
+
+
+def test_a_table_is_refused_rather_than_rounded_or_cut_short(client):
+    feature = {"properties": {"slope": 0.00004}, "geometry": json.loads(square(0, 500))}
+    before = client.tables()
+    for text, format, reason in [
+        ("slope\n0.0004\n", "csv", "slope is 0.0004, but a column holds 3 decimal places"),
+        (json.dumps({"features": [feature]}), "geojson", "slope is 0.00004, but"),
+        ('a,note\n2,"upper\n1,town\n', "csv", "^limits.csv:2: a quote"),
+    ]:
+        with pytest.raises(Refused, match=reason):
+            client.load_table("limits", text, format)
+    assert client.tables() == before

@@ -66,11 +66,13 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
 
 
 def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
-    """By the very code that reads a scenario's tables/ folder, so that the two cannot differ."""
+    """By the very code that reads a scenario's tables/ folder, so that the two cannot differ.
+
+    But a warning would not reach the client, so a value that would be rounded is refused."""
     try:
         with TemporaryDirectory() as folder:
             File(folder, f"{name}.{body.format}").write_bytes(body.text.encode(errors="surrogatepass"))
-            return read_lookups(File(folder), backend.host.deployment.settings.tables)[name]
+            return read_lookups(File(folder), backend.host.deployment.settings.tables, may_round=False)[name]
     except ScenarioError as error:
         raise HTTPException(409, str(error).removeprefix(folder + os.sep)) from None
     except OSError as error:
