@@ -1,7 +1,13 @@
 import multiprocessing
+import os
+import threading
 import time
+from concurrent.futures.process import BrokenProcessPool
+from dataclasses import replace
 
-from meshjoin.base.control.runner import Delayed, Subprocess
+import pytest
+
+from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
 from meshjoin.planner.plan import Effort, make_plan
 from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
 from tests.stories.mesh import TOTAL
@@ -37,3 +43,22 @@ def test_another_process_makes_the_same_plan_even_if_it_is_killed_at_first():
         runner.close()
     here = make_plan(WORKLOAD, snapshot)
     assert plan and (plan.parent, plan.compiled) == (here.parent, here.compiled)
+
+
+class Fatal:
+    """Ends the process that reads it."""
+
+    def __reduce__(self):
+        return os._exit, (1,)
+
+
+def test_nobody_waits_for_a_process_that_dies_before_it_has_read_a_large_deployment():
+    large, broken = replace(DEPLOYMENT, lookups={"first": Fatal(), "rest": bytes(1 << 20)}), threading.Event()
+
+    def ask():
+        with pytest.raises(BrokenProcessPool):
+            new_pool(large).submit(int).result()
+        broken.set()
+
+    threading.Thread(target=ask, daemon=True).start()
+    assert broken.wait(60)

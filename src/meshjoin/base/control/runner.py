@@ -80,8 +80,14 @@ class Subprocess:
 
 
 def new_pool(deployment: Deployment) -> ProcessPoolExecutor:
-    """One process, in which `with_workload` can be run."""
-    return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _begin, (deployment,))
+    """One process, in which `with_workload` can be run.
+
+    The deployment goes as its first job. As an argument of its start, it would be written to a pipe by the
+    caller, who would wait for ever if the process died before reading it.
+    """
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _begin)
+    pool.submit(_load, deployment)
+    return pool
 
 
 def with_workload(function: Callable[[Workload, Any], T], argument: object) -> T:
@@ -91,9 +97,12 @@ def with_workload(function: Callable[[Workload, Any], T], argument: object) -> T
 _workload: Workload
 
 
-def _begin(deployment: Deployment) -> None:
+def _load(deployment: Deployment) -> None:
     global _workload
     _workload = Workload(deployment)
+
+
+def _begin() -> None:
     threading.Thread(target=_follow_parent, daemon=True).start()
 
 

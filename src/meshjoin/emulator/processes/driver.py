@@ -214,7 +214,8 @@ class LiveRun:
             world.inject(Fault(now_ms, now_ms + RESUME_AFTER_MS, "wipe", lost))
         for node, trace in world.scenario.readings.items():
             taken = trace.ts[trace.ts < now_ms + RESUME_AFTER_MS]
-            self._devices[node].audit(np.setdiff1d(taken, self._past.saved_ms[node]).tolist())
+            if in_doubt := np.setdiff1d(taken, self._past.saved_ms[node]).tolist():
+                self._devices[node].audit(in_doubt)
 
     def _keep_pace(self, progress: Callable[[int], None] | None) -> None:
         agenda, switchboard = self.world.agenda, self._switchboard

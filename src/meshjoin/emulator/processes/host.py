@@ -14,12 +14,13 @@ from typing import NamedTuple, Protocol
 
 from meshjoin.deployment import Station
 from meshjoin.emulator.board import Firmware
-from meshjoin.emulator.processes.children import spawn, tell
+from meshjoin.emulator.processes.children import Child
 from meshjoin.emulator.processes.datagrams import Address
 from meshjoin.emulator.processes.worker import Rendezvous
 from meshjoin.scenario.model import Fault
 
 LOOPBACK = "127.0.0.1"
+CLOSING_PATIENCE_S = 30  # a host that has been silent for so long is stuck, as on a full disk
 
 
 class Start(NamedTuple):
@@ -136,40 +137,28 @@ class LocalHost:
 
     def post(self, *commands: Command) -> None:
         self._lives.update(command for command in commands if isinstance(command, Start))
-        tell(self._pipe, commands)
+        self._forker.tell(commands)
 
     def notices(self) -> list[Notice]:
-        notices, gone = self._read(timeout_s=0)
-        if gone:
-            if (exit_code := self._reap()) >= 0:
+        notices = self._hear(patience_s=0)
+        if self._forker.has_hung_up:
+            if (exit_code := self._forker.reap()) >= 0:
                 raise ChildProcessError(f"the process that forks the nodes failed with code {exit_code}")
             notices += [Died(node, life, -signal.SIGKILL) for node, life in self._lives.items()]
             self._spawn()
         return notices
 
     def close(self) -> list[Notice]:
-        if self._pipe.closed:
-            return []
-        self._process.send_signal(signal.SIGCONT)
-        tell(self._pipe, [None])
-        notices, _ = self._read(timeout_s=None)
-        self._reap()
+        self._forker.process.send_signal(signal.SIGCONT)
+        self._forker.tell([None])
+        notices = self._hear(CLOSING_PATIENCE_S)
+        self._forker.process.kill()
+        self._forker.reap()
         return notices
 
     def _spawn(self) -> None:
-        self._process, self._pipe = spawn("meshjoin.emulator.processes.forker")
-        tell(self._pipe, self._share)
+        self._forker = Child("meshjoin.emulator.processes.forker")
+        self._forker.tell(self._share)
 
-    def _reap(self) -> int:
-        self._pipe.close()
-        return self._process.wait()
-
-    def _read(self, timeout_s: float | None) -> tuple[list[Notice], bool]:
-        """The notices in the pipe, and whether its other end is gone."""
-        notices: list[Notice] = []
-        try:
-            while self._pipe.poll(timeout_s):
-                notices += self._pipe.recv()
-        except (EOFError, ConnectionError):
-            return notices, True
-        return notices, False
+    def _hear(self, patience_s: float) -> list[Notice]:
+        return [notice for notices in self._forker.hear(patience_s) for notice in notices]

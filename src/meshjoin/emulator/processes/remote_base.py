@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 from contextlib import suppress
 from dataclasses import astuple
 from pathlib import Path
@@ -11,7 +10,7 @@ from typing import Any
 from meshjoin.deployment import BASE
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
-from meshjoin.emulator.processes.children import spawn, tell
+from meshjoin.emulator.processes.children import Child
 from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start, Weigh, Weight
 from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
@@ -30,7 +29,7 @@ class BaseHost:
     def __init__(self, setup: BaseSetup, pid_path: Path) -> None:
         self.nodes = [BASE]
         self._setup, self._pid_path = setup, pid_path
-        self._process: subprocess.Popen[bytes] | None = None
+        self._child: Child | None = None
         self._life = 0
         self._notices: list[Notice] = []
 
@@ -39,7 +38,7 @@ class BaseHost:
             self._obey(command)
 
     def notices(self) -> list[Notice]:
-        if self._process and (exit_code := self._process.poll()) is not None:
+        if self._child and (exit_code := self._child.process.poll()) is not None:
             self._kill()
             self._notices.append(Died(BASE, self._life, exit_code))
         notices, self._notices = self._notices, []
@@ -53,23 +52,22 @@ class BaseHost:
         match command:
             case Start(_, life):
                 self._life = life
-                self._process, pipe = spawn("meshjoin.emulator.processes.base_process")
-                self._pid_path.write_text(f"{self._process.pid}\n")
-                with pipe:
-                    tell(pipe, (self._setup, life))
+                self._child = Child("meshjoin.emulator.processes.base_process")
+                self._child.tell((self._setup, life))
+                self._pid_path.write_text(f"{self._child.process.pid}\n")
             case Kill():
                 self._kill()
-            case Freeze(_, frozen) if self._process:
-                self._process.send_signal(signal.SIGSTOP if frozen else signal.SIGCONT)
-            case Weigh() if self._process:
-                self._notices.append(Weight(proportional_bytes([self._process.pid])))
+            case Freeze(_, frozen) if self._child:
+                self._child.process.send_signal(signal.SIGSTOP if frozen else signal.SIGCONT)
+            case Weigh() if self._child:
+                self._notices.append(Weight(proportional_bytes([self._child.process.pid])))
 
     def _kill(self) -> None:
-        if self._process:
+        if self._child:
             with suppress(ProcessLookupError):  # its whole group, since the base may have started others
-                os.killpg(self._process.pid, signal.SIGKILL)
-            self._process.wait()
-            self._process = None
+                os.killpg(self._child.process.pid, signal.SIGKILL)
+            self._child.reap()
+            self._child = None
             self._pid_path.unlink(missing_ok=True)
 
 
