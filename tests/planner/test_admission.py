@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.deployment import Hardware, History, Table
 from meshjoin.net.pools import SMALLEST_RAM_BYTES
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query, summary
 
 ROAD = ("base", *["relay"] * 6)
 EVERYTHING = query("everything", where="s.saturation > r.mm")
@@ -174,6 +174,20 @@ def test_a_window_longer_than_the_log_is_refused_and_the_length_that_it_names_fi
     assert needed > available == 1_200
     assert not submit(mesh, query(size_s=int(fitting_s) + 1)).admitted
     assert submit(mesh, query(size_s=int(fitting_s))).admitted
+
+
+def test_the_longest_window_that_is_admitted_is_complete_though_every_sample_comes_late():
+    def gauge():
+        deployment = deployment_of("base", "rain soil", seconds=2_400, hardware=Hardware(flash_bytes=1_600))
+        return Mesh(deployment).sampling_late(3)
+
+    def count(size_s):
+        return summary("n", "SELECT count(*) FROM rain", f"TUMBLING (SIZE {size_s:.0f} SECONDS)")
+
+    refusal = submit(gauge().running(until_s=1), count(3_600))
+    mesh = gauge().running(count(*numbers("A window of at most # seconds", refusal.reason)))
+    mesh.keeps_every_promise()
+    assert mesh.reports() and not any(report.missing for report in mesh.reports())
 
 
 @pytest.mark.parametrize(("weather", "warned"), [({}, False), (STORM, True)])

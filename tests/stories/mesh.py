@@ -100,6 +100,13 @@ class Mesh:
             )
         return self
 
+    def sampling_late(self, most_ms: int) -> "Mesh":
+        """Each sample comes up to this much more than a period after the one before."""
+        for node, times in self._times.items():
+            times = times + np.random.default_rng(node).integers(1, most_ms + 1, len(times)).cumsum()
+            self._times[node] = times[times < self.deployment.settings.finish_ms]
+        return self
+
     def not_sampling(self, node: int, from_s: float, until_s: float) -> "Mesh":
         """In that span the node runs, and its sensor gives nothing."""
         times = self._times[node]

@@ -147,6 +147,11 @@ def horizon_ms(table: Table, flash_bytes: int) -> int:
     return (flash_bytes - plan_area_bytes(flash_bytes)) // record_bytes(table) * table.period_ms
 
 
+def most_records_per_period(table: Table) -> int:
+    """A sample that comes a moment late follows a blank tick, so even a table with no burst may take two."""
+    return max(table.burst, 2)
+
+
 def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:
     return sorted(
         record.ts for record, _ in _Ring(flash, table, flash_bytes).intact() if record.kind == _READING

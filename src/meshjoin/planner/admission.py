@@ -15,7 +15,7 @@ import numpy as np
 from meshjoin.deployment import Table
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget
-from meshjoin.node.log import horizon_ms, record_bytes
+from meshjoin.node.log import horizon_ms, most_records_per_period, record_bytes
 from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import plan_bytes
@@ -74,10 +74,13 @@ def _log(workload: Workload, query: Query) -> Objection | None:
         join = workload.join(block)
         for name, members in zip(block.tables, (join.left, join.right), strict=False):
             table, flash_bytes = settings.tables[name], settings.hardware.flash_bytes
-            kept_ms = horizon_ms(table, flash_bytes) // table.burst - settings.deadline_ms
+            rate = most_records_per_period(table)
+            # The record before the window must be there too, to show that the window begins with no hole.
+            besides_ms = settings.deadline_ms + table.period_ms
+            kept_ms = horizon_ms(table, flash_bytes) // rate - besides_ms
             if len(members) and query.size_ms > kept_ms:
-                readings = math.ceil((query.size_ms + settings.deadline_ms) * table.burst / table.period_ms)
-                needed_bytes = plan_area_bytes(flash_bytes) + readings * record_bytes(table)
+                records = math.ceil((query.size_ms + besides_ms) * rate / table.period_ms)
+                needed_bytes = plan_area_bytes(flash_bytes) + records * record_bytes(table)
                 return Objection(
                     "memory",
                     f"memory: node {deployment.stations[members[0]].node} would need "
