@@ -18,7 +18,7 @@ from meshjoin.deployment import Hardware
 from meshjoin.lab.archive import SUFFIX, unpack
 from meshjoin.lab.draw import Trial, draw_trial
 from meshjoin.lab.spread import on_local_cores
-from meshjoin.lab.swarm import Replay, run_saved, run_seed, swarm
+from meshjoin.lab.swarm import Outcome, Replay, run_saved, run_seed, swarm
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
@@ -58,6 +58,12 @@ def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archi
     assert all(problem.startswith("on time") for problem in outcome.problems)
     if not outcome.ok:
         pytest.xfail(outcome.problems[0])
+
+
+@pytest.mark.parametrize("worst", ["exact: 1 rows false", "never silently partial: lacks 1", "saved: 1 not"])
+def test_late_reports_do_not_hide_anything_worse(worst):
+    problems = "on time: names 5", worst, "on time: names 6"
+    assert Outcome(1, False, "", problems, 3, 1, 0).reason == f"{worst} (and 2 more)"
 
 
 def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_path):

@@ -11,7 +11,7 @@ from itertools import islice
 from random import Random
 
 from tests.outside.api import RETRY_S, Api
-from tests.outside.record import MISTAKEN, Pen
+from tests.outside.record import MISTAKEN, Event, Pen
 
 NEXT_VERBS = {
     "dropped": ("add",),
@@ -55,11 +55,11 @@ class Operator:
         sent_ms = api.now_ms()
         answer = api.send(method, path.format(self._name), json=sql and {"sql": sql})
         once_confirmed()
-        after = api.send("GET", f"/queries/{self._name}").json()
+        after = look_up(api, self._name)
         answered_ms, again = api.later_ms(), after
         if answered_ms > sent_ms + REPEAT_MS:  # the base was away, and may have lost its store
             api.wait_until(answered_ms + REPEAT_MS)
-            again = api.send("GET", f"/queries/{self._name}").json()
+            again = look_up(api, self._name)
         self._pen.note(
             "order", name=self._name, verb=verb, sql=sql, sent_ms=sent_ms, answered_ms=answered_ms,
             status=answer.status_code, answer=answer.text, after=after, again=again,
@@ -96,6 +96,12 @@ class Watcher:
                 return
 
 
+def look_up(api: Api, name: str) -> Event:
+    """Only a 404 says that there is no such query. Any other failure ends the record."""
+    answer = api.send("GET", f"/queries/{name}")
+    return (answer if answer.status_code == HTTPStatus.NOT_FOUND else answer.raise_for_status()).json()
+
+
 def download(api: Api, pen: Pen, report: int) -> bytes | None:
     answer = api.send("GET", f"/reports/{report}/download?format=parquet&scope=report", "viewer")
     if answer.status_code == HTTPStatus.NOT_FOUND:
@@ -110,6 +116,8 @@ def collect_rows(api: Api, pen: Pen, over: threading.Event) -> None:
     last = 0
     while True:
         was_over, fresh = over.is_set(), api.get("/reports", after=last)
+        if fresh:
+            pen.note("listed", reports=fresh)
         for last in (report["report"] for report in fresh):
             if parquet := download(api, pen, last):
                 pen.keep_rows(last, parquet)

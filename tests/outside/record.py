@@ -7,6 +7,7 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
     outage   a fault. It began between `start_ms[0]` and `start_ms[1]`, and ended within `end_ms`
     order    a change to a query: when it was sent and answered, the answer, and the query afterwards
     report   an event of the stream, and which `client` got it
+    listed   a page of the archive, as the client that downloads rows got it
     rows     a digest of a report's rows, each time that they were downloaded
     gone     a report that had been listed, and was not there when its rows were asked for
     head     the newest report's number, asked for once the clock had shown `now_ms`
@@ -19,6 +20,7 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
 
 import json
 import threading
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -76,19 +78,29 @@ class Record:
 
     @property
     def lost_reports(self) -> dict[int, Event]:
-        """By number: those that a watcher got, and that the store did not hold at the end."""
+        """By number: those that any client got, and that the store did not hold at the end."""
         kept = {report["report"] for report in self.reports}
-        streamed = (event["report"] for event in self.events["report"])
-        return {report["report"]: report for report in streamed if report["report"] not in kept}
+        seen = [report for event in self.events["listed"] for report in event["reports"]]
+        seen += [event["report"] for event in self.events["report"]]
+        return {report["report"]: report for report in seen if report["report"] not in kept}
 
     def lost_histories(self) -> list[list[Event]]:
-        """Each time that the store lost reports: all that it had held, as far as any watcher got."""
+        """Each time that the store lost reports: all that it had held, as far as any client got.
+
+        The watcher of one query may have been ahead of the rest. Its last reports then follow ones that
+        nobody saw, and so come after the newest that somebody did.
+        """
         lost, histories = self.lost_reports, []
         known = {report["report"]: report for report in self.reports} | lost
-        for last in sorted(lost.keys() - {report["follows"] for report in lost.values()}):
+        numbers = [0, *sorted(known)]
+
+        def before(report: Event) -> int:
+            return numbers[bisect_right(numbers, min(report["follows"], report["report"] - 1)) - 1]
+
+        for last in sorted(lost.keys() - set(map(before, lost.values()))):
             history = [known[last]]
-            while (follows := history[-1]["follows"]) in known and follows < history[-1]["report"]:
-                history.append(known[follows])
+            while number := before(history[-1]):
+                history.append(known[number])
             histories.append(history[::-1])
         return histories
 

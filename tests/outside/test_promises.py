@@ -2,10 +2,13 @@
 
 import copy
 from dataclasses import replace
+from types import SimpleNamespace
 
+import httpx
 import pytest
 
 from tests.outside.checker import Check, Promise
+from tests.outside.clients import look_up
 from tests.outside.record import Record
 from tests.outside.recorder import Trial, record
 
@@ -28,11 +31,51 @@ def test_so_too_with_summaries_and_a_base_that_is_rolled_back(tmp_path):
     assert Check(honest).breaches == {}
     assert_each_is_noticed(honest, MORE_DOCTORS)
 
+    for slow in (with_no_lost_rows_fetched(honest), *with_streams_behind(honest)):
+        assert Check(slow).breaches == {}
+        assert_each_is_noticed(slow, {spoil_reports_that_were_later_lost: Promise.EXACT})
+
+
+def with_no_lost_rows_fetched(honest):
+    lost = honest.lost_reports
+    return replace(honest, rows={number: rows for number, rows in honest.rows.items() if number not in lost})
+
+
+def with_streams_behind(honest):
+    """The rollback comes before the streams have carried the later half of what it takes. Then the same,
+    but the stream of one query has all, and the client that downloads has fallen behind with the rest."""
+    lost = sorted(honest.lost_reports)
+    unseen = set(lost[len(lost) // 2 :])
+    heard = [event for event in honest.events["report"] if event["report"]["report"] not in unseen]
+    yield replace(honest, events=honest.events | {"report": heard})
+
+    def seen(events):
+        return [event for event in events if event["report"] not in unseen]
+
+    events = {
+        "report": [e for e in honest.events["report"] if e["only"] or e["report"]["report"] not in unseen],
+        "listed": [{"reports": seen(event["reports"])} for event in honest.events["listed"]],
+        "rows": seen(honest.events["rows"]),
+    }
+    rows = {number: rows for number, rows in honest.rows.items() if number not in unseen}
+    yield replace(honest, events=honest.events | events, rows=rows)
+
+
+def test_an_error_of_the_server_does_not_pass_for_a_query_that_is_gone():
+    def answering(status):
+        answer = httpx.Response(status, json={"reason": "why"}, request=httpx.Request("GET", "/"))
+        return SimpleNamespace(send=lambda *_: answer)
+
+    assert look_up(answering(404), "flood") == {"reason": "why"}
+    with pytest.raises(httpx.HTTPStatusError):
+        look_up(answering(500), "flood")
+
 
 def assert_each_is_noticed(honest, doctors):
     for doctor, promise in doctors.items():
         doctored = Record(honest.scenario, copy.deepcopy(honest.events), dict(honest.rows))
         doctor(doctored)
+        assert doctored != honest, f"{doctor.__name__} found nothing to change"
         if promise not in Check(doctored).breaches:
             pytest.fail(f"the checker did not notice when we {doctor.__name__.replace('_', ' ')}")
 
@@ -43,13 +86,14 @@ def first_window(record):
     return min(with_rows, key=lambda report: len(report["missing"]))
 
 
-def change_rows(record, change):
-    """With the counts put right, so that only the truth can tell."""
-    report = first_window(record)
-    rows = record.rows[report["report"]] = change(record.rows[report["report"]])
+def change_rows(record, change, history=None):
+    """With the counts put right, so that only the truth can tell. In a `history`, it is the first report."""
+    history = history or record.reports[record.reports.index(first_window(record)) :]
+    report = history[0]
+    rows = record.rows[report["report"]] = change(record.rows.get(report["report"], []))
     more = len(rows) - report["rows"]
     report["rows"] += more
-    for later in record.reports[record.reports.index(report) :]:
+    for later in history:
         if all(later[key] == report[key] for key in ("query_id", "window_start_ms")):
             later["total_rows"] += more
 
@@ -176,12 +220,11 @@ def overfill_a_node(record):
     record.end["memory"][0]["peak_ram_bytes"] = 32_769
 
 
-def a_total(record, reports, excludes):
+def a_total(record, is_wanted):
     return next(
         report
-        for report in reversed(list(reports))
-        if report["query"] == "summary_3" and bool(report["excluded"]) == excludes
-        if record.rows.get(report["report"])
+        for report in reversed(record.reports)
+        if report["query"] == "summary_3" and record.rows.get(report["report"]) and is_wanted(report)
     )
 
 
@@ -191,11 +234,17 @@ def miscount(record, report):
 
 
 def count_a_reading_twice(record):
-    miscount(record, a_total(record, record.reports, excludes=False))
+    miscount(record, a_total(record, lambda report: not report["excluded"]))
 
 
 def vouch_for_a_total_that_lacks_a_node(record):
-    report = a_total(record, record.reports, excludes=True)
+    saved = record.saved.to_pylist()
+
+    def lacks_a_reading(report):
+        span_ms = range(report["window_start_ms"], report["window_end_ms"])
+        return any(reading["node"] in report["excluded"] and reading["ts"] in span_ms for reading in saved)
+
+    report = a_total(record, lacks_a_reading)
     record.rows[report["report"]] = [(*row[:-1], False) for row in record.rows[report["report"]]]
     report["provisional_rows"] = 0
 
@@ -207,8 +256,10 @@ def keep_a_node_excluded_that_was_only_paused(record):
 
 
 def spoil_reports_that_were_later_lost(record):
-    for number in record.lost_reports.keys() & record.rows.keys():
-        record.rows[number] = record.rows[number] * 2
+    """With a false row, whether or not the client was quick enough to fetch the true ones."""
+    lost = [report for _, report in sorted(record.lost_reports.items()) if report["query"] == "flash_flood"]
+    first = next(report for report in lost if report["revision"] == 0)
+    change_rows(record, lambda rows: [*rows, (-1,)], lost[lost.index(first) :])
 
 
 def lose_more_than_the_rollback_took(record):

@@ -12,6 +12,8 @@ from datetime import UTC, datetime
 
 import httpx
 
+from meshjoin.cli.run import INTERRUPTED
+from meshjoin.emulator.run_folder import FAILURES_NAME
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe, Weather
@@ -171,3 +173,5 @@ def live_mesh(folder, *options):
             yield mesh
         finally:
             process.send_signal(signal.SIGINT)
+    assert not (run / FAILURES_NAME).exists(), (run / FAILURES_NAME).read_text()
+    assert process.returncode == INTERRUPTED

@@ -113,6 +113,7 @@ class Handmade:
         self.admissions = [{"query": "flood", "admitted": True, "reason": ""}]
         self.memory = dict.fromkeys(PHASE_MS, (1000, 1000))
         self.speed: float | None = None
+        self.facts: dict = {}  # more for run.json
         self.history: list[dict] | None = None
         self.is_summary = False
 
@@ -174,7 +175,7 @@ class Handmade:
     def write(self) -> None:
         (self.folder / "rows").mkdir(parents=True, exist_ok=True)
         (self.folder / "run.json").write_text(
-            json.dumps({"strategy": "auto", "seed": 1, "speed": self.speed})
+            json.dumps({"strategy": "auto", "seed": 1, "speed": self.speed} | self.facts)
         )
         (self.folder / "admission.json").write_text(json.dumps(self.admissions))
         if self.history is not None:

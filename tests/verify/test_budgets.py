@@ -51,3 +51,8 @@ def test_the_season_binds_only_where_the_scenario_says_so(run):
     assert run.holds()
     run.set(must_last_season=True)
     assert run.breaks(Promise.WITHIN_BUDGET, f"node {GAUGE} lasts")
+
+
+def test_a_program_that_raised_is_not_excused_like_a_power_cut(run):
+    run.facts = {"program_failures": 1}
+    assert run.breaks(Promise.NO_FAILURE, "failures.log")

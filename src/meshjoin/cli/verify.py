@@ -1,4 +1,4 @@
-"""`meshjoin verify`: check a run against the eight promises, and print its figures."""
+"""`meshjoin verify`: check a run against the promises, and print its figures."""
 
 from __future__ import annotations
 

@@ -25,6 +25,7 @@ from meshjoin.scenario.model import Scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.verdict import verify
+from meshjoin.verify.violation import Promise
 
 REHEARSED_SHARE = 0.8  # of trials with aimed faults, in which a rehearsal aims one more
 
@@ -67,13 +68,17 @@ class Outcome:
 
     @property
     def reason(self) -> str:
-        """One line: the first broken promise, or the exception that ends a traceback."""
+        """One line: the worst broken promise, or the exception that ends a traceback."""
         if self.ok:
             return ""
-        lines, more = self.problems[0].strip().splitlines(), len(self.problems) - 1
-        return (lines[-1] if lines[0].startswith("Traceback") else lines[0]) + f" (and {more} more)" * bool(
-            more
-        )
+        lines, more = min(self.problems, key=_mildness).strip().splitlines(), len(self.problems) - 1
+        line = lines[-1] if lines[0].startswith("Traceback") else lines[0]
+        return f"{line} (and {more} more)" if more else line
+
+
+def _mildness(problem: str) -> tuple[bool, bool]:
+    """Hundreds of late reports must not hide one wrong answer."""
+    return problem.startswith(Promise.ON_TIME), not problem.startswith((Promise.EXACT, Promise.NEVER_PARTIAL))
 
 
 def swarm(seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False) -> Iterable[Outcome]:

@@ -28,6 +28,7 @@ MEANINGS = {
     Promise.SAVED: "Every reading of a running node reached its flash.",
     Promise.WITHIN_BUDGET: "No node passes its memory, and no query is refused without cause.",
     Promise.OVER_THE_AIR: "The frames obey the radio, and the base knew only what they told it.",
+    Promise.NO_FAILURE: "No program of a node or of the base raised an exception.",
 }
 
 

@@ -86,6 +86,7 @@ class Record:
     strategy: str
     speed: float | None
     ended_ms: int | None  # None if the run does not say
+    program_failures: int  # exceptions, each of which outages.csv lists as a crash
     admissions: list[Admission]
     history: list[Submission] | None  # oldest first; None if the run folder has none
     reports: list[Report]  # in order of publication
@@ -141,6 +142,7 @@ def read_record(folder: Path) -> Record:
         strategy=strategy,
         speed=speed,
         ended_ms=run.get("ended_ms"),
+        program_failures=run.get("program_failures", 0),
         admissions=admissions,
         history=history,
         reports=_read_reports(folder / "reports.parquet"),

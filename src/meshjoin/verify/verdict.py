@@ -1,6 +1,6 @@
 """Runs every checker over one run, and gathers the figures."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -91,6 +91,7 @@ def verify(
         *budgets.check_admission(scenario, record, outages),
         *(() if history.budget_overridden else budgets.check_season(scenario, record, energy)),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
+        *_check_programs(record),
     )
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     delivery = delivery_of(record.reports)
@@ -98,6 +99,13 @@ def verify(
     return Verdict(
         violations, energy, delivery, len(frames.src), peak_ram_bytes, history.live_changes, stopped_ms
     )
+
+
+def _check_programs(record: Record) -> Iterator[Violation]:
+    """The restart excuses what any crash does, but the exception is the engine's own fault."""
+    if record.program_failures:
+        detail = f"exceptions that programs raised: {record.program_failures}; see failures.log"
+        yield Violation(Promise.NO_FAILURE, detail)
 
 
 def delivery_of(reports: Sequence[Report]) -> Delivery:

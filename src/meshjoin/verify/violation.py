@@ -1,4 +1,4 @@
-"""The eight promises, and what a checker says when one is broken."""
+"""The promises, and what a checker says when one is broken."""
 
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -16,6 +16,7 @@ class Promise(StrEnum):
     SAVED = "saved"
     WITHIN_BUDGET = "within budget"
     OVER_THE_AIR = "over the air"
+    NO_FAILURE = "no program fails"
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,11 @@
+# The swarm's line for a trial could hide a wrong answer behind lateness
+
+**How it showed.** A trial with hundreds of late reports and three false sums was counted as merely late.
+
+**Cause.** The line gave the first problem that the verifier had found.
+
+**Fix.** It gives a false or lacking row first, and lateness last.
+
+**Test.** `tests/lab/test_swarm.py::test_late_reports_do_not_hide_anything_worse`
+
+**Cost.** None.
