@@ -13,7 +13,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json, print_table
+from meshjoin.cli.text import clock, listed, print_json, print_rows
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
 if TYPE_CHECKING:
@@ -67,7 +67,7 @@ def once(
     if as_json:
         print_json(question.model_dump() | {"data": rows})
     elif rows:
-        print_table(list(rows[0]), (list(row.values()) for row in rows))
+        print_rows(list(rows[0]), (row.values() for row in rows))
     _say(_verdict(question))
     raise typer.Exit(0 if question.state == "complete" else 1)
 

@@ -1,15 +1,14 @@
 """How every command writes JSON, tables, lists and times."""
 
-import json
 from collections.abc import Iterable, Sequence
 
 MOST_LISTED = 8
 
 
 def print_json(answer: object) -> None:
-    from pydantic_core import to_jsonable_python
+    from meshjoin.serve.values import to_json
 
-    print(json.dumps(to_jsonable_python(answer)), flush=True)
+    print(to_json(answer), flush=True)
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]], indent: str = "") -> None:
@@ -21,11 +20,12 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]], indent:
 
 
 def print_rows(header: Sequence[str], rows: Iterable[Iterable[object]], indent: str = "") -> None:
-    """Values as the API gives them. Text is escaped only if it would not stay on its line."""
+    """Values as the API gives them. Text is quoted only if it could be misread, or would leave its line."""
+    from meshjoin.serve.values import to_json
 
     def cell(value: object) -> str:
-        is_text = isinstance(value, str) and value.isprintable()
-        return "NULL" if value is None else str(value) if is_text else json.dumps(value)
+        is_text = isinstance(value, str) and value.isprintable() and value == value.strip() != "NULL"
+        return "NULL" if value is None else str(value) if is_text else to_json(value)
 
     print_table(header, ([cell(value) for value in row] for row in rows), indent)
 

@@ -19,6 +19,7 @@ from meshjoin.serve import schemas
 from meshjoin.serve.access import Access
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
+from meshjoin.serve.values import from_json
 
 T = TypeVar("T")
 
@@ -183,7 +184,7 @@ class Client:
         return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
 
     def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
-        return TypeAdapter(kind).validate_json(self._request("GET", path, params=parameters))
+        return TypeAdapter(kind).validate_python(from_json(self._request("GET", path, params=parameters)))
 
     def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T:
         return TypeAdapter(kind).validate_json(self._request(method, path, json=body or None))

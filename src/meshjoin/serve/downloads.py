@@ -2,10 +2,7 @@
 
 import io
 import json
-import math
 from collections.abc import Callable, Iterator
-from datetime import datetime
-from decimal import Decimal
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -14,6 +11,7 @@ import pyarrow.parquet
 
 from meshjoin.serve.results import Results
 from meshjoin.serve.schemas import Format, Report, Value
+from meshjoin.serve.values import plain, to_json
 
 BATCH_ROWS = 5_000
 
@@ -24,7 +22,7 @@ class Writer(NamedTuple):
 
 
 def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
-    columns = ([_plain(value) for value in column.to_pylist()] for column in table.columns)
+    columns = ([plain(value) for value in column.to_pylist()] for column in table.columns)
     return [list(row) for row in zip(*columns, strict=True)]
 
 
@@ -34,28 +32,12 @@ def file_name(report: Report, extension: Format) -> str:
     return f"{report.query}-{window}-r{report.revision}{blind}-{report.status}.{extension}"
 
 
-def _plain(value: Any) -> Value:
-    """JSON has no NaN or infinity, so they are spelt out as DuckDB does."""
-    match value:
-        case datetime():
-            return value.isoformat(timespec="milliseconds")
-        case Decimal():
-            return int(value) if value.as_tuple().exponent == 0 else float(value)
-        case float() if not math.isfinite(value):
-            return str(value)
-        case list():
-            return [_plain(item) for item in value]
-        case dict():
-            return {key: _plain(item) for key, item in value.items()}
-    return value
-
-
 def _csv(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
     """A list or a position is written as JSON."""
     out = io.BytesIO()
     for position, field in enumerate(table.schema):
         if pa.types.is_nested(field.type):
-            texts = [None if v is None else json.dumps(_plain(v)) for v in table[position].to_pylist()]
+            texts = [None if v is None else to_json(plain(v)) for v in table[position].to_pylist()]
             table = table.set_column(position, field.name, pa.array(texts, pa.string()))
     pyarrow.csv.write_csv(table.append_column("window_status", pa.repeat(report.status, len(table))), out)
     yield out.getvalue()
@@ -74,7 +56,7 @@ def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[byte
     yield f'{json.dumps(head)[:-1]}, "features": ['.encode()
     separator = ""
     for features in filter(None, _features(results, report, table)):
-        yield (separator + json.dumps(features)[1:-1]).encode()
+        yield (separator + to_json(features)[1:-1]).encode()
         separator = ","
     yield b"]}"
 

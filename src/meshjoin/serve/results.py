@@ -98,7 +98,7 @@ class Results:
             return {}
         columns, start_ms = {}, round(self.origin.start.timestamp() * 1000)
         for name in self.archive.answerer(query_id).columns_showing("ts"):
-            is_time = pc.less(pc.abs(table[name]), TS_LIMIT_MS)
+            is_time = pc.and_(pc.greater(table[name], -TS_LIMIT_MS), pc.less(table[name], TS_LIMIT_MS))
             times_ms = pc.if_else(is_time, pc.add(table[name], start_ms), None)
             columns[f"{name}_utc"] = times_ms.cast(pa.timestamp("ms", "UTC"))
         for name in self.node_columns(query_id):

@@ -5,9 +5,9 @@ times and coordinates stand beside them.
 """
 
 from datetime import datetime
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, JsonValue
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.serve.access import Role
@@ -28,7 +28,7 @@ QueryState = Literal["running", "paused", "suspended", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
 TableFormat = Literal["csv", "geojson"]
-Value = JsonValue
+Value = Any  # what JSON holds. A number that no double prints as is a Decimal
 
 
 class _Request(BaseModel):
@@ -58,7 +58,7 @@ class Station(BaseModel):
     latitude: float | None
     longitude: float | None
     battery_j: float
-    static: dict[str, int | float | str | None]
+    static: dict[str, Value]
 
 
 class Deployment(BaseModel):

@@ -39,6 +39,7 @@ _WRITTEN_AS_TEXT = {
     "enum",
     "map",
     "blob",
+    "uhugeint",
 }
 
 # Squares of whole metres are exact, where a square root would not be.

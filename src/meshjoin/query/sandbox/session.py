@@ -22,7 +22,7 @@ from meshjoin.query.sandbox.screening import screen
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal
 
-RESERVED_COLUMNS = ("report", "provisional")  # exported rows carry these around the select list
+RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
 LONGEST_PROBLEM = 300
 
 

@@ -80,8 +80,10 @@ class Engine:
 
     def _answer(self, select: str) -> pa.Table:
         """A column that Parquet or JSON might not hold, such as an interval or a date, comes as text."""
-        answer: pa.Table = self._db.execute(select).to_arrow_table()
-        plain = [_is_plain(kind) for kind in answer.schema.types]
+        result = self._db.execute(select)
+        wraps = ["UHUGEINT" in str(column[1]) for column in result.description]  # Arrow gives it a sign
+        answer: pa.Table = result.to_arrow_table()
+        plain = [_is_plain(kind) and not bad for kind, bad in zip(answer.schema.types, wraps, strict=True)]
         if all(plain):
             return answer
         items = (f"#{n}" if is_plain else f"#{n}::VARCHAR" for n, is_plain in enumerate(plain, start=1))

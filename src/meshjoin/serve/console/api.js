@@ -22,7 +22,16 @@ async function request(method, path, { body, signal } = {}) {
   return response;
 }
 
-export const get = async (path, signal) => (await request("GET", path, { signal })).json();
+const digits = (number) => number.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
+
+// A number that a double would change is kept as it was written.
+function exactly(_, value, { source } = {}) {
+  const isChanged = typeof value === "number" && source && digits(source) !== digits(`${value}`);
+  return isChanged ? JSON.rawJSON(source) : value;
+}
+
+export const get = async (path, signal) =>
+  JSON.parse(await (await request("GET", path, { signal })).text(), exactly);
 export const send = async (method, path, body) => (await request(method, path, { body })).json();
 
 export async function download(report, format) {

@@ -8,10 +8,9 @@ export const days = (value) => number(Math.floor(value));
 export const seconds = (spanMs) => `${+(spanMs / 1000).toFixed(1)} s`;
 export const percent = (share) => `${Math.floor(share * 1000) / 10}%`; // never rounded up to 100
 
-// Any value of a row. Doubles are cut to what a person can read: downloads have all their digits.
+// Any value of a row, with all its digits.
 export function cell(value) {
   if (value === null) return "NULL";
-  if (typeof value === "number") return `${Number.isInteger(value) ? value : +value.toPrecision(10)}`;
   return typeof value === "string" ? value : JSON.stringify(value);
 }
 
@@ -27,5 +26,5 @@ export const span = (report) => `${clock(report.window_start_ms)} – ${clock(re
 
 export function nodeName(node) {
   const { station } = state.stations.get(node).static;
-  return station ? `${node} (${station})` : `${node}`;
+  return station ? `${node} (${cell(station)})` : `${node}`;
 }

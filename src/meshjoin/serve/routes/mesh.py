@@ -2,12 +2,13 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Response
 
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.routes.needs import ANY_TOKEN, Served
+from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact
 from meshjoin.serve.schemas import Deployment, Identity, Station, Status
+from meshjoin.serve.values import plain
 
 router = APIRouter(tags=["mesh"])
 
@@ -18,11 +19,11 @@ def get_identity(role: Annotated[Role, ANY_TOKEN]) -> Identity:
     return Identity(role=role)
 
 
-@router.get("/deployment")
-def get_deployment(backend: Served) -> Deployment:
+@router.get("/deployment", response_model=Deployment)
+def get_deployment(backend: Served) -> Response:
     """It never changes during a run."""
     settings, origin = backend.host.deployment.settings, backend.results.origin
-    return Deployment(
+    deployment = Deployment(
         name=settings.name,
         run_id=backend.access.run_id,
         start=origin.start if origin else None,
@@ -36,6 +37,7 @@ def get_deployment(backend: Served) -> Deployment:
         tables={name: [column.name for column in table.columns] for name, table in settings.tables.items()},
         stations=_stations(backend),
     )
+    return exact(deployment)
 
 
 @router.get("/status")
@@ -49,5 +51,6 @@ def _stations(backend: Backend) -> list[Station]:
     for station in deployment.stations:
         longitude, latitude = results.position(station.node) if results.origin else (None, None)
         battery_j = deployment.battery_j(station)
-        stations.append(Station(**vars(station), latitude=latitude, longitude=longitude, battery_j=battery_j))
+        known = vars(station) | {"static": plain(dict(station.static))}
+        stations.append(Station(**known, latitude=latitude, longitude=longitude, battery_j=battery_j))
     return stations

@@ -1,13 +1,16 @@
 """What endpoints declare that they need: the backend, and a token of some role."""
 
+from collections.abc import Sequence
 from typing import Annotated, Any
 
-from fastapi import Depends, HTTPException, Request
+from fastapi import Depends, HTTPException, Request, Response
 from fastapi.security import HTTPBearer
+from pydantic import BaseModel
 
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.schemas import Problem
+from meshjoin.serve.values import to_json
 
 _bearer = HTTPBearer(auto_error=False, description="A token from api.json in the run folder.")
 
@@ -18,6 +21,11 @@ def problems(**meanings: str) -> dict[int | str, dict[str, Any]]:
         int(name.removeprefix("http_")): {"model": Problem, "description": meaning}
         for name, meaning in meanings.items()
     }
+
+
+def exact(answer: BaseModel | Sequence[BaseModel]) -> Response:
+    """For an answer that holds the values of rows, whose long decimals the framework would make text."""
+    return Response(to_json(answer), media_type="application/json")
 
 
 async def _backend(request: Request) -> Backend:

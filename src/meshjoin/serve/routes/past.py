@@ -3,13 +3,13 @@
 from dataclasses import asdict
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request
+from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response
 
 from meshjoin.base.catalog import Decision
 from meshjoin.base.past import questions
 from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
-from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.serve.routes.queries import HOW_TO_OVERRIDE, REFUSED
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS
 
@@ -67,23 +67,28 @@ def cancel_question(backend: Served, question: Identified) -> Question:
     return _identified(backend, question.id)
 
 
-@router.get("/questions/{number}/rows", responses=UNKNOWN | problems(http_409="It has not been answered."))
+@router.get(
+    "/questions/{number}/rows",
+    response_model=Answer,
+    responses=UNKNOWN | problems(http_409="It has not been answered."),
+)
 def get_answer(
     backend: Served,
     question: Identified,
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
-) -> Answer:
+) -> Response:
     """The rows of an answer never change, and nor does their order."""
     if question.rows is None:
         raise HTTPException(409, f"question {question.id} has no answer: its state is {question.state}")
     table = backend.archive.answer_to(question.id)
-    return Answer(
+    page = Answer(
         question=question,
         columns=table.column_names,
         rows=plain_rows(table.slice(min(offset, len(table)), limit)),
         next_offset=offset + limit if offset + limit < len(table) else None,
     )
+    return exact(page)
 
 
 def _asked(body: Asking) -> questions.Asked:

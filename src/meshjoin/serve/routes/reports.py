@@ -10,7 +10,7 @@ import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
@@ -19,7 +19,7 @@ from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
-from meshjoin.serve.routes.needs import Served, problems
+from meshjoin.serve.routes.needs import Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
 
 router = APIRouter(tags=["reports"])
@@ -104,23 +104,24 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
     return backend.results.matches(report.report)
 
 
-@router.get("/reports/{number}/rows", responses=UNKNOWN)
+@router.get("/reports/{number}/rows", response_model=Rows, responses=UNKNOWN)
 def get_rows(
     backend: Served,
     report: Numbered,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
-) -> Rows:
+) -> Response:
     """The rows of a report never change, and nor does their order."""
     table = backend.results.table(report.report, scope)
-    return Rows(
+    page = Rows(
         report=backend.results.describe(report),
         columns=table.column_names,
         rows=plain_rows(table.slice(min(offset, len(table)), limit)),
         total=len(table),
         next_offset=offset + limit if offset + limit < len(table) else None,
     )
+    return exact(page)
 
 
 @router.get(

@@ -5,7 +5,7 @@ from pathlib import Path as File
 from tempfile import TemporaryDirectory
 from typing import Annotated
 
-from fastapi import APIRouter, HTTPException, Path
+from fastapi import APIRouter, HTTPException, Path, Response
 
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.errors import StoreError
@@ -16,7 +16,7 @@ from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.downloads import plain_rows
-from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.serve.schemas import LookupTable, TableChange, TableFile
 
 router = APIRouter(tags=["tables"])
@@ -24,9 +24,13 @@ router = APIRouter(tags=["tables"])
 Name = Annotated[str, Path(pattern=f"^{NAME.pattern}$")]
 
 
-@router.get("/tables")
-def list_tables(backend: Served) -> list[LookupTable]:
+@router.get("/tables", response_model=list[LookupTable])
+def list_tables(backend: Served) -> Response:
     """The newest version of each."""
+    return exact(_newest(backend))
+
+
+def _newest(backend: Backend) -> list[LookupTable]:
     versions = backend.archive.table_versions()
     newest = {loaded.name: loaded for loaded in versions}
     lookups = with_tables(backend.host.deployment, versions, versions[-1].version if versions else 0).lookups
@@ -42,11 +46,15 @@ def list_tables(backend: Served) -> list[LookupTable]:
     ]
 
 
-@router.get("/tables/{name}", responses=problems(http_404="No lookup table has this name."))
-def get_table(backend: Served, name: Name) -> LookupTable:
-    for table in list_tables(backend):
+@router.get(
+    "/tables/{name}",
+    response_model=LookupTable,
+    responses=problems(http_404="No lookup table has this name."),
+)
+def get_table(backend: Served, name: Name) -> Response:
+    for table in _newest(backend):
         if table.name.lower() == name.lower():
-            return table
+            return exact(table)
     raise HTTPException(404, f"there is no lookup table named {name}")
 
 
