@@ -11,16 +11,15 @@ from typing import ClassVar
 import sqlglot
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
+from sqlglot.generators.duckdb import DuckDBGenerator
 from sqlglot.parsers.duckdb import DuckDBParser
 
 from meshjoin.verify.question import NotAQuestion
 
 HIDDEN = "hidden "  # begins our own names. A scenario's names are plain identifiers, so none can clash
 
-_SUMMARISING = (
-    exp.Group, exp.Having, exp.Window, exp.Qualify, exp.Limit, exp.Offset, exp.Fetch, exp.Pivot,
-    exp.Subquery, exp.With, exp.SetOperation,
-)  # fmt: skip
+_LISTING_CLAUSES = {"distinct", "expressions", "from_", "joins", "where", "order"}
+_INNER_JOIN_PARTS = {"this", "on", "using", "kind", "method"}
 _WITH_KEYWORDS = ("CAST", "TRY_CAST", "EXTRACT", "OVERLAY", "POSITION", "SUBSTRING", "TRIM")
 
 
@@ -30,6 +29,9 @@ class _CallsAsWritten(DuckDB):
     class Parser(DuckDBParser):
         FUNCTIONS: ClassVar[dict] = {}
         FUNCTION_PARSERS: ClassVar = {name: DuckDBParser.FUNCTION_PARSERS[name] for name in _WITH_KEYWORDS}
+
+    class Generator(DuckDBGenerator):
+        withingroup_sql = sqlglot.Generator.withingroup_sql  # DuckDB's would make it a call that it lacks
 
 
 def quoted(name: str) -> str:
@@ -56,22 +58,26 @@ def tables_in(tree: exp.Expr, among: Collection[str]) -> list[str]:
     return [spelling[table.name.lower()] for table in _mentions(tree, among)]
 
 
-def has_summarising_clause(tree: exp.Query) -> bool:
-    """An aggregate with no GROUP BY has no clause of its own: see `over_no_rows`."""
+def has_only_listing_clauses(tree: exp.Query) -> bool:
+    """Whatever is not known to belong in a listing makes a summary. An aggregate with no GROUP BY has no
+    clause of its own: see `with_a_bare_column`."""
     return (
-        tree.find(*_SUMMARISING) is not None
-        or any(select is not tree for select in tree.find_all(exp.Select))
-        or any(distinct.args.get("on") for distinct in tree.find_all(exp.Distinct))
-        or any(
-            join.side or join.kind in ("SEMI", "ANTI") or join.method in ("ASOF", "POSITIONAL")
+        isinstance(tree, exp.Select)
+        and _parts(tree) <= _LISTING_CLAUSES
+        and not any(part is not tree for part in tree.find_all(exp.Query, exp.Window, exp.Pivot))
+        and not any(map(_parts, tree.find_all(exp.Distinct)))
+        and all(
+            _parts(join) <= _INNER_JOIN_PARTS
+            and join.kind in ("", "INNER", "CROSS")
+            and join.method in ("", "NATURAL")
             for join in tree.find_all(exp.Join)
         )
     )
 
 
-def over_no_rows(tree: exp.Query) -> str:
-    """Only an aggregate makes a row of nothing, so this finds one without a list of their names."""
-    return tree.where("false", append=False).sql("duckdb")
+def with_a_bare_column(tree: exp.Query) -> str:
+    """DuckDB refuses one beside an aggregate, so this finds any without a list of their names."""
+    return tree.select(f"#1 AS {hidden('bare')}", dialect="duckdb").sql(_CallsAsWritten)
 
 
 def with_intervals_in_ms(tree: exp.Query) -> str:
@@ -79,7 +85,7 @@ def with_intervals_in_ms(tree: exp.Query) -> str:
     tree = tree.copy()
     for interval in list(tree.find_all(exp.Interval)):
         interval.replace(exp.Anonymous(this="epoch_ms", expressions=[interval.copy()]))
-    return tree.sql("duckdb")
+    return tree.sql(_CallsAsWritten)
 
 
 def joins_two_sensor_tables(tree: exp.Query, sensor_tables: Collection[str]) -> bool:
@@ -124,6 +130,10 @@ def traced(tree: exp.Query, sensor_tables: Collection[str], paired: bool) -> str
     if paired:
         ties.append(f"{hidden('partner')} = {aliases[1]}.node")
     return select.where(*ties, dialect="duckdb").sql("duckdb")
+
+
+def _parts(node: exp.Expr) -> set[str]:
+    return {name for name, part in node.args.items() if part}
 
 
 def _mentions(tree: exp.Expr, names: Collection[str]) -> list[exp.Table]:

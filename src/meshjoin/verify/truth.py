@@ -130,9 +130,7 @@ class Truth:
                     sql, tree = in_ms, shape.parse(in_ms)
             bound = self.db.sql(self._over(views, sql, tree))
             types = tuple("VARCHAR" if kind.id in _WRITTEN_AS_TEXT else str(kind) for kind in bound.types)
-            is_summary = shape.has_summarising_clause(tree) or bool(
-                self.db.execute(self._over(views, shape.over_no_rows(tree), tree)).fetchall()
-            )
+            is_summary = not shape.has_only_listing_clauses(tree) or self._aggregates(views, tree)
             paired = not is_summary and shape.joins_two_sensor_tables(tree, self._tables)
             pairs = self._pairs(tree, sides) if paired else None
         sources = np.array([station.kind in sides for station in self.deployment.stations])
@@ -185,6 +183,13 @@ class Truth:
         with _errors_as_no_answer():
             self.db.execute(f"CREATE OR REPLACE TABLE truth AS SELECT {', '.join(items)} FROM ({sql})")
         self.db.execute("RESET disabled_optimizers")
+
+    def _aggregates(self, views: Mapping[str, str], tree: exp.Query) -> bool:
+        try:
+            self.db.sql(self._over(views, shape.with_a_bare_column(tree), tree))
+        except duckdb.BinderException:
+            return True
+        return False
 
     def _pairs(self, tree: exp.Query, sides: Sequence[str]) -> Pairs:
         views = {f"{HIDDEN}side {k}": f"FROM stations WHERE kind = '{name}'" for k, name in enumerate(sides)}

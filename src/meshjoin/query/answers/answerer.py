@@ -6,6 +6,7 @@ keeps anything of a window, so any thread may ask, and asking twice gives the sa
 
 import re
 from collections.abc import Collection
+from dataclasses import replace
 from functools import cached_property
 
 import pyarrow as pa
@@ -80,7 +81,7 @@ class Answerer:
     def _over_partials(self) -> Prepared:
         assert self.query.over_partials, "only a query with flags or totals has partials"
         prepared = self.sandbox.prepare(self.query.over_partials, more=self._as_tables({}))
-        return Prepared(prepared.select, prepared.tables, self.schema)
+        return replace(prepared, schema=self.schema)
 
     def _as_tables(self, partials: Partials) -> dict[str, pa.Table]:
         result = self.query.blocks[0].result

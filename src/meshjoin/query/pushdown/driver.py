@@ -29,10 +29,10 @@ from meshjoin.query.pushdown.notes import describe, left_to_the_base
 from meshjoin.query.pushdown.outer_joins import outer_joins
 from meshjoin.query.pushdown.subqueries import subqueries
 from meshjoin.query.pushdown.totals import totals
+from meshjoin.query.sandbox.kinds import is_listing
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
 from meshjoin.query.sql.dialect import printed
-from meshjoin.query.sql.kinds import is_summary
 from meshjoin.query.sql.lower import NotANumber
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import Statement, read_statement
@@ -52,6 +52,8 @@ def plan_query(sql: str, deployment: Deployment) -> Query:
 def _plan(sql: str, deployment: Deployment) -> Query:
     statement, sandbox = read_statement(sql), Sandbox(deployment)
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
+    # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
+    is_summary = not is_listing(prepared.tree) or bool(statement.tree.find(exp.Subquery))
     scopes, constants = Scopes(statement.tree, deployment), Constants(deployment, sandbox)
     fidelity = fidelity_of(statement)
     covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []
@@ -80,7 +82,7 @@ def _plan(sql: str, deployment: Deployment) -> Query:
         select=statement.select,
         size_ms=statement.size_ms,
         advance_ms=statement.advance_ms,
-        is_summary=is_summary(statement),
+        is_summary=is_summary,
         blocks=tuple(blocks),
         over_partials=over_partials,
         notes=tuple(dict.fromkeys([*(note for block in blocks for note in describe(block)), *reasons])),

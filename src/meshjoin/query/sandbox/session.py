@@ -6,7 +6,7 @@ Only a `Prepared` can be run, and only `prepare` makes one, so nothing reaches D
 import json
 import re
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 
 import numpy as np
@@ -28,11 +28,13 @@ LONGEST_PROBLEM = 300
 
 @dataclass(frozen=True)
 class Prepared:
-    """A SELECT that has passed, the lower-case names of the tables that it reads, and its columns."""
+    """A SELECT that has passed, the lower-case names of the tables that it reads, its columns, and
+    DuckDB's tree of it."""
 
     select: str
     tables: frozenset[str]
     schema: pa.Schema
+    tree: Node = field(compare=False, repr=False)
 
 
 class Sandbox:
@@ -72,7 +74,7 @@ class Sandbox:
         except RecursionError:
             raise _placed(select, statement, 0, "the query is nested too deeply") from None
         named = empty.rename_columns(list(_distinct_names(empty.column_names)))
-        return Prepared(select, frozenset(tables), named.schema)
+        return Prepared(select, frozenset(tables), named.schema, query)
 
     def run(
         self,

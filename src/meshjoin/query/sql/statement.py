@@ -12,7 +12,7 @@ from sqlglot import exp
 from sqlglot.errors import ParseError, SqlglotError, TokenError
 from sqlglot.tokens import Token, TokenType
 
-from meshjoin.query.model import QueryError, fold_case
+from meshjoin.query.model import QueryError
 from meshjoin.query.sql.dialect import DIALECT
 from meshjoin.query.sql.intervals import UNITS_MS, in_milliseconds
 from meshjoin.query.statements import NAME
@@ -36,7 +36,6 @@ class Statement:
     tree: exp.Query
     size_ms: int
     advance_ms: int
-    calls: frozenset[str]  # in lower case, each word that stands before an opening parenthesis
 
 
 def read_statement(sql: str) -> Statement:
@@ -56,9 +55,7 @@ def read_statement(sql: str) -> Statement:
 
     text = in_milliseconds(sql, tokens, parse_again)
     tree = tree if text == sql else parse_again(text)
-    openings = (i for i, token in enumerate(tokens) if i and token.token_type == TokenType.L_PAREN)
-    calls = frozenset(fold_case(tokens[i - 1].text) for i in openings)
-    return Statement(name, text, text[start:end], tree, size_ms, advance_ms, calls)
+    return Statement(name, text, text[start:end], tree, size_ms, advance_ms)
 
 
 def _tokenize(sql: str) -> list[Token]:
