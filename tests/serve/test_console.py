@@ -155,3 +155,17 @@ def test_a_summary_shows_its_doubts_and_then_its_final_answer(mesh):
         expect(window).to_contain_text("Complete · 2 rows")
         expect(window).not_to_contain_text("provisional")
         expect(tile(page, "Matches")).to_have_text("See summaries")
+
+
+@pytest.mark.parametrize(("old_mm", "later_s"), [(50, 1), (50, 600), (8, 600)])
+def test_a_dropped_text_does_not_speak_for_the_next_of_its_name(flooded, client, old_mm, later_s):
+    client.submit(flood("tonight", old_mm))
+    flooded.advance(240)
+    assert client.latest("tonight")[0].status == "complete"
+    client.drop("tonight")
+    client.submit(flood("tonight").replace("30 SECONDS", "1 HOUR"))
+    flooded.advance(later_s)
+    with browsing(flooded) as page:
+        page.goto(flooded.access.console_url)
+        expect(page.locator("button.query", has_text="flood")).to_contain_text("rows")
+        assert "No data yet" in page.locator("button.query", has_text="tonight").inner_text()

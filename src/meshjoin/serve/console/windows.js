@@ -65,7 +65,11 @@ export function presentOf(query) {
   const report = windowsOf(query.name).at(-1);
   const { duration_ms, finish_ms, deadline_ms } = state.deployment;
   const now_ms = state.status.now_ms < finish_ms ? state.status.now_ms : duration_ms;
-  const isFresh = report && now_ms <= report.window_end_ms + query.advance_ms + deadline_ms;
-  if (isFresh) return { ...verdictOf(report), report };
-  return unknown(report?.query_id === query.query_id ? "No recent data" : "No data yet");
+  if (!report) return unknown("No data yet");
+  const verdict = { ...verdictOf(report), report };
+  const isWithin = (spanMs) => now_ms <= report.window_end_ms + spanMs + deadline_ms;
+  if (report.query_id === query.query_id) return isWithin(query.advance_ms) ? verdict : unknown("No recent data");
+  // An earlier text may still raise the alarm, but it cannot give the all clear for this one.
+  const isFresh = isWithin(Math.min(query.advance_ms, report.window_end_ms - report.window_start_ms));
+  return isFresh && verdict.kind !== "clear" ? verdict : unknown("No data yet");
 }
