@@ -4,6 +4,7 @@ import getpass
 import json
 import os
 import signal
+import socket
 import subprocess
 from contextlib import closing
 from itertools import islice
@@ -11,7 +12,7 @@ from itertools import islice
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
-from meshjoin.serve.access import LOOPBACK, reserve_port
+from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.mqtt import CURSOR_NAME
 from tests.emulator.processes.test_driver import pid_of
 from tests.serve.meshes import eventually, live_mesh
@@ -22,7 +23,9 @@ class Mosquitto:
     """It keeps its subscribers' sessions on disk, as a broker must if they are to lose nothing."""
 
     def __init__(self, folder):
-        self._reserved = reserve_port(LOOPBACK, 0)
+        self._reserved = socket.socket()  # bound as mosquitto can share it
+        self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._reserved.bind((LOOPBACK, 0))
         self.port = self._reserved.getsockname()[1]
         self._command = [program("mosquitto"), "-c", folder / "mosquitto.conf"]
         self._command[-1].write_text(

@@ -63,12 +63,25 @@ class Access:
 
 
 def reserve_port(host: str, port: int) -> socket.socket:
-    """Bound but not listening: the port stays ours while the base is down, and the base can still take it."""
-    reserved = socket.socket()
-    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    """Bound but not listening: the port stays ours while the base is down, and the base can still take it.
+
+    Linux lets anyone listen beside a socket that has SO_REUSEADDR, but only its owner beside one that has
+    SO_REUSEPORT. Listening for a moment first proves that nobody has the port, not even another run.
+    """
     try:
-        reserved.bind((host, port))
-    except OSError as error:
-        reserved.close()
-        raise OSError(f"cannot serve on {host}:{port}: {error.strerror}") from None
+        with socket.create_server((host, port)) as first:
+            first.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+            reserved = take_port(*first.getsockname())
+    except (OSError, TypeError) as error:  # the latter for a name that cannot be encoded
+        raise OSError(f"cannot serve on {host}:{port}: {str(error).partition(' (while')[0]}") from None
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
     return reserved
+
+
+def take_port(host: str, port: int) -> socket.socket:
+    """One that this user has reserved."""
+    taken = socket.socket()
+    for option in (socket.SO_REUSEADDR, socket.SO_REUSEPORT):
+        taken.setsockopt(socket.SOL_SOCKET, option, 1)
+    taken.bind((host, port))
+    return taken

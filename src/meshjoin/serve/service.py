@@ -12,7 +12,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 import uvicorn
 
 from meshjoin.scenario.model import Origin
-from meshjoin.serve.access import Access
+from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import build_app
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.broker import Broker
@@ -37,7 +37,7 @@ def serve(
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
     app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
     server = uvicorn.Server(uvicorn.Config(app, log_config=None, lifespan="off", timeout_graceful_shutdown=1))
-    listener = socket.create_server((access.host, access.port))
+    listener = take_port(access.host, access.port)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
     parts = [_start(lambda: server.run([listener])), _start(lambda: backend.follow(stop))]
