@@ -8,6 +8,7 @@ import json
 import os
 import secrets
 import socket
+from collections.abc import Mapping
 from dataclasses import asdict, dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -55,9 +56,10 @@ class Access:
         """Browsers never send the part after `#`, so the token reaches no log."""
         return f"{self.url}/#token={self.operator_token}"
 
-    def role_of(self, token: str) -> Role | None:
+    def role_in(self, headers: Mapping[str, str]) -> Role | None:
+        scheme, _, token = headers.get("authorization", "").partition(" ")
         for role, known in ((Role.OPERATOR, self.operator_token), (Role.VIEWER, self.viewer_token)):
-            if secrets.compare_digest(token.encode(), known.encode()):
+            if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
                 return role
         return None
 

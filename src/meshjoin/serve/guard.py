@@ -43,8 +43,7 @@ class Guard:
         if scope["type"] != "http":
             return await self._app(scope, receive, send)
         request, started_s = Request(scope, receive), time.monotonic()
-        scheme, _, token = request.headers.get("authorization", "").partition(" ")
-        role = request.state.role = self._access.role_of(token) if scheme.lower() == "bearer" else None
+        role = request.state.role = self._access.role_in(request.headers)
         facts: dict[str, Any] = {
             "request": secrets.token_hex(4),
             "role": role,

@@ -9,13 +9,12 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 
-import uvicorn
-
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import build_app
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.broker import Broker
+from meshjoin.serve.connections import Server
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import Audit, log, log_to
 from meshjoin.serve.metrics import Metrics
@@ -36,7 +35,7 @@ def serve(
     backend.tally.catch_up()
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
     app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
-    server = uvicorn.Server(uvicorn.Config(app, log_config=None, lifespan="off", timeout_graceful_shutdown=1))
+    server = Server(app, access)
     listener = take_port(access.host, access.port)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)

@@ -1,0 +1,15 @@
+# Silent connections with no token locked the API
+
+**How it showed.** 1,100 connections that said nothing used up the base's open files. No operator got through, and once
+the base crashed. Slow headers, slow bodies and a viewer's streams did the same.
+
+**Cause.** The web server accepts without limit, and waits for a request for ever.
+
+**Fix.** Operators, viewers and connections with no token each have a share of the open files. When one is full, its
+connection with the oldest request is closed. Connections are accepted a few at a time, and those that have spoken
+first, so a request is read before a flood can push it out.
+
+**Test.** `tests/serve/test_connections.py::test_a_crowd_gets_only_a_share_of_the_files_and_keeps_no_operator_out`
+
+**Cost.** Under the usual limit of 1,024 files, 256 viewers and 128 operators can be connected at once. Beyond that,
+streams are closed in turn, and resume from their cursor.

@@ -1,0 +1,108 @@
+"""The web server, with bounds on what its connections may hold: open files, and bytes that nobody reads.
+
+Each role has its own share of the connections, and so have those that have shown no token. When a share is
+full, the connection whose last request is the oldest is closed. So silence, a slow request or an unread
+answer can crowd out only its own kind, a newcomer always gets in, and the base has files left for itself.
+"""
+
+import asyncio
+import resource
+import socket
+from functools import partial
+from typing import Any, cast
+
+import uvicorn
+from starlette.datastructures import Headers
+from starlette.types import ASGIApp
+from uvicorn.protocols.http.h11_impl import H11Protocol
+
+from meshjoin.serve.access import Access, Role
+
+SHARES = {None: 1 / 8, Role.VIEWER: 1 / 4, Role.OPERATOR: 1 / 8}  # of the files that the process may open
+MOST_FILES = 4_096  # however many that is, since a connection takes memory too
+MOST_UNREAD_BYTES = 128 << 20
+ACCEPTED_AT_ONCE = 16  # so few that each is read before the next ones can push it out
+FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or for this long
+
+
+class Server(uvicorn.Server):
+    def __init__(self, app: ASGIApp, access: Access) -> None:
+        protocol: Any = partial(_Connection, _Pool(access))
+        super().__init__(
+            uvicorn.Config(
+                app,
+                http=protocol,
+                ws="none",
+                backlog=ACCEPTED_AT_ONCE,
+                log_config=None,
+                lifespan="off",
+                timeout_graceful_shutdown=1,
+            )
+        )
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        for listener in sockets or ():
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
+            listener.listen(socket.SOMAXCONN)  # asyncio takes `backlog` for the kernel's queue as well
+
+
+class _Pool:
+    """Its dictionaries serve as queues, with the oldest first."""
+
+    def __init__(self, access: Access) -> None:
+        self.access = access
+        self._files = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0], MOST_FILES)
+        self._open: dict[Role | None, dict[asyncio.Transport, None]] = {role: {} for role in SHARES}
+        self.unread: dict[asyncio.Transport, None] = {}
+
+    def admit(self, transport: asyncio.Transport, role: Role | None) -> None:
+        self.forget(transport)
+        peers = self._open[role]
+        if len(peers) >= self._files * SHARES[role]:
+            self._close(next(iter(peers)))
+        peers[transport] = None
+
+    def hold(self, transport: asyncio.Transport) -> None:
+        """Its client has stopped reading, perhaps only for a moment."""
+        while sum(each.get_write_buffer_size() for each in self.unread) > MOST_UNREAD_BYTES:
+            self._close(next(iter(self.unread)))
+        self.unread[transport] = None
+
+    def forget(self, transport: asyncio.Transport) -> None:
+        for peers in self._open.values():
+            peers.pop(transport, None)
+
+    def _close(self, transport: asyncio.Transport) -> None:
+        self.forget(transport)
+        self.unread.pop(transport, None)
+        transport.abort()
+
+
+class _Connection(H11Protocol):
+    def __init__(self, pool: _Pool, **options: Any) -> None:
+        super().__init__(**options)
+        self._pool = pool
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(cast(asyncio.Transport, transport))
+        self._pool.admit(self.transport, None)
+
+    def handle_events(self) -> None:
+        before = self.headers
+        super().handle_events()
+        if self.headers is not before:
+            self._pool.admit(self.transport, self._pool.access.role_in(Headers(raw=self.headers)))
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._pool.hold(self.transport)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._pool.unread.pop(self.transport, None)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._pool.forget(self.transport)
+        self._pool.unread.pop(self.transport, None)

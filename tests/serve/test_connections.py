@@ -1,0 +1,61 @@
+"""Clients that hold connections, and say or read nothing."""
+
+import resource
+import socket
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from tests.serve.meshes import PATIENCE_S, eventually
+
+FILES = 256
+CROWD = FILES // 2
+
+
+def connect(stack, mesh, saying):
+    client = stack.enter_context(socket.socket())
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    client.settimeout(PATIENCE_S)
+    client.connect((mesh.access.host, mesh.access.port))
+    client.sendall(saying.encode())
+    return client
+
+
+def request(path, token):
+    return f"GET /api/v1{path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n"
+
+
+def is_closed(client):
+    """By the server. Whatever it sent first is thrown away."""
+    client.setblocking(False)
+    with suppress(ConnectionResetError):
+        try:
+            while client.recv(1 << 16):
+                pass
+        except BlockingIOError:
+            return False
+    return True
+
+
+@pytest.mark.parametrize(
+    "saying",
+    [
+        "",
+        "GET /healthz HTTP/1.1\r\nHost: x\r\nSlow: a",
+        "POST /api/v1/queries HTTP/1.1\r\nHost: x\r\nContent-Length: 900\r\n\r\nslow",
+        request("/stream", "{viewer}"),
+    ],
+    ids=["silence", "slow headers", "a slow body", "a viewer's streams"],
+)
+def test_a_crowd_gets_only_a_share_of_the_files_and_keeps_no_operator_out(mesh, client, monkeypatch, saying):
+    mesh.stop_service()
+    with monkeypatch.context() as patch:
+        patch.setattr(resource, "getrlimit", lambda _: (FILES, FILES))
+        mesh.start_service()
+    with ExitStack() as stack:
+        watcher = connect(stack, mesh, request("/stream", mesh.access.operator_token))
+        assert watcher.recv(12) == b"HTTP/1.1 200"
+        crowd = [connect(stack, mesh, saying.format(viewer=mesh.access.viewer_token)) for _ in range(CROWD)]
+        eventually(lambda: CROWD - sum(map(is_closed, crowd)) <= FILES // 4)
+        assert client.drop("flood").state == "dropped"
+        assert not is_closed(watcher)
