@@ -16,11 +16,12 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Notice, QueryRecord
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
-from meshjoin.serve.access import Access
+from meshjoin.serve.access import Access, Role
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
+from meshjoin.serve.turns import Turns
 
 T = TypeVar("T")
 
@@ -65,6 +66,7 @@ class Backend:
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
+        self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
         self._previewing = threading.Lock()
         self._clock = host.now_ms, time.monotonic()
 

@@ -2,7 +2,7 @@
 
 import io
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -13,12 +13,14 @@ from meshjoin.serve.results import Results
 from meshjoin.serve.schemas import Format, Report, Value
 from meshjoin.serve.values import plain, to_json
 
-BATCH_ROWS = 5_000
+BATCH_ROWS, BATCH_BYTES = 5_000, 1 << 20  # the most of a file that is made at once
+
+Chunks = Generator[bytes, None, None]
 
 
 class Writer(NamedTuple):
     media_type: str
-    write: Callable[[Results, Report, pa.Table], Iterator[bytes]]
+    write: Callable[[Results, Report, pa.Table], Chunks]
 
 
 def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
@@ -32,24 +34,36 @@ def file_name(report: Report, extension: Format) -> str:
     return f"{report.query}-{window}-r{report.revision}{blind}-{report.status}.{extension}"
 
 
-def _csv(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
+def _batches(table: pa.Table) -> Iterator[pa.Table]:
+    """At least one, so that a file with no rows still has its columns."""
+    rows = max(1, min(BATCH_ROWS, BATCH_BYTES * len(table) // max(1, table.nbytes)))
+    return (table.slice(start, rows) for start in range(0, max(1, len(table)), rows))
+
+
+def _csv(_: Results, report: Report, table: pa.Table) -> Chunks:
     """A list or a position is written as JSON."""
-    out = io.BytesIO()
-    for position, field in enumerate(table.schema):
-        if pa.types.is_nested(field.type):
-            texts = [None if v is None else to_json(plain(v)) for v in table[position].to_pylist()]
-            table = table.set_column(position, field.name, pa.array(texts, pa.string()))
-    pyarrow.csv.write_csv(table.append_column("window_status", pa.repeat(report.status, len(table))), out)
+    for number, batch in enumerate(_batches(table)):
+        for position, field in enumerate(batch.schema):
+            if pa.types.is_nested(field.type):
+                texts = [None if v is None else to_json(plain(v)) for v in batch[position].to_pylist()]
+                batch = batch.set_column(position, field.name, pa.array(texts, pa.string()))
+        out, batch = io.BytesIO(), batch.append_column("window_status", pa.repeat(report.status, len(batch)))
+        pyarrow.csv.write_csv(batch, out, pyarrow.csv.WriteOptions(include_header=number == 0))
+        yield out.getvalue()
+
+
+def _parquet(_: Results, report: Report, table: pa.Table) -> Chunks:
+    out, table = io.BytesIO(), table.replace_schema_metadata({"report": report.model_dump_json()})
+    with pyarrow.parquet.ParquetWriter(out, table.schema) as writer:
+        for batch in _batches(table):
+            writer.write_table(batch)
+            yield out.getvalue()
+            out.seek(0)  # the writer keeps its own count of what it has written
+            out.truncate()
     yield out.getvalue()
 
 
-def _parquet(_: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
-    out = io.BytesIO()
-    pyarrow.parquet.write_table(table.replace_schema_metadata({"report": report.model_dump_json()}), out)
-    yield out.getvalue()
-
-
-def _geojson(results: Results, report: Report, table: pa.Table) -> Iterator[bytes]:
+def _geojson(results: Results, report: Report, table: pa.Table) -> Chunks:
     """A feature for each row, at the nodes that it names; and one for each node that gave nothing."""
     units = "degrees" if results.origin else "metres"
     head = {"type": "FeatureCollection", "units": units, "report": report.model_dump(mode="json")}
@@ -75,7 +89,7 @@ def _features(results: Results, report: Report, table: pa.Table) -> Iterator[lis
         yield [feature([missing.node], {"missing_node": missing.node, "cause": missing.cause} | excluded)]
     yield [feature([node], {"no_reading_node": node}) for node in report.no_reading]
     node_columns = results.node_columns(report.query_id)
-    for batch in table.to_batches(BATCH_ROWS):
+    for batch in _batches(table):
         rows = (dict(zip(table.column_names, row, strict=True)) for row in plain_rows(batch))
         yield [feature([row[name] for name in node_columns], row) for row in rows]
 

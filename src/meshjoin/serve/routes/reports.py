@@ -17,10 +17,12 @@ from fastapi.responses import StreamingResponse
 from meshjoin.base import store
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
+from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
-from meshjoin.serve.routes.needs import Served, exact, problems
+from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
+from meshjoin.serve.turns import Download
 
 router = APIRouter(tags=["reports"])
 
@@ -130,12 +132,17 @@ def get_rows(
     responses={200: {"content": {writer.media_type: {} for writer in WRITERS.values()}}} | UNKNOWN,
 )
 def download_rows(
-    backend: Served, report: Numbered, format: Format = "csv", scope: ScopeOfRows = "window"
-) -> StreamingResponse:
+    backend: Served,
+    role: Annotated[Role, ANY_TOKEN],
+    report: Numbered,
+    format: Format = "csv",
+    scope: ScopeOfRows = "window",
+) -> Response:
     results, writer = backend.results, WRITERS[format]
     described = results.describe(report)
-    return StreamingResponse(
-        writer.write(results, described, results.table(report.report, scope)),
+    return Download(
+        backend.downloads[role],
+        lambda: writer.write(results, described, results.table(report.report, scope)),
         media_type=writer.media_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name(described, format)}"'},
     )

@@ -1,0 +1,74 @@
+"""Downloads take turns, because each keeps a whole window's rows in memory for as long as it lasts.
+
+One that waits for its turn holds nothing. One that has stopped reading is cut off, but only if another is
+waiting. Its answer then lacks HTTP's last chunk, so no client takes it for the whole file.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
+from typing import Any
+
+from starlette.concurrency import iterate_in_threadpool, run_in_threadpool
+from starlette.responses import StreamingResponse
+from starlette.types import Message, Receive, Scope, Send
+
+from meshjoin.serve.downloads import Chunks
+
+AT_ONCE = 4
+STALLED_S = 3.0
+PIECE_BYTES = 65_536  # so that a slow link is not taken for a stalled one
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._places = asyncio.Semaphore(AT_ONCE)
+        self._wanting = 0
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._wanting > AT_ONCE
+
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        self._wanting += 1
+        try:
+            async with self._places:
+                yield
+        finally:
+            self._wanting -= 1
+
+
+class Download(StreamingResponse):
+    """`prepare` is called only when its turn has come."""
+
+    def __init__(self, turns: Turns, prepare: Callable[[], Chunks], **options: Any) -> None:
+        super().__init__((), **options)
+        self._turns, self._prepare = turns, prepare
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async with self._turns.turn():
+            with closing(await run_in_threadpool(self._prepare)) as chunks, suppress(_Stalled):
+                self.body_iterator = _in_pieces(chunks)
+                await super().__call__(scope, receive, partial(self._send_or_give_way, send))
+
+    async def _send_or_give_way(self, send: Send, message: Message) -> None:
+        sending = asyncio.ensure_future(send(message))
+        try:
+            while not (await asyncio.wait([sending], timeout=STALLED_S))[0]:
+                if self._turns.is_crowded:
+                    raise _Stalled
+            await sending
+        finally:
+            sending.cancel()
+
+
+class _Stalled(Exception):
+    pass
+
+
+async def _in_pieces(chunks: Chunks) -> AsyncIterator[bytes]:
+    async for chunk in iterate_in_threadpool(chunks):
+        for start in range(0, len(chunk), PIECE_BYTES):
+            yield chunk[start : start + PIECE_BYTES]

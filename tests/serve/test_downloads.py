@@ -1,0 +1,76 @@
+"""What large answers hold of the base's memory while nobody reads them."""
+
+import csv
+import io
+import json
+import weakref
+from contextlib import ExitStack
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.serve.client import Client
+from meshjoin.serve.results import Results
+from tests.serve.meshes import eventually
+from tests.serve.test_connections import connect, is_closed, request
+
+ROWS = 60_000
+NOISE = np.random.default_rng(0).bytes(ROWS * 150).hex()  # more than the kernel buffers, even compressed
+TABLE = pa.table(
+    {"gauge": range(ROWS), "probe": [1] * ROWS, "note": [NOISE[300 * n : 300 * n + 300] for n in range(ROWS)]}
+)
+NOTES_IN = {
+    "csv": lambda file: [row["note"] for row in csv.DictReader(io.StringIO(file.decode()))],
+    "geojson": lambda file: [each["properties"]["note"] for each in json.loads(file)["features"]],
+    "parquet": lambda file: pq.read_table(io.BytesIO(file))["note"].to_pylist(),
+}
+
+
+@pytest.fixture
+def made(flooded, monkeypatch):
+    """Every report now has many rows. This lists the tables that were made of them, without keeping any."""
+    made = []
+
+    def build(*_):
+        made.append(weakref.ref(table := TABLE.slice(0)))
+        return table
+
+    flooded.stop_service()
+    monkeypatch.setattr(Results, "_build_table", build)
+    monkeypatch.setattr("meshjoin.serve.results.CACHED_TABLES", 0)
+    flooded.start_service()
+    return made
+
+
+@pytest.mark.parametrize("format", NOTES_IN)
+def test_unread_downloads_are_cut_off_for_one_that_is_read(flooded, made, client, format):
+    token = flooded.access.viewer_token
+    with ExitStack() as stack:
+        asking = request(f"/reports/1/download?format={format}", token)
+        stalled = [connect(stack, flooded, asking) for _ in range(10)]
+        assert {each.recv(12) for each in stalled} == {b"HTTP/1.1 200"}
+        assert sum(table() is not None for table in made) <= 5
+        with Client(flooded.access.url, token) as viewer:
+            assert NOTES_IN[format](viewer.download(1, format)) == TABLE["note"].to_pylist()
+        eventually(lambda: any(map(is_closed, stalled)))
+
+
+def test_unread_pages_are_dropped_once_they_add_up(flooded, made, monkeypatch):
+    monkeypatch.setattr("meshjoin.serve.connections.MOST_UNREAD_BYTES", 1)
+    monkeypatch.setattr("meshjoin.serve.routes.reports.plain_rows", lambda _: [[NOISE]])
+    with ExitStack() as stack:
+        asking = request("/reports/1/rows", flooded.access.viewer_token)
+        first = connect(stack, flooded, asking)
+        got = first.recv(12)
+        assert flooded.http("GET", "/api/v1/reports/1/rows").json()["rows"] == [[NOISE]]
+        got += b"".join(iter(lambda: first.recv(1 << 20), b""))
+        assert len(got) < len(NOISE)
+
+
+@pytest.mark.parametrize("format", NOTES_IN)
+def test_a_window_with_no_rows_is_a_file_all_the_same(mesh, client, format):
+    mesh.advance(350)
+    file = client.download(client.latest()[0].report, format)
+    assert b"gauge" in file or json.loads(file)["features"] == []
