@@ -2,10 +2,12 @@
 
 import resource
 import socket
+import threading
 from contextlib import ExitStack, suppress
 
 import pytest
 
+from meshjoin.serve.logs import LOG_NAME
 from tests.serve.meshes import PATIENCE_S, eventually
 
 FILES = 256
@@ -59,3 +61,19 @@ def test_a_crowd_gets_only_a_share_of_the_files_and_keeps_no_operator_out(mesh, 
         eventually(lambda: CROWD - sum(map(is_closed, crowd)) <= FILES // 4)
         assert client.drop("flood").state == "dropped"
         assert not is_closed(watcher)
+
+
+def test_a_service_that_stops_gives_no_false_answer_and_ends_its_streams_quietly(mesh, monkeypatch):
+    asked, released, token = threading.Event(), threading.Event(), mesh.access.operator_token
+    with ExitStack() as stack:
+        stack.callback(mesh.start_service)
+        assert connect(stack, mesh, request("/stream", token)).recv(12) == b"HTTP/1.1 200"
+        mesh.stop_service()
+        assert "traceback" not in (mesh.folder / LOG_NAME).read_text()
+        mesh.start_service()
+        monkeypatch.setattr(mesh, "call", lambda _: asked.set() or (released.wait() and []))
+        stack.callback(released.set)
+        waiting = connect(stack, mesh, request("/questions", token))
+        assert asked.wait(PATIENCE_S)
+        mesh.stop_service()
+        assert waiting.recv(100) == b""

@@ -46,6 +46,14 @@ class Server(uvicorn.Server):
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
             listener.listen(socket.SOMAXCONN)  # asyncio takes `backlog` for the kernel's queue as well
 
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        """As when the base is killed. No status would be true of a change that may yet be made."""
+        for server in self.servers:
+            server.close()
+        for connection in list(self.server_state.connections):
+            connection.transport.abort()
+        await super().shutdown(sockets)
+
 
 class _Pool:
     """Its dictionaries serve as queues, with the oldest first."""
