@@ -61,18 +61,6 @@ def test_to_replace_with_longer_windows_and_back_at_once_reports_no_window_twice
     assert rows_by_window(mesh) == windows(270, 840, rows=9)
 
 
-def test_a_suspended_query_reports_nothing_more_even_after_a_restart_until_it_is_resumed(mesh):
-    mesh.fault("sleep", 2, for_s=150)
-    mesh.run_to(420).base.desk.suspend(420_000, "flash_flood", "it ran out of memory")
-    before = mesh.reports()
-    assert not before[-1].final
-    mesh.run_to(500).fault("crash", 0, for_s=1)
-    [record] = mesh.run_to(600).archive.queries()
-    assert (record.state, record.suspended, mesh.reports()) == ("suspended", "it ran out of memory", before)
-    assert mesh.base.desk.resume(600_000, "flash_flood").admitted
-    assert rows_by_window(mesh)[len(before) - 1 :] == windows(720, 840, rows=9)
-
-
 def test_a_replacement_leaves_no_moment_out_when_its_windows_do_not_line_up_with_the_old(mesh):
     mesh.base.desk.submit(305_000, query(size_s=20), replace=True)
     spans_ms = sorted((report.window_start, report.window_end) for report in mesh.run_to(540).reports())

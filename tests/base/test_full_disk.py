@@ -11,7 +11,6 @@ CHANGES = {
     "replace": lambda desk: desk.submit(305_000, query(size_s=60), replace=True),
     "drop": lambda desk: desk.drop(305_000, "flash_flood"),
     "pause": lambda desk: desk.pause(305_000, "flash_flood"),
-    "suspend": lambda desk: desk.suspend(305_000, "flash_flood", "too slow"),
 }
 
 

@@ -71,18 +71,26 @@ def test_sensors_that_have_stopped_are_never_shown_as_dry_weather(tmp_path, comm
             expect(page.get_by_text("Every source is accounted for")).to_have_count(0)
 
 
-def test_a_suspended_query_shows_its_reason_and_can_be_resumed(mesh, client, command):
-    mesh.call(lambda base, now_ms: base.desk.suspend(now_ms, "flood", "it took too long"))
+def test_a_window_that_fails_is_never_shown_as_complete_and_says_why(mesh, client, command):
+    sql = "CREATE QUERY flood AS SELECT 1 // (mm - mm) FROM rain WINDOW TUMBLING (SIZE 30 SECONDS)"
+    client.replace("flood", sql, override_energy=True)
+    mesh.advance(WARMUP_S + 120)
     mesh.strike_base("crash", for_s=1)
-    assert (client.query("flood").state, client.query("flood").suspended) == ("suspended", "it took too long")
-    assert "suspended  it took too long" in command(mesh, "query", "list").stdout
+    report = eventually(lambda: client.query("flood").latest)
+    assert (report.status, report.missing, report.rows) == ("incomplete", [], 0) and "zero" in report.failure
+    assert f"INCOMPLETE, not answered: {report.failure}" in command(mesh, "query", "list").stdout
+    assert 'window_failed{query="flood"} 1' in mesh.http("GET", "/metrics").text
+    sheet = mesh.http("GET", f"/api/v1/reports/{report.report}/download")
+    assert "incomplete.csv" in sheet.headers["content-disposition"]
+    assert json.loads(client.download(report.report, "geojson"))["report"]["failure"] == report.failure
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
-        expect(page.locator("#banner")).to_contain_text("flood is suspended: it took too long")
+        expect(page.locator("#banner")).to_contain_text(report.failure)
+        expect(tile(page, "Picture")).to_have_text("Incomplete")
+        expect(tile(page, "Matches")).to_have_text("Unknown")
         page.locator("button.query").click()
-        press(page, "Resume")
-        expect(page.locator("#panel .state")).to_have_text("running")
-    assert client.query("flood").suspended is None
+        expect(page.get_by_role("region", name="Window")).to_contain_text(report.failure)
+        expect(page.locator("#panel .clear")).to_have_count(0)
 
 
 def test_an_energy_refusal_can_be_overridden_for_one_query_and_on_the_record(tmp_path, command):

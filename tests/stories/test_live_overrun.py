@@ -1,7 +1,5 @@
 """On a live base, with real threads and a real sandbox, a query that overruns delays no other."""
 
-import time
-
 from meshjoin.base.catalog.queries import INSTALL_MS
 from tests.serve.meshes import eventually, live_mesh
 
@@ -13,19 +11,22 @@ MEDIAN = "CREATE QUERY middle AS SELECT median(mm) FROM rain WINDOW TUMBLING (SI
 WINDOW_MS, DEADLINE_MS = 30_000, 60_000
 
 
-def test_a_query_that_overruns_is_suspended_and_the_others_are_on_time_meanwhile(tmp_path):
+def test_a_query_that_overruns_says_so_and_the_others_are_on_time_meanwhile(tmp_path):
     with live_mesh(tmp_path) as mesh, mesh.client() as client:
         assert client.submit(MEDIAN).admitted
         eventually(lambda: client.latest("middle"))
         assert client.submit(ENDLESS).admitted
         submitted = client.latest()[-1].report
-        assert "processor time" in eventually(lambda: client.query("endless").suspended)
-        time.sleep(2)  # for any report that was held up
+        [failed, *_] = eventually(lambda: list(client.reports("endless")))
+        assert (failed.status, failed.rows) == ("incomplete", 0) and "processor time" in failed.failure
+        for name in ("flood", "middle"):  # for any report that was held up
+            eventually(lambda name=name: client.query(name).latest.window_end_ms > failed.reported_at_ms)
         endless = client.query("endless")
+        assert endless.state == "running"
         # The emulator's clock waits for a base that is busy, so being on time does not show that it was not.
         stuck_from_ms = endless.submitted_ms + INSTALL_MS + 2 * WINDOW_MS + DEADLINE_MS
         for name in ("flood", "middle"):
             reports = [report for report in client.reports(name, submitted) if report.revision == 0]
             assert len(reports) >= 10
-            assert sum(stuck_from_ms < r.reported_at_ms < endless.dropped_ms for r in reports) >= 3
+            assert sum(stuck_from_ms < r.reported_at_ms < failed.reported_at_ms for r in reports) >= 3
             assert max(r.reported_at_ms - r.window_end_ms for r in reports) <= DEADLINE_MS

@@ -103,6 +103,13 @@ def test_a_question_about_the_past_is_answered_beside_the_loop_too(workers):
     assert list(mesh.archive.answer_to(asked.id).to_pylist()[0].values()) == [20, False]
 
 
+def test_a_question_does_not_wait_for_a_query_that_is_slow_to_answer(workers):
+    mesh = storm(FLASH_FLOOD).run_to(280)
+    asked = mesh.base.past.ask(280_000, Asked("SELECT count(*) FROM rain", 0, 200_000), override_energy=True)
+    work_until(mesh, workers, 440, but_for_lane=(mesh.base.catalog.latest("flash_flood").id, True))
+    assert mesh.base.past.get(asked.id).state == "complete"
+
+
 def test_a_backlog_after_an_outage_is_on_time_however_fast_the_clock_runs(monkeypatch):
     """A probe that never answers keeps the windows back until their deadline. Answers take real time."""
 

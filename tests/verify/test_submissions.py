@@ -100,16 +100,6 @@ def test_a_history_may_not_leave_out_a_query_of_the_scenario(run):
     assert "not in queries.json" in run.verdict().broken()[Promise.IN_ORDER][0]
 
 
-def test_only_a_query_that_could_have_been_refused_may_be_suspended(run):
-    with_history(run, (0, 345_000), speed=None)
-    run.history[0]["suspended"] = "it took too long"
-    assert reported(run, (0, 300_000)).breaks(Promise.WITHIN_BUDGET, "was suspended: it took too long")
-    run.scenario = replace(run.scenario, may_refuse=frozenset({"flood"}))
-    assert run.holds()
-    run.history[0]["suspended"] = ""
-    assert run.breaks(Promise.WITHIN_BUDGET, "no reason")
-
-
 def test_an_operator_may_knowingly_shorten_the_season(run):
     run.set(season_days=700, must_last_season=True)
     with_history(run, (0, None))

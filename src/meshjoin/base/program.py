@@ -346,7 +346,7 @@ class Base:
             cut_off = standing.cut_off | self.monitor.detector.found_down_since(since_ms)
             backlog = windows.catch_up(now_ms, standing._replace(cut_off=cut_off))
         has_time = round_.next_end_ms - now_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
-        is_free = windows.next_deadline_ms is None and has_time
+        is_free = not windows.awaits_sources and has_time
         past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}
         return past | {station: Need(*span, frozenset()) for station, span in anchors.items()} | backlog
 

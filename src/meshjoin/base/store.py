@@ -25,17 +25,17 @@ import numpy as np
 from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.deployment import Lookup
 
-SCHEMA_VERSION = 2
+SCHEMA_VERSION = 3
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
-    submitted_ms INT, dropped_ms INT, paused INT, suspended TEXT, overridden TEXT, tables_version INT);
+    submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT);
 CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
-    provisional_rows INT, UNIQUE (query_id, window_start, revision));
+    provisional_rows INT, failure TEXT, UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
@@ -72,7 +72,6 @@ class QueryRecord(NamedTuple):
     submitted_ms: int
     dropped_ms: int | None = None
     paused: bool = False  # dropped, but meant to be resumed
-    suspended: str | None = None  # why the base itself stopped it. It then reports nothing more
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest `TableVersion` that it sees
 
@@ -82,9 +81,7 @@ class QueryRecord(NamedTuple):
             return "refused"
         if self.dropped_ms is None:
             return "running"
-        if not self.paused:
-            return "dropped"
-        return "suspended" if self.suspended else "paused"
+        return "paused" if self.paused else "dropped"
 
 
 class Report(NamedTuple):
@@ -106,10 +103,11 @@ class Report(NamedTuple):
     no_reading: tuple[int, ...] = ()  # the sources that are known to have taken none in the window
     follows: int = 0  # the number of the report before it in the store, of any query
     provisional_rows: int | None = None  # of a summary's rows, those that the excluded could change
+    failure: str | None = None  # why its answer could not be worked out. It then brings no rows
 
     @property
     def status(self) -> str:
-        return "incomplete" if self.missing else "complete"
+        return "incomplete" if self.missing or self.failure else "complete"
 
     @property
     def is_summary(self) -> bool:
@@ -303,10 +301,7 @@ class Store:
             f"SELECT max(report) FROM reports NOT INDEXED WHERE report > coalesce(({older}), 0) "
             "AND window_end >= ?1 GROUP BY query_id, window_start"
         )
-        sql = (
-            f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final "
-            "AND query_id NOT IN (SELECT id FROM queries WHERE suspended IS NOT NULL) ORDER BY report"
-        )
+        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
         return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
 
     def add_readings(self, rows: np.ndarray) -> None:

@@ -60,9 +60,9 @@ def once(
             return
         question = _follow(mesh, mesh.ask(asking))
         if question.rows is None:
-            raise Refused(
-                f"the question {'failed: ' + question.failure if question.failure else 'was cancelled'}"
-            )
+            lacked = listed([each.node for each in question.missing])
+            why = f"failed{f' without nodes {lacked}' * bool(question.missing)}: {question.failure}"
+            raise Refused(f"the question {why if question.failure else 'was cancelled'}")
         rows = list(mesh.answer(question.id))
     if as_json:
         print_json(question.model_dump() | {"data": rows})

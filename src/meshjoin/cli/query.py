@@ -76,7 +76,7 @@ def pause(name: Name, run: Run = None, as_json: Json = False) -> None:
 
 @app.command()
 def resume(name: Name, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
-    """Start a paused or suspended query again, if the budgets still allow it."""
+    """Start a paused query again, if the budgets still allow it."""
     with connect(run) as mesh:
         decision = mesh.resume(name, override)
     _confirm(decision, f"Resumed {name}.{_caveat(decision)}", as_json)
@@ -156,8 +156,7 @@ def _state(query: Query) -> str:
 
 
 def _newest(query: Query) -> str:
-    why_not = query.suspended if query.state == "suspended" else query.reason
-    return why_not or (_describe(query.latest) if query.latest else "no data yet")
+    return query.reason or (_describe(query.latest) if query.latest else "no data yet")
 
 
 def _confirm(answer: object, text: str, as_json: bool) -> None:
@@ -174,9 +173,12 @@ def _describe(report: Report) -> str:
     effect = "replaces the answer" if report.kind == "summary" else f"adds {report.rows:,}"
     revision = f"  (revision {report.revision} {effect})" if report.revision else ""
     blind = f", NO READING from {listed(report.no_reading, most=4)}" if report.no_reading else ""
-    if not report.missing:
+    if report.status == "complete":
         return f"{window}  complete, {report.total_rows:,} rows{blind}{revision}"
     missing = listed([f"{missing.node} ({missing.cause})" for missing in report.missing], most=4)
+    if report.failure:
+        lacking = f", missing {missing}" if report.missing else ""
+        return f"{window}  INCOMPLETE, not answered: {report.failure}{lacking}{blind}{revision}"
     rows = f"{report.total_rows:,} rows so far"
     if report.kind == "summary":
         rows = f"{report.total_rows:,} rows ({report.provisional_rows:,} provisional)"

@@ -57,7 +57,7 @@ class RunDisplay:
             windows[report.window_end, report.revision > 0].append(report)
             self._last_report = report.report
         for reports in windows.values():
-            style = "yellow" if any(report.missing or report.no_reading for report in reports) else None
+            style = "yellow" if any(r.status != "complete" or r.no_reading for r in reports) else None
             line = _describe(reports, self._in_mesh)
             self._say(line, style or ("bold" if any(r.rows for r in reports) else "dim"))
 
@@ -81,11 +81,9 @@ class RunDisplay:
         print(*lines, f"The run is in {self._out}", sep="\n")
 
     def _show_admissions(self) -> None:
-        everything = self._archive.queries()
-        records = [record for record in everything if record.id > self._last_query]
+        records = [record for record in self._archive.queries() if record.id > self._last_query]
         self._last_query = records[-1].id if records else self._last_query
-        news = [f"Suspended {record.name}: {record.suspended}" for record in everything if record.suspended]
-        for line in (*news, *(f"Notice: {notice.text}" for notice in self._archive.notices())):
+        for line in (f"Notice: {notice.text}" for notice in self._archive.notices()):
             if line not in self._said:
                 self._said.add(line)
                 self._say(line, "yellow")
@@ -121,7 +119,10 @@ def _describe(reports: list[Report], in_mesh: set[int]) -> str:
     for report in sorted(reports, key=lambda report: report.query_id):
         rows[report.query + "*" * (report.query_id in in_mesh)] += report.rows
     missing = sorted({node for report in reports for node in report.missing})
-    status = f"incomplete, missing {listed(missing, MOST_NAMED)}" if missing else "complete"
+    status = "complete" if all(report.status == "complete" for report in reports) else "incomplete"
+    status += f", missing {listed(missing, MOST_NAMED)}" if missing else ""
+    if failures := sorted({f"{report.query} ({report.failure})" for report in reports if report.failure}):
+        status += f", no answer to {listed(failures, MOST_NAMED)}"
     if blind := sorted({node for report in reports for node in report.no_reading}):
         status += f", no reading from {listed(blind, MOST_NAMED)}"
     matches = listed([f"{query} {count:,}" for query, count in (+rows).items()], MOST_NAMED)

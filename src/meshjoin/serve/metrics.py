@@ -83,6 +83,7 @@ class Metrics(Collector):
         for name, meaning, figure in (
             ("window_rows", "Rows in the newest window.", lambda report: report.total_rows),
             ("window_provisional_rows", "Of those, the rows in doubt.", lambda r: r.provisional_rows or 0),
+            ("window_failed", "Whether the newest window has no answer.", lambda r: int(bool(r.failure))),
             (
                 "window_missing_nodes",
                 "Nodes that the newest window lacks.",

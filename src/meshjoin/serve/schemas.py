@@ -24,7 +24,7 @@ NodeId = Annotated[  # JSON does not tell 7.0 from 7
 Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
 Seconds = Annotated[float, Field(ge=1, le=1e7)]
 FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
-QueryState = Literal["running", "paused", "suspended", "dropped", "refused"]
+QueryState = Literal["running", "paused", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
 TableFormat = Literal["csv", "geojson"]
@@ -145,6 +145,9 @@ class Report(BaseModel):
     )
     revision: int
     status: Literal["complete", "incomplete"]
+    failure: str | None = Field(
+        description="Why its answer could not be worked out. It is then incomplete, and brings no rows."
+    )
     missing: list[Missing]
     excluded: list[int] = Field(description="The missing nodes whose readings a summary leaves out.")
     no_reading: list[int] = Field(
@@ -202,7 +205,6 @@ class Query(BaseModel):
     state: QueryState
     reason: str | None
     warning: str | None
-    suspended: str | None = Field(description="Why the base stopped it.")
     overridden: str | None = Field(description="The refusal that an operator overrode.")
     submitted_ms: int
     dropped_ms: int | None

@@ -39,6 +39,7 @@ class Report(NamedTuple):
     excluded: Sequence[int] = ()
     no_reading: Sequence[int] = ()
     query_id: int | None = None  # the submission that it answers
+    failure: str | None = None  # why the base has no answer
 
     @property
     def title(self) -> str:
@@ -52,7 +53,7 @@ class Admission(NamedTuple):
 
 
 class Submission(NamedTuple):
-    """An entry of queries.json. It was dropped, paused, replaced or suspended at `dropped_ms`."""
+    """An entry of queries.json. It was dropped, paused or replaced at `dropped_ms`."""
 
     id: int | None
     name: str
@@ -60,7 +61,6 @@ class Submission(NamedTuple):
     admitted: bool
     submitted_ms: int
     dropped_ms: int | None
-    suspended: str | None = None  # the reason
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest entry of tables.json that it sees
 

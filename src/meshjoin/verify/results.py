@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.scenario.model import Scenario
-from meshjoin.verify import naming, summaries, windows
+from meshjoin.verify import failures, naming, summaries, windows
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Frames, Record, Report
@@ -77,6 +77,7 @@ class ResultCheck:
             yield Violation(Promise.EXACT, f"{name}: {problem}")
             return
         rows = pa.concat_tables(files, promote_options="permissive") if files else None
+        yield from failures.check_failures(truth, meaning, version, rows)
         if meaning.is_summary:
             yield from naming.check_excluded(version, self._deployment, self._outages)
             given = summaries.rows_by_report(rows)
@@ -84,10 +85,32 @@ class ResultCheck:
                 reports, partial(summaries.check_window, truth, meaning, given, self._word)
             )
         else:
-            allowed, last_ms = version.allowed_starts_ms, max(report.window_start for report in reports)
-            truth.list_rows(meaning, range(allowed.start, min(allowed.stop, last_ms + 1), allowed.step))
-            yield from self._rows.check(meaning, version, rows)
-            yield from self._each_window(reports, partial(check_listing_word, truth, meaning, self._word))
+            yield from self._check_listing(meaning, version, rows)
+
+    def _check_listing(
+        self, meaning: Meaning, version: Version, rows: pa.Table | None
+    ) -> Iterator[Violation]:
+        """All its windows at once, unless the SQL fails in one. The range is then halved, to set it apart."""
+        truth, reports = self._truth, version.reports
+        allowed, last_ms = version.allowed_starts_ms, max(report.window_start for report in reports)
+        starts_ms = range(allowed.start, min(allowed.stop, last_ms + 1), allowed.step)
+        inside = f"ts >= {starts_ms.start} AND ts < {max(starts_ms, default=0) + meaning.question.size_ms}"
+        try:
+            truth.list_rows(meaning, starts_ms, [truth.readings(side, inside) for side in meaning.sides])
+        except NotAQuestion:
+            if len(starts_ms) <= 1:
+                yield from failures.check_listing_window(
+                    truth, meaning, reports, summaries.rows_by_report(rows)
+                )
+                return
+            for half in (starts_ms[: len(starts_ms) // 2], starts_ms[len(starts_ms) // 2 :]):
+                if own := [report for report in reports if report.window_start in half]:
+                    yield from self._check_listing(
+                        meaning, replace(version, allowed_starts_ms=half, reports=own), rows
+                    )
+            return
+        yield from self._rows.check(meaning, version, rows)
+        yield from self._each_window(reports, partial(check_listing_word, truth, meaning, self._word))
 
     def _rows_of(self, version: Version) -> list[pa.Table]:
         numbers = pa.array([report.report for report in version.reports], pa.int64())

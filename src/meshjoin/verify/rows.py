@@ -134,11 +134,11 @@ class RowCheck:
         return self._truth.db.execute(sql).fetchall()
 
     def _load_reports(self, version: Version, sides: int) -> None:
-        reports = version.reports
+        reports = [report for report in version.reports if not report.failure]
         overdue = [
             (report.report, report.window_start, until_ms)
-            for report, until_ms in with_expiry(reports, version.revised_until_ms)
-            if report.missing and until_ms > report.window_end + CATCH_UP_MS
+            for report, until_ms in with_expiry(version.reports, version.revised_until_ms)
+            if report.missing and not report.failure and until_ms > report.window_end + CATCH_UP_MS
         ]
         self._load("reports", "report window_start", ((r.report, r.window_start) for r in reports))
         self._load("named", "report node", ((r.report, node) for r in reports for node in r.missing))

@@ -31,6 +31,7 @@ class Version:
     reports: Sequence[Report]
     revised_until_ms: int
     tables_version: int = 0
+    must_fit: bool = True  # the scenario says that the base can afford it
 
 
 class History:
@@ -69,11 +70,8 @@ class History:
         return admitted
 
     def _with_times_of(self, query: ScheduledQuery, submission: Submission) -> Submission:
-        if submission.suspended is not None and query.name not in self._scenario.may_refuse:
-            self._complain(Promise.WITHIN_BUDGET, f"{query.name} was suspended: {submission.suspended}")
-        believed = self._operated or submission.suspended is not None
         ends_ms = [
-            ms for ms in (query.drop_ms, submission.dropped_ms if believed else None) if ms is not None
+            ms for ms in (query.drop_ms, submission.dropped_ms if self._operated else None) if ms is not None
         ]
         self.live_changes += min(ends_ms, default=None) != query.drop_ms
         return submission._replace(submitted_ms=query.submit_ms, dropped_ms=min(ends_ms, default=None))
@@ -108,14 +106,11 @@ class History:
             owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
         until_ms = self._scenario.deployment.settings.finish_ms
-        if submission.suspended is not None:
-            if not submission.suspended:
-                self._complain(Promise.WITHIN_BUDGET, f"{submission.name} was suspended with no reason given")
-            # The window that it failed on, and those that were waiting behind it, are no longer owed.
-            owed = _before(owed, max((report.window_start for report in reports), default=-1) + 1)
-            until_ms = max((report.reported_at for report in reports), default=0)
         tables_version = submission.tables_version if self._operated else 0
-        return Version(replace(question, owed_starts_ms=owed), allowed, reports, until_ms, tables_version)
+        is_scheduled = any(_same_text(query.sql, submission.sql) for query in self._scenario.queries)
+        must_fit = is_scheduled and submission.name not in self._scenario.may_refuse
+        question = replace(question, owed_starts_ms=owed)
+        return Version(question, allowed, reports, until_ms, tables_version, must_fit)
 
     def _asked(self, submission: Submission, until_ms: int | None) -> Question:
         query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)

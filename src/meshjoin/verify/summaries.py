@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 import pyarrow as pa
 
+from meshjoin.verify.failures import rows_if_any
 from meshjoin.verify.record import Report
 from meshjoin.verify.truth import Meaning, Row, Truth, Variant
 from meshjoin.verify.values import beyond, shown
@@ -29,10 +30,10 @@ def check_window(
 ) -> Iterator[Violation]:
     """Each row of `given` ends with whether it is provisional."""
     start_ms, end_ms = revisions[0].window_start, revisions[0].window_end
-    whole = truth.window_rows(meaning, start_ms)
-    for report in revisions:
+    whole = rows_if_any(truth, meaning, start_ms)
+    for report in (report for report in revisions if not report.failure):
         rows, title, exact = given.get(report.report, []), report.title, whole
-        if report.excluded:
+        if report.excluded or exact is None:
             until_ms = np.where(np.isin(truth.ids, report.excluded), -1, end_ms)
             exact = truth.window_rows(meaning, start_ms, Variant(until_ms))
         stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
@@ -40,7 +41,7 @@ def check_window(
             yield Violation(Promise.EXACT, f"{title}: {_some(false, 'false or repeated')}")
         elif lacking := beyond(exact, stated):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: {_some(lacking, 'lacking')}")
-        elif rash := beyond(firm, whole):
+        elif whole is not None and (rash := beyond(firm, whole)):
             yield Violation(Promise.EXACT, f"{title}: {_some(rash, 'not provisional, and not true')}")
         if len(firm) < len(stated) and not report.missing:
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")

@@ -69,7 +69,9 @@ def check_revisions(reports: Sequence[Report]) -> Iterator[Violation]:
         for expected, report in enumerate(revisions):
             if report.revision != expected:
                 yield Violation(Promise.IN_ORDER, f"{report.title}: should be revision {expected}")
-            if report.status != ("incomplete" if report.missing else "complete"):
+            if report.status != (
+                "incomplete" if report.missing or report.failure is not None else "complete"
+            ):
                 detail = f"{report.title}: is {report.status}, and names {len(report.missing)} nodes"
                 yield Violation(Promise.NEVER_PARTIAL, detail)
         for earlier, later in pairwise(revisions):

@@ -53,7 +53,7 @@ def check_listing_word(
     truth: Truth, meaning: Meaning, word: Word, revisions: Sequence[Report]
 ) -> Iterator[Violation]:
     """For the reports of one window. The table `truth` must hold the listing's rows."""
-    for report in revisions:
+    for report in (report for report in revisions if not report.failure):
         if meaning.pairs is not None:
             one, other = meaning.pairs
             silent = (word[report.reported_at] < report.window_end) & ~np.isin(truth.ids, report.missing)

@@ -11,6 +11,7 @@ from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.base.store import Store
+from meshjoin.query.answers import pair_listing
 from tests.base.results.publishing import published
 from tests.query.sandbox.basin import BASIN, readings
 
@@ -123,17 +124,37 @@ def test_a_flag_is_published_once_even_if_later_partials_lack_it_for_a_while(bas
     ]
 
 
-def test_a_query_that_fails_is_suspended_with_its_reason_and_the_others_go_on(base):
+def test_a_window_that_fails_is_reported_with_its_reason_and_the_other_queries_go_on(base):
     base.submit("SELECT (mm * 100)::TINYINT FROM rain", name="overflows")
     base.submit("SELECT length(range((mm * 100000000)::BIGINT)) FROM rain", name="greedy")
     base.submit(TOTALS)
-    overflows, greedy, totals = base.publish(WEST, missing=[5])
-    assert (overflows, greedy, base.rows(totals)) == (None, None, [(1, 9, False)])
+    overflows, greedy, totals = base.publish(WEST)
+    assert (base.rows(overflows), base.rows(greedy), base.rows(totals)) == ([], [], [(1, 9, False)])
+    assert [report.status for report in (overflows, greedy, totals)] == ["incomplete"] * 2 + ["complete"]
+    assert "cast" in overflows.failure and "memory" in greedy.failure
     base.restart()
-    assert [record.state for record in base.catalog.records] == ["suspended", "suspended", "running"]
-    reasons = [record.suspended for record in base.catalog.records]
-    assert "the window from 120 s to 150 s could not be answered" in reasons[0]
-    assert "memory" in reasons[1]
+    assert base.archive.reports() == [overflows, greedy, totals]
+    assert [entry.next_start_ms for entry in base.catalog.running] == [START_MS + 30_000] * 3
+
+
+def test_a_listing_that_fails_in_a_revision_keeps_its_rows_and_does_not_repeat_them(base):
+    base.submit("SELECT node, 120 // (mm - 12) FROM rain")
+    [first] = base.publish(WEST, missing=[3, 5])
+    [second] = base.publish(WEST, EAST, missing=[5])
+    assert base.publish(WEST, EAST, missing=[5]) == [None]
+    assert (second.rows, second.total_rows, base.rows(second)) == (0, 1, [])
+    assert base.rows(second, whole_window=True) == base.rows(first) == [(1, -40)]
+
+
+def test_the_pairs_that_a_failed_report_left_out_come_with_the_next(base, monkeypatch):
+    base.submit("SELECT r.node, s.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)")
+    reports = base.publish(WEST, WEST_SOIL, missing=[3, 5])
+    with monkeypatch.context() as patch:
+        patch.setattr(pair_listing, "MOST_ROWS", 1)
+        reports += base.publish(WEST, WEST_SOIL, EAST, EAST_SOIL, missing=[5])
+    reports += base.publish(WEST, WEST_SOIL, EAST, EAST_SOIL)
+    assert [base.rows(report) for report in reports] == [[(1, 2)], [], [(3, 4)]]
+    assert [len(base.rows(report, whole_window=True)) for report in reports] == [1, 1, 2]
 
 
 def test_the_run_folder_has_the_select_list_and_for_a_summary_its_doubts(base, tmp_path):

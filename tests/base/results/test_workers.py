@@ -7,7 +7,8 @@ from threading import Event
 
 import pytest
 
-from meshjoin.base.results.workers import TURNS, OnThreads
+from meshjoin.base.results import workers as module
+from meshjoin.base.results.workers import MOST_AT_ONCE, TURNS, OnThreads
 
 PATIENCE_S = 30  # only a failing test waits this long
 
@@ -26,6 +27,18 @@ def test_stuck_work_holds_up_its_own_lane_and_no_other(workers):
     assert not any(each.done() for each in (*stuck, behind))
     freed.set()
     assert behind.result(PATIENCE_S)
+
+
+def test_lanes_that_are_slow_every_time_leave_threads_for_the_others(workers, monkeypatch):
+    monkeypatch.setattr(module, "SLOW_S", -1)
+    lanes, freed = range(MOST_AT_ONCE + 1), Event()
+    wait([workers.start(lane, int) for lane in lanes], PATIENCE_S)
+    try:
+        for lane in lanes:
+            workers.start(lane, partial(freed.wait, 2 * PATIENCE_S))
+        assert workers.start("another", lambda: 7).result(PATIENCE_S) == 7
+    finally:
+        freed.set()
 
 
 def test_a_lane_keeps_its_order_past_work_that_fails(workers):

@@ -71,12 +71,9 @@ class CatalogApi:
         self.catalog.commit(now_ms, [ended_by(r, end_ms)._replace(paused=paused) for r in records[-1:]])
 
     def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
-        """A paused or suspended query has freed its budget, so it must be admitted again. An earlier
+        """A paused query has freed its budget, so it must be admitted again. An earlier
         override was of an earlier objection, and does not carry over."""
         return self.submit(now_ms, self._not_dropped(name).sql, override_energy=override_energy)
-
-    def suspend(self, now_ms: int, name: str, reason: str) -> None:
-        self.catalog.suspend(now_ms, self.admitted(name).id, reason)
 
     def load_table(self, now_ms: int, name: str, lookup: Lookup, loaded_ms: int | None = None) -> TableChange:
         """Adds a lookup table or a new version of one, and replaces each running query that reads it by the

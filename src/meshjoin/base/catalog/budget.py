@@ -2,7 +2,7 @@
 
 One window's answer must take a small part of the time to its deadline, and all the queries together must
 leave most of the time free, so that the base can catch up after an outage. A cost is only an estimate, so
-the sandbox lets a window take three times its budget before the query is suspended.
+the sandbox lets a window take three times its budget before it is reported as failed.
 """
 
 from collections.abc import Sequence

@@ -54,7 +54,7 @@ class Catalog:
         self._tables = store.table_versions()
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
-        admitted = (record for record in self.records if record.admitted and not record.suspended)
+        admitted = (record for record in self.records if record.admitted)
         self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
         """The queries that have windows still to report, in the order of their admission."""
 
@@ -116,7 +116,7 @@ class Catalog:
     def owes(self, entry: Entry, start_ms: int) -> bool:
         record, end_ms = entry.record, start_ms + entry.query.size_ms
         is_dropped = record.dropped_ms is not None and record.dropped_ms < end_ms
-        return end_ms <= self._deployment.settings.duration_ms and not is_dropped and not record.suspended
+        return end_ms <= self._deployment.settings.duration_ms and not is_dropped
 
     def retire(self, now_ms: int) -> None:
         """Forgets queries that have been dropped and owe nothing more."""
@@ -146,14 +146,6 @@ class Catalog:
             self._records[record.id] = record
             if entry := self._entries.get(record.id):
                 entry.record = record
-
-    def suspend(self, now_ms: int, query_id: int, reason: str) -> None:
-        """Stops a query that the base cannot answer. Unlike a paused one it reports nothing more, not even
-        of windows that have ended. Like a paused one, it can be resumed. Raises StoreError."""
-        record = self._records[query_id]
-        if not record.suspended:
-            paused = record.paused or record.dropped_ms is None
-            self.commit(now_ms, [ended_by(record, now_ms)._replace(paused=paused, suspended=reason)])
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

@@ -192,16 +192,14 @@ class Questions:
         if not work.answering or not work.answering[1].done():
             return {}
         ((_, missing, excluded, no_reading), answer), work.answering = work.answering, None
-        rows = answer.result()
-        answered = replace(
-            question,
-            state="incomplete" if missing else "complete",
-            rows=len(rows),
-            missing=list(missing.items()),
-            excluded=excluded,
-            no_reading=no_reading,
-        )
-        self._end(now_ms, answered, packed(rows))
+        question = replace(question, missing=list(missing.items()), excluded=excluded, no_reading=no_reading)
+        try:
+            rows = answer.result()
+        except (QueryError, QueryFailed) as error:  # perhaps only for want of the nodes that it names
+            self._end(now_ms, replace(question, state="failed", failure=str(error)))
+        else:
+            state = "incomplete" if missing else "complete"
+            self._end(now_ms, replace(question, state=state, rows=len(rows)), packed(rows))
         return {}
 
     def _end(self, now_ms: int, question: Question, answer: bytes | None = None) -> None:

@@ -29,6 +29,7 @@ class Answer:
     stored: bytes | None = None  # None if it has no rows, or they can be made again
     is_changed: bool = False  # since the window's last report, in more than the number of rows
     provisional_rows: int | None = None  # None for a listing
+    failure: str | None = None
 
 
 def summary(
@@ -72,6 +73,13 @@ def listing(
         rows = pa.concat_tables([rows, published.take(kept)])
         is_added = np.append(is_added, np.zeros(len(kept), bool))
     return Answer(len(rows), _packed(rows.append_column(ADDED, pa.array(is_added))))
+
+
+def failed(reason: str, is_summary: bool, rows_before: int, before: bytes | None) -> Answer:
+    """A summary has no answer, so it has no rows. A listing keeps those that were published."""
+    if is_summary:
+        return Answer(0, provisional_rows=0, failure=reason)
+    return Answer(rows_before, before, failure=reason)
 
 
 def unpacked(stored: bytes | None) -> pa.Table:

@@ -59,6 +59,7 @@ REPORT_COLUMNS = pa.schema(
         ("causes", pa.list_(pa.string())),
         ("rows", pa.int64()),
         ("query_id", pa.int64()),
+        ("failure", pa.string()),
     ]
 )
 
@@ -171,7 +172,7 @@ class Archive:
         if answerer.pair_listing:
             report = report._replace(after_chunk=0) if whole_window else report
             return answerer.pair_listing.to_arrow(self._pair_rows(answerer.pair_listing, report))
-        if not report.total_rows:
+        if not (report.total_rows if whole_window else report.rows):
             flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
             return pa.schema([*answerer.schema, *flags]).empty_table()
         [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report])
@@ -202,7 +203,7 @@ class Archive:
         }
         decisions = [
             {"query": r.name, "admitted": r.admitted, "reason": r.reason, "warning": r.warning}
-            | {"overridden": r.overridden, "suspended": r.suspended}
+            | {"overridden": r.overridden}
             for r in sorted(latest.values())
         ]
         (run_folder / "admission.json").write_text(json.dumps(decisions, indent=1) + "\n")

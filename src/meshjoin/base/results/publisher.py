@@ -7,7 +7,8 @@ in an earlier one, and what arrives while the answer is worked out belongs to a 
 
 A statement that has no report yet is only in memory. After a crash it is made again, from the evidence.
 
-A query that cannot be answered is suspended, and the others are published as if it had never been there.
+A window that cannot be answered is reported in its turn all the same, as incomplete and with the reason.
+The failure belongs to that one statement: its revisions, and the other windows, are each tried afresh.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -17,7 +18,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.results.answers import Answer, listing, summary
+from meshjoin.base.results.answers import Answer, failed, listing, summary
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.base.store import Report, Store
 from meshjoin.query.boxes import Readings
@@ -74,7 +75,6 @@ class Publisher:
         self._catalog = catalog
         self._workers = workers or AtOnce()
         self._jobs: dict[Statement, _Job] = {}  # oldest first
-        self._failures: dict[int, str] = {}  # by query id: why it is to be suspended, or has been
         self._took_ms: dict[int, int] = {}  # by query id: from its latest first statement to the report
 
     def lead_ms(self, entry: Entry) -> int:
@@ -95,14 +95,11 @@ class Publisher:
 
     def publish(self, now_ms: int) -> dict[Statement, Report | None]:
         """The statements that have been answered since the last call, each with its report. That is None
-        where there is nothing new to say, or the query has been suspended. A first report moves its entry's
-        `next_start_ms` on.
+        where there is nothing new to say. A first report moves its entry's `next_start_ms` on.
 
         All or nothing: after a StoreError nothing has been published, and the call can be made again."""
         if not (answers := self._answered()):
             return {}
-        for query_id in {statement.entry.record.id for statement in answers} & set(self._failures):
-            self._catalog.suspend(now_ms, query_id, self._failures[query_id])
         reports: dict[Statement, Report | None] = {}
         with self._store.transaction(now_ms):
             for statement, answer in answers.items():
@@ -139,9 +136,9 @@ class Publisher:
         return self._workers.start(statement.lane, lambda: self._answer(statement, stored))
 
     def _answer(self, statement: Statement, stored: bytes | None) -> Answer | None:
-        """On any thread. A failure is noted here, so that the query's other windows are not even tried."""
+        """On any thread."""
         entry, before, readings = statement.entry, statement.previous, statement.readings
-        if entry.record.suspended or entry.record.id in self._failures or (before and before.final):
+        if before and before.final:
             return None
         try:
             partials = statement.partials() if statement.partials else None
@@ -149,14 +146,11 @@ class Publisher:
                 return summary(entry.answerer, readings, partials, statement.excluded, stored)
             return listing(entry.answerer, readings, partials, stored)
         except (QueryFailed, QueryError) as failure:
-            window = f"{statement.start_ms // 1000:,} s to {statement.end_ms // 1000:,} s"
-            self._failures[entry.record.id] = f"the window from {window} could not be answered: {failure}"
-            return None
+            return failed(str(failure), entry.query.is_summary, before.total_rows if before else 0, stored)
 
     def _report(self, now_ms: int, statement: Statement, answer: Answer) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
-        if record.suspended:
-            return None
+        after_chunk = before.upto_chunk if before else 0
         is_summary, total_rows = statement.entry.query.is_summary, answer.total_rows
         report = Report(
             report=self._store.next_report,
@@ -170,13 +164,14 @@ class Publisher:
             causes=[statement.missing[node] for node in missing],
             rows=total_rows - (before.total_rows if before and not is_summary else 0),
             total_rows=total_rows,
-            after_chunk=before.upto_chunk if before else 0,
-            upto_chunk=self._jobs[statement].upto_chunk,
+            after_chunk=after_chunk,
+            upto_chunk=after_chunk if answer.failure else self._jobs[statement].upto_chunk,
             final=statement.final or not missing,
             excluded=tuple(sorted(statement.excluded)) if is_summary else (),
             no_reading=tuple(sorted(statement.no_reading)),
             follows=self._store.last_report,
             provisional_rows=answer.provisional_rows,
+            failure=answer.failure,
         )
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
 
@@ -184,4 +179,4 @@ class Publisher:
 def _news(report: Report) -> tuple[object, ...]:
     """That nothing more will come is news, also to a base that restarts: it would otherwise reopen the
     window, long after its evidence was let go."""
-    return report.missing, report.excluded, report.no_reading, report.total_rows, report.final
+    return report.missing, report.excluded, report.no_reading, report.total_rows, report.final, report.failure

@@ -104,6 +104,11 @@ class Windows:
         return bool(self._answering)
 
     @property
+    def awaits_sources(self) -> bool:
+        """Whether a first report is waiting for the mesh, and not just for its answer."""
+        return any(not window.is_answering for windows in self._live.values() for window in windows)
+
+    @property
     def next_deadline_ms(self) -> int | None:
         """Of the windows that have ended and have no report yet."""
         return min(
@@ -129,7 +134,7 @@ class Windows:
             entry: now_ms - self._horizon_ms(name for block in entry.query.blocks for name in block.tables)
             for entry in {window.entry for window in self._open}
         }
-        expired = [w for w in self._open if w.end_ms <= oldest_ms[w.entry] or w.entry.record.suspended]
+        expired = [w for w in self._open if w.end_ms <= oldest_ms[w.entry]]
         for window in expired:
             self._judge(window, standing)
         self._publish(now_ms, expired, standing, is_last_word=True)

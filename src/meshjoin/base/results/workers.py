@@ -5,8 +5,11 @@ with hundreds of windows to answer gets no more turns than a query with one.
 
 Only a few turns are taken at once, since each may need a sandbox process of its own. A piece of work that
 outlasts its turn goes on, and the turn passes to the next lane. So a slow query holds up only its own lane.
+A lane whose last piece was very slow waits for threads that are set aside. So queries that overrun in every
+window cannot take all the threads, however many they are.
 """
 
+import time
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -15,6 +18,8 @@ from typing import Any, Protocol, TypeVar
 TURNS = 2
 TURN_S = 0.25  # ten times an ordinary answer
 MOST_AT_ONCE = 8  # which bounds the sandbox's processes, and so its memory
+SLOW_S = 5.0  # all that admission allows one window
+MOST_SLOW_AT_ONCE = 2
 
 T = TypeVar("T")
 
@@ -45,13 +50,25 @@ class OnThreads:
     def __init__(self) -> None:
         self._turns = ThreadPoolExecutor(TURNS, "answer-turn")
         self._threads = ThreadPoolExecutor(MOST_AT_ONCE, "answer")
+        self._slow_threads = ThreadPoolExecutor(MOST_SLOW_AT_ONCE, "slow-answer")
+        self._slow: set[Hashable] = set()
         self._last: dict[Hashable, Future[Any]] = {}  # by lane
 
     def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
         result = Future[T]()
 
+        def timed() -> T:
+            began_s = time.monotonic()
+            try:
+                return work()
+            finally:
+                self._slow.add(lane) if time.monotonic() - began_s > SLOW_S else self._slow.discard(lane)
+
         def take_turn() -> None:
-            wait([self._threads.submit(_fulfil, result, work)], TURN_S)
+            if lane in self._slow:
+                self._slow_threads.submit(_fulfil, result, timed)
+            else:
+                wait([self._threads.submit(_fulfil, result, timed)], TURN_S)
 
         def queue(_: object = None) -> None:
             with suppress(RuntimeError):  # the base has been closed
@@ -68,6 +85,7 @@ class OnThreads:
     def close(self) -> None:
         """What has not been started never will be."""
         self._turns.shutdown(wait=False, cancel_futures=True)
+        self._slow_threads.shutdown(wait=False, cancel_futures=True)
         self._threads.shutdown(wait=False)
 
 

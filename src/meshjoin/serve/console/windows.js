@@ -39,6 +39,7 @@ export function windowsOf(name) {
 export const isSummary = (report) => report.kind === "summary";
 
 export function verdictOf(report) {
+  if (report.failure) return { kind: "incomplete", text: "Incomplete · not answered" };
   if (report.status !== "complete" && isSummary(report)) {
     const rows = `${count(report.total_rows, "row")}, ${number(report.provisional_rows)} provisional`;
     return { kind: "incomplete", text: `Incomplete · ${report.total_rows ? rows : "answer unknown"}` };

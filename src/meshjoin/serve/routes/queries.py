@@ -57,7 +57,7 @@ def explain_query(backend: Served, query: Named) -> Explanation:
 
     It may be a little old: readers together get only a small share of the base's time.
     """
-    _require(query, "running", "paused", "suspended", "dropped")
+    _require(query, "running", "paused", "dropped")
     return backend.explain(query)
 
 
@@ -73,7 +73,7 @@ def replace_query(request: Request, backend: Served, query: Named, body: Submiss
 @router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE)
 def drop_query(backend: Served, query: Named) -> Query:
     """Windows that have already ended are still reported and revised."""
-    _require(query, "running", "paused", "suspended", "dropped")
+    _require(query, "running", "paused", "dropped")
     backend.change(lambda base, now_ms: base.desk.drop(now_ms, query.name))
     return _named(backend, query.name)
 
@@ -81,15 +81,15 @@ def drop_query(backend: Served, query: Named) -> Query:
 @router.post("/queries/{name}/pause", dependencies=[OPERATOR], responses=WRONG_STATE)
 def pause_query(backend: Served, query: Named) -> Query:
     """A paused query costs no energy, and the windows that it misses are never reported."""
-    _require(query, "running", "paused", "suspended")
+    _require(query, "running", "paused")
     backend.change(lambda base, now_ms: base.desk.pause(now_ms, query.name))
     return _named(backend, query.name)
 
 
 @router.post("/queries/{name}/resume", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
 def resume_query(request: Request, backend: Served, query: Named, body: Override | None = None) -> Decision:
-    """It freed its budget when it was paused or suspended, so it is admitted anew and may be refused."""
-    _require(query, "running", "paused", "suspended")
+    """It freed its budget when it was paused, so it is admitted anew and may be refused."""
+    _require(query, "running", "paused")
     override = body is not None and body.override_energy
     return _admitted(
         request, backend.change(lambda base, now_ms: base.desk.resume(now_ms, query.name, override))

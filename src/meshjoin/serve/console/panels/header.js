@@ -38,9 +38,10 @@ export function banner() {
     state.problem &&
       h(".alarm", state.problem, h("button", { onclick: () => update({ problem: null }) }, "Dismiss")),
     state.status.warnings.map((warning) => h(".warning", warning)),
-    state.queries
-      .filter((query) => query.state === "suspended")
-      .map(({ name, suspended }) => h(".warning", `${name} is suspended: ${suspended}`)),
+    runningQueries()
+      .map((query) => presentOf(query).report)
+      .filter((report) => report?.failure)
+      .map(({ query, failure }) => h(".warning", `The newest window of ${query} has no answer: ${failure}`)),
     unreadNotices(),
   ];
 }
@@ -101,6 +102,8 @@ function pictureTile(present) {
       `${count(missing.size, "node")} missing from ${count(lacking, "query", "queries")}`,
     );
   }
+  const failed = present.filter(({ report }) => report?.failure).length;
+  if (failed) return tile("Picture", "incomplete", "Incomplete", `no answer to ${count(failed, "query", "queries")}`);
   const blind = new Set([...present.flatMap(({ report }) => report?.no_reading ?? []), ...deadSensors()]);
   if (blind.size) return tile("Picture", "blind", "Blind spots", `no reading from ${count(blind.size, "sensor")}`);
   if (!present.length) return tile("Picture", "nodata", "No data", "no query is running");

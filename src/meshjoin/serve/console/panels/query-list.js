@@ -9,7 +9,7 @@ import { openEditor } from "./editor.js";
 import { operatorButton, timeline } from "./parts.js";
 
 const WINDOWS_SHOWN = 30;
-const STATES = ["suspended", "running", "paused", "dropped", "refused"];
+const STATES = ["running", "paused", "dropped", "refused"];
 
 export function queryList() {
   const queries = state.queries.toSorted((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state));

@@ -31,7 +31,6 @@ export function queryPanel(query) {
         ? [notice("problem", h("b", "Refused"), query.reason), sqlView(query), h(".row", controls(query))]
         : [
             h(".row.spread", choices(TABS, state.tab, showTab), h(".row", controls(query))),
-            query.state === "suspended" && notice("problem", h("b", "Suspended by the base"), query.suspended),
             query.overridden && notice("incomplete", h("b", "An operator overrode its refusal"), query.overridden),
             { windows: windowsView, plan: runningPlanView, sql: sqlView }[state.tab](query),
           ],

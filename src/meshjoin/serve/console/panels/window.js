@@ -34,6 +34,7 @@ export function windowView({ report, page, offset, revisions }) {
 
 function verdict(report) {
   const { kind, text } = verdictOf(report);
+  if (report.failure) return notice(kind, h("b", text), `${span(report)}. The query failed here: ${report.failure}`);
   const accounted = report.no_reading.length
     ? "Nothing is known of the places where no reading was taken."
     : "Every source is accounted for.";
@@ -80,8 +81,8 @@ function blind(report) {
 }
 
 function revisionRow(report) {
-  const status = report.missing.length
-    ? h("span.verdict.incomplete", `${number(report.missing.length)} missing`)
+  const status = report.status !== "complete"
+    ? h("span.verdict.incomplete", report.failure ? "not answered" : `${number(report.missing.length)} missing`)
     : report.no_reading.length
       ? h("span.verdict.blind", `${number(report.no_reading.length)} without a reading`)
       : h("span.verdict.clear", "complete");
@@ -115,7 +116,7 @@ function rows(report, page, offset) {
     "section",
     h(
       ".row.spread",
-      h("h3", report.missing.length && !isSummary(report) ? "Rows so far" : "Rows"),
+      h("h3", report.status !== "complete" && !isSummary(report) ? "Rows so far" : "Rows"),
       h(".row", Object.entries(FORMATS).map(save)),
     ),
     h(".rows", answer(report, page)),
