@@ -21,6 +21,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.seal import sealed_ms
 from tests.node.basin import PERIOD_MS, SETTINGS, STATIONS
 
 KEY = bytes(16)
@@ -69,9 +70,10 @@ class Root:
         data, src = self.transport.on_frame(now_ms, frame), frame.src
         if data == b"":
             self.children.on_progress(now_ms, src)
-        match message := data and codec.decode(data, now_ms, self.transport.shape):
+        match message := data and self.transport.decode(now_ms, frame, data):
             case m.Wave():
-                if batch := self.children.on_wave(now_ms, src, message, self.plan, self.plan.checksum):
+                at_ms, plan = sealed_ms(now_ms, frame), self.plan
+                if batch := self.children.on_wave(now_ms, at_ms, src, message, plan, plan.checksum):
                     self._take([batch, *message.notes])
             case m.Upward() | m.Detour():
                 self._take(message.facts)

@@ -104,10 +104,10 @@ def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against
     )
     write_batch(out := BitWriter(), heard, plan, None, is_relative=False)
     wave = m.Wave((2, 400), [], m.Packed(0, heard.end_ms, plan.checksum, out.to_bytes()))
-    assert children.on_wave(heard.end_ms + 100, 1, wave, plan, plan.checksum) == heard
+    assert children.on_wave(heard.end_ms + 100, heard.end_ms, 1, wave, plan, plan.checksum) == heard
     write_batch(out := BitWriter(), latest, plan, lost, is_relative=True)
     wave = m.Wave(None, [], None, (3, out.bits, out.length))
-    assert children.on_wave(latest.end_ms + 100, 1, wave, plan, plan.checksum) is None
+    assert children.on_wave(latest.end_ms + 100, latest.end_ms, 1, wave, plan, plan.checksum) is None
 
 
 def test_a_child_that_was_given_up_in_a_bad_spell_is_polled_once_more_and_its_wave_arrives():

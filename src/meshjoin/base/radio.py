@@ -15,11 +15,11 @@ from meshjoin.net.ports import Mac
 from meshjoin.net.transport import Transport
 from meshjoin.node.detours import PACKET_FRAMES
 from meshjoin.node.fragments import Fragments
-from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.seal import sealed_ms
 
 RAM_BYTES = 1 << 26
 FETCHING_MS = 40_000  # at most, for the plan that the mesh is running
@@ -164,7 +164,7 @@ class Radio:
         try:
             if data:
                 return self._on_message(
-                    now_ms, frame, codec.decode(data, now_ms, self._transport.shape)
+                    now_ms, frame, self._transport.decode(now_ms, frame, data)
                 ) or Arrival([])
             if frame.dst != BROADCAST:
                 self._children.on_progress(now_ms, frame.src)
@@ -176,7 +176,9 @@ class Radio:
         src, plan = frame.src, self._plan
         match message:
             case m.Wave():
-                batch = self._children.on_wave(now_ms, src, message, plan, plan.checksum if plan else 0)
+                batch = self._children.on_wave(
+                    now_ms, sealed_ms(now_ms, frame), src, message, plan, plan.checksum if plan else 0
+                )
                 if isinstance(batch, Batch):
                     return Arrival(message.notes, batch)
                 return Arrival([*message.notes, batch]) if batch else None

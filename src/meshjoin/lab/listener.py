@@ -12,7 +12,6 @@ from meshjoin.emulator.virtual import Simulation
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
-from meshjoin.wire import codec
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.messages import Message
 
@@ -28,6 +27,6 @@ def listen(simulation: Simulation, settings: Settings, on_message: Callable[[Fra
         if node not in ears:
             ears[node] = Transport(node, settings, simulation.key, Outbox(), Memory(RAM_BYTES), Random(0))
         if data := ears[node].on_frame(now_ms, frame):
-            on_message(frame, codec.decode(data, now_ms, ears[node].shape))
+            on_message(frame, ears[node].decode(now_ms, frame, data))
 
     simulation.eavesdrop(on_frame)

@@ -63,9 +63,11 @@ class Children:
         self._rearm()
 
     def on_wave(
-        self, now_ms: int, node: int, wave: Wave, layout: Layout | None, checksum: int
+        self, now_ms: int, sealed_ms: int, node: int, wave: Wave, layout: Layout | None, checksum: int
     ) -> Batch | Packed | None:
-        """Its batch: still packed if it is of another plan, and None if it is a repeat or cannot be read."""
+        """Its batch: still packed if it is of another plan, and None if it is a repeat or cannot be read.
+
+        A relative wave that is in turn rests on the context that is kept here: see `node.waves`."""
         child = self._entry(now_ms, node) or _Child()
         if wave.packed:
             end_ms, is_readable = wave.packed.end_ms, layout is not None and wave.packed.checksum == checksum
@@ -73,7 +75,7 @@ class Children:
         else:
             assert wave.relative
             round_ms = layout.round_ms if layout else NEVER
-            end_ms = unwrap(wave.relative[0], ROUND_BITS, now_ms // round_ms) * round_ms
+            end_ms = unwrap(wave.relative[0], ROUND_BITS, sealed_ms // round_ms) * round_ms
             source = BitReader(*wave.relative[1:])
             is_in_turn = child.heard_end_ms + round_ms == end_ms  # or it may rest on a wave that was lost
             is_readable = bool(child.context) and child.checksum == checksum and is_in_turn

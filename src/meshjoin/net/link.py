@@ -9,6 +9,7 @@ acknowledgements cause.
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -93,15 +94,22 @@ class Link:
         self._assemblies: dict[_Key, _Assembly] = {}  # oldest first
 
     def send(
-        self, now_ms: int, dst: int, data: bytes, about: object, tries: int = TRIES, in_order: bool = False
+        self,
+        now_ms: int,
+        dst: int,
+        data: bytes,
+        about: object,
+        tries: int = TRIES,
+        in_order: bool = False,
+        expires_ms: int = NEVER,
     ) -> bool:
         """False if there is no room for it. `about` is handed back if the neighbour has to be given up.
-        Only a packet `in_order` is sure not to overtake those before it."""
+        Only a packet `in_order` is sure not to overtake those before it. None is sealed once it expires."""
         fits = len(data) <= MAX_FRAMES * (self.payload_bytes - 1)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.setdefault(dst, _Flow())
-        flow.packets.append(_Packet(data, about, tries, now_ms + PACKET_LIFE_MS, in_order))
+        flow.packets.append(_Packet(data, about, tries, min(now_ms + PACKET_LIFE_MS, expires_ms), in_order))
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True
@@ -116,6 +124,12 @@ class Link:
         for frame in frames:
             if self._memory.queue.take(len(frame.payload) + _FRAME_BYTES, may_borrow=True):
                 self._transmit(frame)
+
+    def withdraw(self, now_ms: int, is_meant: Callable[[object], bool]) -> None:
+        """The packets that are about such things expire now."""
+        for packet in (packet for flow in self._flows.values() for packet in flow.packets):
+            if is_meant(packet.about):
+                packet.expires_ms = now_ms
 
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
@@ -223,8 +237,8 @@ class Link:
         return given_up
 
     def _go_on(self, now_ms: int, dst: int, flow: _Flow) -> list:
-        while flow.packets and flow.packets[0].expires_ms <= now_ms:
-            self._release(flow, flow.packets[0])
+        for packet in [packet for packet in flow.packets if packet.expires_ms <= now_ms]:
+            self._release(flow, packet)
         if not flow.packets:
             del self._flows[dst]
             return []

@@ -7,6 +7,7 @@ from meshjoin.wire.series import Shape
 
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
+LONGEST_ROUND_MS = 300_000
 HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
 CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
@@ -23,13 +24,15 @@ class Timing(NamedTuple):
         int  # the same when all the neighbours speak too, as in a flood. No latency is short enough to help
     )
     survey_ms: int  # from time 0, every node counts its neighbours' beacons for this long
+    longest_round_ms: int  # of any plan
 
     @classmethod
     def of(cls, settings: Settings) -> "Timing":
         radio = settings.radio
         try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) // 1000
         crowded_ms = max(try_ms, int(CROWDED_FRAMES * radio.airtime_us(radio.payload_bytes)) // 1000)
-        return cls(try_ms, crowded_ms, max(10_000, min(settings.warmup_ms // 15, 40_000)))
+        survey_ms = max(10_000, min(settings.warmup_ms // 15, 40_000))
+        return cls(try_ms, crowded_ms, survey_ms, round_limits_ms(settings.deadline_ms)[1])
 
     @property
     def exchange_ms(self) -> int:
@@ -49,6 +52,12 @@ class Timing(NamedTuple):
     def surveyed_ms(self) -> int:
         """By when neighbours have also told each other their counts."""
         return self.survey_ms * 3 // 2
+
+
+def round_limits_ms(deadline_ms: int) -> tuple[int, int]:
+    """The shortest and the longest round that a plan may have: a third of the deadline, and half of it."""
+    shortest_s, longest_s = (max(min(deadline_ms // n, LONGEST_ROUND_MS) // 1000, 1) for n in (3, 2))
+    return 1000 * shortest_s, 1000 * longest_s
 
 
 def usual_shape(settings: Settings) -> Shape:

@@ -11,7 +11,7 @@ from meshjoin.net.timing import Timing, usual_shape
 from meshjoin.wire import codec
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.messages import Enrol, Message
-from meshjoin.wire.seal import COUNT_BITS, Seal
+from meshjoin.wire.seal import COUNT_BITS, Seal, sealed_ms
 
 FRESH_TRIES = 240  # a slow radio's frames wait longer, and so must stay good for longer
 
@@ -47,6 +47,10 @@ class Transport(Link):
         return self.send(
             now_ms, dst, codec.encode(message, now_ms), message, tries, isinstance(message, Enrol)
         )
+
+    def decode(self, now_ms: int, frame: Frame, data: bytes) -> Message:
+        """The packet that this frame has completed. Raises Malformed."""
+        return codec.decode(data, sealed_ms(now_ms, frame), self.shape)
 
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
         return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)

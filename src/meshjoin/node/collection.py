@@ -19,7 +19,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.notes import Notes, can_wait
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
-from meshjoin.node.waves import Context, SentWave, pack, relative
+from meshjoin.node.waves import Context, SentWave, named_until_ms, pack, relative
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader
@@ -43,11 +43,15 @@ class Collection:
         self._plan: Fragments | None = None
         self._enrolment = Enrolment(transport, self.children, now_ms)
         self._notes = Notes(transport.memory.queue)
-        self._context = Context(transport.memory.contexts)
+        self._context = Context(transport.memory.contexts, transport.timing.longest_round_ms, now_ms)
 
     def follow(self, now_ms: int, plan: Fragments | None) -> None:
+        is_new_era = plan is not None and self._context.note_round_length(now_ms, plan.round_ms)
         if self.round.is_gathering:
             self._close(now_ms)
+        if is_new_era:
+            self._transport.withdraw(now_ms, lambda about: isinstance(about, Wave) and bool(about.relative))
+            self.round.begin_era(now_ms)
         self._plan = plan
         self._context.forget()
         self.reschedule(now_ms)
@@ -87,9 +91,9 @@ class Collection:
             self._review_enrolment(now_ms)
         self._rearm(now_ms)
 
-    def on_wave(self, now_ms: int, child: int, wave: Wave) -> None:
+    def on_wave(self, now_ms: int, sealed_ms: int, child: int, wave: Wave) -> None:
         plan = self._plan
-        batch = self.children.on_wave(now_ms, child, wave, plan, plan.checksum if plan else 0)
+        batch = self.children.on_wave(now_ms, sealed_ms, child, wave, plan, plan.checksum if plan else 0)
         if isinstance(batch, Batch):
             if not self.round.is_gathering and self.round.end_ms < batch.end_ms <= now_ms:
                 self._open(now_ms, batch.end_ms)
@@ -125,8 +129,11 @@ class Collection:
             self.check_parent(now_ms)
         elif packed or self.round.state == State.SENT_ONCE:  # or else the transport is seeing to it
             self.round.apply(Event.PARENT_POLLS)
-            wave = Wave(sent.promise, sent.wave.notes, sent.packed()) if packed else sent.wave
-            self._transport.deliver(now_ms, src, wave)
+            if packed or sent.expires_ms <= now_ms:
+                self._transport.deliver(now_ms, src, Wave(sent.promise, sent.wave.notes, sent.packed()))
+            else:
+                data = codec.encode(sent.wave, now_ms)
+                self._transport.send(now_ms, src, data, sent.wave, expires_ms=sent.expires_ms)
 
     def on_idle(self, now_ms: int, dst: int) -> None:
         if dst == self.parent:
@@ -192,6 +199,7 @@ class Collection:
         is_in_doubt = self.round.state == State.GATHERING_IN_DOUBT
         self.round.apply(Event.BATCH_IS_CLOSED)
         notes = [note for note in self._notes.take() if not _is_said_by(batch, plan, note)]
+        may_be_relative = self._context.may_be_relative(now_ms, batch, plan)
         self._context.keep(batch)
         if parent is None or self._transport.neighbours.has_failed(now_ms, parent):
             self._detours.post(now_ms, [pack(batch, plan, before), *notes] if batch.covered else notes)
@@ -199,13 +207,14 @@ class Collection:
         told, next_ms = self._enrolment.expecting(parent, batch.end_ms), self._next_end_ms(now_ms)
         due_ms = self._enrolment.due_to_promise_ms(now_ms, next_ms, told)
         promise = ((next_ms - batch.end_ms) // plan.round_ms, due_ms) if next_ms != NEVER else (0, 0)
-        if told and told.promised and before and before.end_ms + plan.round_ms == batch.end_ms:
+        if told and told.promised and before and may_be_relative:
             is_same = promise == (told.promised[0], told.due_ms)
             wave = Wave(None if is_same else promise, notes, None, relative(batch, plan, before))
         else:
             wave = Wave(promise, notes, pack(batch, plan, before))
         is_expected = told is not None and not is_in_doubt
-        self._send(now_ms, parent, SentWave(batch, plan, wave, promise), is_expected)
+        expires_ms = named_until_ms(batch, plan) if wave.relative else NEVER
+        self._send(now_ms, parent, SentWave(batch, plan, wave, promise, expires_ms), is_expected)
         self._enrolment.told = Told(parent, next_ms, due_ms, promise) if next_ms != NEVER else None
         if now_ms - self._enrolment.parent_heard_ms > SILENT_PARENT_MS:
             self.check_parent(now_ms)
@@ -224,9 +233,11 @@ class Collection:
             sent.frames = transport.send_once(now_ms, parent, data)
             self._enrolment.start_sending(now_ms)
         else:
-            # A relative wave names its round by two bits, so it must never be overtaken by four others.
+            # A relative wave that overtakes the one before cannot be read, which costs a poll.
             may_overtake = transport.is_harsh(now_ms) and 3 * sent.plan.round_ms >= PACKET_LIFE_MS
-            transport.send(now_ms, parent, data, sent.wave, in_order=not may_overtake)
+            transport.send(
+                now_ms, parent, data, sent.wave, in_order=not may_overtake, expires_ms=sent.expires_ms
+            )
             self._enrolment.parent_heard_ms = now_ms
 
     def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

@@ -28,6 +28,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.seal import sealed_ms
 
 HEALTH_MS = 3_300_000
 """Every node is heard from this often, which leaves the base time to ask within the hour."""
@@ -111,7 +112,7 @@ class Node:
             self._do_what_is_due(now_ms)
         try:
             if data:
-                self._on_message(now_ms, frame, codec.decode(data, now_ms, self._transport.shape))
+                self._on_message(now_ms, frame, self._transport.decode(now_ms, frame, data))
             elif frame.dst != BROADCAST:
                 self.collection.children.on_progress(now_ms, frame.src)
         except Malformed:
@@ -173,7 +174,7 @@ class Node:
         src, collection = frame.src, self.collection
         match message:
             case m.Wave():
-                collection.on_wave(now_ms, src, message)
+                collection.on_wave(now_ms, sealed_ms(now_ms, frame), src, message)
                 if message.packed and message.packed.checksum != self._version.checksum:
                     self._compare_plans(now_ms, src)
             case m.Chunk():

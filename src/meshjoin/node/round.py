@@ -98,6 +98,12 @@ class Round:
         self.apply(Event.ROUND_ENDS)
         self.batch, self.until_ms = Batch(end_ms), until_ms
 
+    def begin_era(self, now_ms: int) -> None:
+        """Between rounds. None that has ended will be opened, and a poll gets the kept wave packed."""
+        self.batch = Batch(now_ms)
+        if self.sent:
+            self.sent.expires_ms = now_ms
+
     def add(self, plan: Fragments, other: Batch, largest_bytes: int) -> Batch | None:
         """Joins it in, if it belongs and fits. Returns any batch that must go up the tree by itself."""
         batch, pool = self.batch, self._memory.tuples

@@ -2,6 +2,15 @@
 
 A relative wave is far shorter, but only a parent that has the previous batch can read it. So the batch is
 kept with the wave, and is packed after all if the parent asks for that or fails.
+
+A relative wave names neither its plan nor its context, and its round only by two bits. The parent works the
+round out from the second in which the wave was sealed, and reads it if its context is of the round before.
+An *era* of a node lasts from one boot or change of the round's length to the next. Three rules make that
+reading sound (docs/protocol.md has the argument):
+
+1. A relative wave is for a round that its plan has, and is sealed within NAMED_ROUNDS of that round's end.
+2. It is sealed in the era of its batch, and an era has only rounds that end after it began.
+3. An era sends full waves until those of earlier eras are too old to be any parent's context.
 """
 
 from dataclasses import dataclass, field
@@ -10,11 +19,13 @@ from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
+from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Packed, Wave
 
-_SENT_BYTES = 12  # kept with a wave: its promise and its round
+NAMED_ROUNDS = 1 << ROUND_BITS
+_SENT_BYTES = 12  # kept with a wave: its promise, its round and its expiry
 _FRAME_BYTES = 5  # and with each of its frames: its number and its counter
 
 
@@ -37,6 +48,7 @@ class SentWave:
     plan: Fragments
     wave: Wave
     promise: tuple[int, int]
+    expires_ms: int  # from then on, only its packed batch may be sealed
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
 
@@ -52,9 +64,28 @@ class SentWave:
 class Context:
     """What the next batch can refer to of the previous one, if there is room to keep that."""
 
-    def __init__(self, pool: Pool) -> None:
+    def __init__(self, pool: Pool, longest_round_ms: int, now_ms: int) -> None:
         self.batch: Batch | None = None
         self._pool, self._size_bytes = pool, 0
+        self._oldest_context_ms = (NAMED_ROUNDS + 1) * longest_round_ms  # that a parent would read against
+        self._era_ms, self._round_ms = now_ms, 0
+
+    def note_round_length(self, now_ms: int, round_ms: int) -> bool:
+        """Returns whether that begins an era."""
+        if has_changed := self._round_ms not in (0, round_ms):
+            self._era_ms = now_ms
+        self._round_ms = round_ms
+        return has_changed
+
+    def may_be_relative(self, now_ms: int, batch: Batch, plan: Fragments) -> bool:
+        """Whether no parent could read such a wave against any context but this one."""
+        return (
+            self.batch is not None
+            and self.batch.end_ms + plan.round_ms == batch.end_ms
+            and batch.end_ms % plan.round_ms == 0
+            and now_ms < named_until_ms(batch, plan)
+            and self._era_ms <= max(now_ms - self._oldest_context_ms, 0)
+        )
 
     def keep(self, batch: Batch) -> None:
         self.forget()
@@ -66,3 +97,8 @@ class Context:
     def forget(self) -> None:
         self._pool.give_back(self._size_bytes)
         self.batch, self._size_bytes = None, 0
+
+
+def named_until_ms(batch: Batch, plan: Fragments) -> int:
+    """From then on, the low bits of its round's number would name a later round."""
+    return batch.end_ms + NAMED_ROUNDS * plan.round_ms

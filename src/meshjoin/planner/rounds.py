@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 from meshjoin.deployment import Settings
+from meshjoin.net.timing import round_limits_ms
 from meshjoin.query.logical import Query
 
-LONGEST_ROUND_MS = 300_000
 LEFT_SHARE = 0.75
 """Of the deadline, that should be left for collecting and repair after the longest wait for a round's end."""
 
@@ -28,7 +28,7 @@ def round_ms(settings: Settings, queries: Sequence[Query]) -> int:
 @lru_cache(maxsize=64)
 def _round_ms(deadline_ms: int, windows: tuple[tuple[int, int], ...]) -> int:
     """The longest that leaves enough time. Under a third of the deadline, no air would be left for orders."""
-    longest_ms, shortest_ms = (max(min(deadline_ms // n, LONGEST_ROUND_MS) // 1000, 1) * 1000 for n in (2, 3))
+    shortest_ms, longest_ms = round_limits_ms(deadline_ms)
     allowed_ms = (1 - LEFT_SHARE) * deadline_ms
     return min(
         range(longest_ms, shortest_ms - 1, -1000),

@@ -103,9 +103,9 @@ def encode(message: m.Message, now_ms: int) -> bytes:
 _BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 12, 10)
 
 
-def decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
+def decode(data: bytes, sealed_ms: int, shape: Shape) -> m.Message:
     """Raises Malformed."""
-    return _decode_broadcast(data) if data and data[0] >> 2 in _TIMELESS else _decode(data, now_ms, shape)
+    return _decode_broadcast(data) if data and data[0] >> 2 in _TIMELESS else _decode(data, sealed_ms, shape)
 
 
 @lru_cache(maxsize=256)

@@ -99,6 +99,13 @@ def _decrypt(cipher: AESCCM, epoch: int, frame: Frame) -> bytes | None:
         return None
 
 
+def sealed_ms(now_ms: int, frame: Frame) -> int:
+    """The last moment of the second in which a genuine frame was sealed, by its sender's clock.
+
+    Times on the wire are read against this, so a frame means the same however late it is heard."""
+    return (_epoch_of(now_ms, frame) + 1) * EPOCH_MS - 1
+
+
 def _epoch_of(now_ms: int, frame: Frame) -> int:
     return unwrap(frame.counter >> COUNT_BITS, _EPOCH_BITS, (now_ms + CLOCK_SKEW_MS) // EPOCH_MS)
 

@@ -13,8 +13,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from meshjoin.net.timing import LONGEST_ROUND_MS
 from meshjoin.planner.placement import BlockKey
-from meshjoin.planner.rounds import LONGEST_ROUND_MS
 from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
 from meshjoin.wire.batch import Readings

@@ -1,0 +1,15 @@
+# A lost wave that was replayed four rounds later was taken for the present round
+
+**How it showed.** With a deadline of 10 s, four rounds fit the 20 s for which a frame stays fresh. Someone without the key replayed frames that the
+air had lost, and false rows were called complete.
+
+**Cause.** The two bits of the round's number were read against the parent's clock. So were all other times that are sent by their low bits.
+
+**Fix.** Every such time is read against the second in which the frame was sealed, which is authenticated. A relative wave is never sealed four rounds
+or more after its own, and the link drops an expired packet wherever it stands in the queue: see [the
+argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
+
+**Test.** `tests/node/test_waves.py::test_a_lost_wave_that_is_replayed_four_rounds_later_is_not_taken_for_that_round`, and
+`tests/node/test_waves.py::test_a_relative_wave_that_has_waited_four_rounds_in_the_queue_is_never_sealed`
+
+**Cost.** With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s.
