@@ -23,10 +23,12 @@ from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 from tests.cli.test_scenario import meshjoin
+from tests.known_issues import known_issue, promised
 
 SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
+LATE_REPORTS = {"120-full": 95, "641-full": 16}  # that name a reachable source today; no more are allowed
 
 
 def saved_in(name):
@@ -50,14 +52,15 @@ def test_every_promise_holds_in_a_saved_trial(archive):
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
 
 
+@known_issue("late in large trials")
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
-def test_a_seed_that_still_names_reachable_sources_breaks_no_other_promise(archive):
+def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive):
     """These are open bugs, described in journal/lateness.md. A mended one moves to once_failed/."""
     outcome = run_saved(Replay(archive))
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
-    if not outcome.ok:
-        pytest.xfail(outcome.problems[0])
+    assert len(outcome.problems) <= LATE_REPORTS[archive.name.removesuffix(SUFFIX)]
+    promised(outcome.ok, outcome.reason)
 
 
 @pytest.mark.parametrize("worst", ["exact: 1 rows false", "never silently partial: lacks 1", "saved: 1 not"])

@@ -1,0 +1,16 @@
+"""How a test shows a bug that is still open. The README lists each under "Known issues"."""
+
+import pytest
+
+
+class StillOpen(AssertionError):
+    """Only this is excused, so a story that can no longer be set up fails like any other."""
+
+
+def known_issue(name: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=StillOpen, reason=f"known issue: {name}")
+
+
+def promised(is_kept: object, otherwise: object) -> None:
+    if not is_kept:
+        raise StillOpen(otherwise)

@@ -1,0 +1,225 @@
+"""Sources that could be reached, and were not fetched in time. These bugs are open.
+
+Each story ends with what is promised. When one is mended, its mark goes, and it moves to its subject's file.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from meshjoin.base.evidence.intake import Intake
+from meshjoin.base.past.questions import Asked
+from meshjoin.deployment import Deployment, Radio, Station
+from meshjoin.net.dissemination import Dissemination
+from meshjoin.net.link import Link
+from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.wire.messages import Dispatch
+from tests.known_issues import known_issue, promised
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, columns_of, deployment_of, line_of, query, summary
+
+CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
+
+
+def placed(places, **options):
+    stations = tuple(Station(node, *place, {}) for node, place in enumerate(places))
+    return Mesh(Deployment(deployment_of("base", **options).settings, stations))
+
+
+def late_windows(mesh):
+    firsts = [report for report in mesh.reports() if report.revision == 0]
+    assert firsts
+    return [(report.query, report.window_start) for report in firsts if report.missing]
+
+
+@known_issue("late-wave-is-lost")
+def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():
+    dice, places = np.random.default_rng(5), [("base", 0, 130 * 8)]
+    for x, y in np.ndindex(13, 17):
+        east, north = dice.integers(-30, 31, 2).tolist()
+        places.append(("soil" if (x + 2 * y) % 3 else "rain", 130 * (x + 1) + east, 130 * y + north))
+    sums = "r.x // 800 AS field, count(*) AS n, sum(s.saturation - r.mm) AS head"
+    means = "r.x // 800 AS field, avg(s.saturation * r.mm) AS work"
+    mesh = placed(places, seconds=600, radio=Radio(bitrate=6_000)).sampling_late(300).noisy(2)
+    mesh.running(
+        summary("dry_spot", "SELECT node, ts, saturation FROM soil WHERE saturation < 5"),
+        query("seepage", sums, "r.mm > 2 GROUP BY 1", within_m=280, size_s=60),
+        query("balance", means, "TRUE GROUP BY 1", within_m=180, size_s=120),
+        until_s=1,
+    ).measure(**STORM)
+    late = late_windows(mesh.run_to(900))
+    promised(not late, late)
+
+
+@known_issue("long-window-join-is-late")
+def test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end():
+    places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
+    for x in (900, 1080, 1260):
+        places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(24)]
+    flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=7_200)
+    mesh = placed(places, seconds=14_400).noisy(30).running(flooded)
+    mesh.measure(soil=96.0)
+    mesh.run_to(13_800).measure(rain=9.0)
+    late = late_windows(mesh.run_to(14_461))
+    promised(not late, late)
+
+
+@known_issue("reachable-sources-named-late")
+def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds():
+    wet, late = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8"), []
+    for seed in (1, 2, 3):
+        mesh = line_of("base", *["rain"] * 14, seconds=1_560).in_air(burst_ms=3_000, burst_from_ms=300_000)
+        mesh.running(wet, seed=seed).measure(rain=9.0)
+        late += late_windows(mesh.run_to(1_861))
+    promised(not late, late)
+
+
+@known_issue("stops-asking-in-idle-air")
+def test_copies_of_an_old_batch_do_not_stop_the_base_from_asking():
+    mesh = columns_of("base", "relay", *["rain " * 4 + "soil " * 5] * 4)
+    mesh.running(query(size_s=120), until_s=540)
+    mesh.run_until(lambda: mesh.node(1).collection.round.sent is not None, 25)
+    old = mesh.node(1).collection.round.sent.packed()
+    mesh.run_to(580).measure(**STORM)
+    mesh.run_to(600)
+    for _ in range(3):
+        mesh.node(1)._detours.post(mesh.simulation.now_ms, [old])
+    named = mesh.run_to(661).reports(480)[0].missing
+    promised(not named, named)
+
+
+@known_issue("wave-too-long-to-send")
+def test_no_wave_outgrows_the_longest_packet(monkeypatch):
+    """The gauges' partner lies on the other side of the base, so their readings are held all the way."""
+    refused_bytes, send = [], Link.send
+
+    def watched(link, now_ms, dst, data, *others, **named):
+        is_taken = send(link, now_ms, dst, data, *others, **named)
+        refused_bytes.extend([len(data)] * (not is_taken and len(data) > 1_000))
+        return is_taken
+
+    monkeypatch.setattr(Link, "send", watched)
+    places = [("base", 0, 0), ("soil", -200, 0), ("relay", 200, 0), ("relay", 400, 0)]
+    places += [("rain", 600 + 110 * (at // 15), 110 * (at % 15 - 7)) for at in range(180)]
+    mesh = placed(places, seconds=240).noisy(30_000)
+    mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
+    mesh.run_to(480)
+    promised(not refused_bytes, refused_bytes)
+
+
+@known_issue("lost-parent-order")
+def test_the_base_comes_to_know_the_tree_although_a_relay_lost_orders_that_it_had_acknowledged():
+    mesh = columns_of("base", *["relay relay relay"] * 2, *["rain soil rain soil"] * 6, seconds=900)
+    mesh.running(FLASH_FLOOD, until_s=1)
+    nodes = range(1, len(mesh.deployment.stations))
+
+    def carriers():
+        return [node for node in nodes if mesh.node(node)._transport.count(Dispatch)]
+
+    def misplaced():
+        return {node for node in nodes if mesh.node(node).collection.parent != mesh.parent_of(node)}
+
+    def is_relaid():
+        return all(mesh.node(node).collection.parent is not None for node in nodes) and misplaced()
+
+    mesh.run_until(lambda: bool(is_relaid() and carriers()), 300)
+    mesh.fault("crash", carriers()[0], for_s=3)
+    mesh.run_to(mesh.now_s + 600)
+    wrong = misplaced()
+    mesh.run_to(mesh.now_s + 45)  # an order may have been on its way
+    promised(not wrong & misplaced(), wrong)
+
+
+@known_issue("old-edition-unreadable")
+def test_a_restarted_base_reads_the_batches_of_a_plan_that_is_half_replaced(monkeypatch):
+    """The new plan is long, and gets no further than the base's neighbour, as when the air is full."""
+    long = "r.mm > 3" + "".join(f" AND r.mm <> {mm}" for mm in range(100, 3_000, 31))
+    mesh = columns_of("base", *["relay"] * 6, "rain soil rain soil")
+    mesh.running(FLASH_FLOOD, ScheduledQuery("later", query("later", where=long), 300_000), until_s=299)
+    before, read, serve, take = mesh.base.controller.log, [], Dissemination.serve, Intake.take_batch
+
+    def serve_at_the_base_only(plans, now_ms):
+        return None if plans._transport.node else serve(plans, now_ms)
+
+    def watched(intake, now_ms, batch, *others):
+        read.append(bool(batch.covered))
+        return take(intake, now_ms, batch, *others)
+
+    monkeypatch.setattr(Dissemination, "serve", serve_at_the_base_only)
+    mesh.run_until(lambda: mesh.node(1)._version.size_bytes > len(before))
+    mesh.fault("crash", 0, for_s=5)
+    mesh.run_to(mesh.now_s + 20)
+    monkeypatch.setattr(Intake, "take_batch", watched)
+    assert mesh.run_to(mesh.now_s + 100).node(7)._version.size_bytes == len(before)
+    promised(any(read), "three rounds were thrown away")
+
+
+@known_issue("source-behind-relay-forgotten")
+def test_a_dormant_probe_is_fetched_when_the_relay_in_its_way_returns():
+    for away_s in (1_200, 1_500):
+        mesh = columns_of("base", "rain" + " soil" * 7, "relay", "soil", seconds=3_000)
+        mesh.running(query(within_m=1_000)).measure(soil=97.0)
+        mesh.run_to(400).fault("sleep", 9, for_s=away_s)
+        mesh.run_to(500).measure(rain=9.0)
+        mesh.run_to(560).measure(rain=0.0)
+        assert mesh.run_to(400 + away_s).reports(510)[-1].missing == [10]
+        named = mesh.run_to(400 + away_s + CATCH_UP_S).reports(510)[-1].missing
+        promised(not named, named)
+
+
+@known_issue("hourly-source-written-off")
+def test_a_gauge_that_speaks_once_an_hour_is_fetched_when_it_returns():
+    hourly = summary("hourly", "SELECT count(*) AS n, sum(mm) AS total FROM rain", "TUMBLING (SIZE 1 HOUR)")
+    mesh = line_of("base", "relay", "rain", seconds=3 * 3_600).running(hourly)
+    mesh.run_to(7_100).fault("sleep", 2, for_s=1_620)
+    assert mesh.run_to(8_720).reports(3_600)[-1].excluded == (2,)
+    named = mesh.run_to(8_720 + CATCH_UP_S).reports(3_600)[-1].missing
+    promised(not named, named)
+
+
+@known_issue("gone-source-of-dropped-query")
+def test_a_gauge_whose_query_was_dropped_while_it_slept_is_fetched_when_it_returns():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=7_200).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(400).fault("sleep", 3, for_s=3_000)
+    mesh.run_to(2_000).base.desk.drop(mesh.simulation.now_ms, "flash_flood")
+    for n in range(9):  # so that the base forgets the plan that the gauge has
+        sql = summary(f"dry{n}", f"SELECT node, ts FROM soil WHERE saturation < {n}")
+        assert mesh.run_to(2_060 + 60 * n).base.desk.submit(mesh.simulation.now_ms, sql).admitted
+    assert mesh.run_to(3_400).base.windows.incomplete_windows
+    left = mesh.run_to(3_400 + CATCH_UP_S).base.windows.incomplete_windows
+    promised(not left, left)
+
+
+@known_issue("long-absence-caught-up-slowly")
+def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
+    away_s = 14 * 3_600
+    queries = [query(f"q{n}", where=f"r.mm > {8 + n / 10} AND s.saturation >= 95") for n in range(40)]
+    mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(*queries)
+    mesh.measure(soil=97.0)
+    mesh.run_to(400).fault("sleep", 2, for_s=away_s)
+    assert mesh.run_to(400 + away_s).base.windows.incomplete_windows > 60_000
+    left = mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
+    promised(not left, left)
+
+
+@known_issue("short-deadline-never-revised")
+def test_windows_are_revised_under_a_deadline_of_five_seconds():
+    deployment = deployment_of("base", "rain", "soil", seconds=900, radio=Radio(loss=0))
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, deadline_ms=5_000)))
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    mesh.run_to(280).fault("sleep", 2, for_s=120)
+    assert mesh.run_to(400).reports(300)[-1].missing == [2]
+    named = mesh.run_to(400 + CATCH_UP_S).reports(300)[-1].missing
+    promised(not named, named)
+
+
+@known_issue("question-calls-hole-late")
+def test_a_question_about_a_reboot_names_a_hole():
+    other = summary("other", "SELECT node, ts FROM soil WHERE saturation > 99")
+    mesh = line_of("base", "rain soil", seconds=2_000).running(other)
+    mesh.run_to(500).fault("crash", 1, for_s=30)
+    past = mesh.run_to(1_000).base.past
+    asked = Asked("SELECT node, ts, mm FROM rain WHERE mm > 8", 300_000, 900_000)
+    number = past.ask(mesh.simulation.now_ms, asked).id
+    mesh.run_until(lambda: past.get(number).ended_ms, within_s=1_000)
+    promised(past.get(number).missing == [(1, "hole")], past.get(number).missing)
