@@ -157,6 +157,17 @@ def test_the_pairs_that_a_failed_report_left_out_come_with_the_next(base, monkey
     assert [len(base.rows(report, whole_window=True)) for report in reports] == [1, 1, 2]
 
 
+def test_an_error_that_nobody_foresaw_fails_its_own_report_and_no_other(base, monkeypatch):
+    def break_down(*_):
+        raise ValueError("two\nlines \udc80")
+
+    base.submit(TOTALS, name="broken")
+    base.submit(TOTALS)
+    monkeypatch.setattr(base.catalog.running[0].answerer, "answer", break_down)
+    broken, totals = base.publish(WEST)
+    assert (broken.status, totals.status) == ("incomplete", "complete") and "ValueError" in broken.failure
+
+
 def test_the_run_folder_has_the_select_list_and_for_a_summary_its_doubts(base, tmp_path):
     base.submit(TOTALS, name="totals")
     base.submit("SELECT kind, mm / 4 AS quarter FROM rain", name="quarters")

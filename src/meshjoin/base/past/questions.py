@@ -25,7 +25,7 @@ from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.past.cost import Cost, energy_objections, estimate, size_objections
 from meshjoin.base.past.inquiry import Finding, Inquiry, unknown_ms
-from meshjoin.base.results.answers import packed
+from meshjoin.base.results.answers import packed, reason_for
 from meshjoin.base.results.windows import Standing
 from meshjoin.base.results.workers import Workers
 from meshjoin.base.store import QueryRecord, Store, StoreError
@@ -195,8 +195,10 @@ class Questions:
         question = replace(question, missing=list(missing.items()), excluded=excluded, no_reading=no_reading)
         try:
             rows = answer.result()
-        except (QueryError, QueryFailed) as error:  # perhaps only for want of the nodes that it names
-            self._end(now_ms, replace(question, state="failed", failure=str(error)))
+        except OSError:
+            raise
+        except Exception as error:  # perhaps only for want of the nodes that it names
+            self._end(now_ms, replace(question, state="failed", failure=reason_for(error)))
         else:
             state = "incomplete" if missing else "complete"
             self._end(now_ms, replace(question, state=state, rows=len(rows)), packed(rows))

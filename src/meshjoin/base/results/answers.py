@@ -18,6 +18,9 @@ import pyarrow as pa
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
+from meshjoin.query.model import QueryError
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.session import LONGEST_PROBLEM
 
 PROVISIONAL = "provisional"
 ADDED = "report"  # like `provisional`, a name that no select list can have
@@ -73,6 +76,13 @@ def listing(
         rows = pa.concat_tables([rows, published.take(kept)])
         is_added = np.append(is_added, np.zeros(len(kept), bool))
     return Answer(len(rows), _packed(rows.append_column(ADDED, pa.array(is_added))))
+
+
+def reason_for(error: Exception) -> str:
+    """One line that the store can hold, whatever went wrong with an answer."""
+    is_foreseen = isinstance(error, QueryFailed | QueryError)
+    reason = str(error) if is_foreseen and str(error) else f"the base could not work it out: {error!r}"
+    return " ".join(reason.split())[:LONGEST_PROBLEM].encode(errors="replace").decode()
 
 
 def failed(reason: str, is_summary: bool, rows_before: int, before: bytes | None) -> Answer:

@@ -18,13 +18,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.results.answers import Answer, failed, listing, summary
+from meshjoin.base.results.answers import Answer, failed, listing, reason_for, summary
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.base.store import Report, Store
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
-from meshjoin.query.model import QueryError
-from meshjoin.query.sandbox.process import QueryFailed
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 
@@ -136,7 +134,7 @@ class Publisher:
         return self._workers.start(statement.lane, lambda: self._answer(statement, stored))
 
     def _answer(self, statement: Statement, stored: bytes | None) -> Answer | None:
-        """On any thread."""
+        """On any thread. Raises only OSError, which is no fault of the query."""
         entry, before, readings = statement.entry, statement.previous, statement.readings
         if before and before.final:
             return None
@@ -145,8 +143,12 @@ class Publisher:
             if entry.query.is_summary:
                 return summary(entry.answerer, readings, partials, statement.excluded, stored)
             return listing(entry.answerer, readings, partials, stored)
-        except (QueryFailed, QueryError) as failure:
-            return failed(str(failure), entry.query.is_summary, before.total_rows if before else 0, stored)
+        except OSError:
+            raise
+        except Exception as error:  # even one that nobody foresaw must not reach the base's loop
+            return failed(
+                reason_for(error), entry.query.is_summary, before.total_rows if before else 0, stored
+            )
 
     def _report(self, now_ms: int, statement: Statement, answer: Answer) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)

@@ -74,6 +74,10 @@ class Engine:
         finally:
             for name in tables:
                 db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
+        try:
+            answer.validate(full=True)
+        except pa.ArrowInvalid:
+            raise duckdb.InternalException("the SQL engine gave an answer that is corrupt") from None
         if answer.nbytes > ANSWER_BYTES:
             raise OverflowError(f"its answer for one window is larger than {ANSWER_BYTES >> 20} MB")
         return answer
