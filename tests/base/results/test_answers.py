@@ -1,5 +1,6 @@
 """Listings and summaries of every shape, through the publisher and back out of the archive."""
 
+import tracemalloc
 from dataclasses import replace
 from decimal import Decimal
 from functools import partial
@@ -8,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.results import answers
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.base.store import Store
@@ -166,6 +168,19 @@ def test_an_error_that_nobody_foresaw_fails_its_own_report_and_no_other(base, mo
     monkeypatch.setattr(base.catalog.running[0].answerer, "answer", break_down)
     broken, totals = base.publish(WEST)
     assert (broken.status, totals.status) == ("incomplete", "complete") and "ValueError" in broken.failure
+
+
+def test_a_revision_does_not_make_objects_of_all_its_rows_at_once(base, monkeypatch):
+    monkeypatch.setattr(answers, "VALUES_AT_ONCE", 1_000, raising=False)
+    base.submit("SELECT mm + i AS a, mm - i AS b FROM rain, range(20000) t(i)")
+    base.publish(WEST, missing=[3])
+    tracemalloc.start()
+    try:
+        [report] = base.publish(WEST, EAST)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert (report.rows, report.total_rows) == (20_000, 40_000) and peak_bytes < 150 * report.total_rows
 
 
 def test_the_run_folder_has_the_select_list_and_for_a_summary_its_doubts(base, tmp_path):

@@ -4,6 +4,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 
+from meshjoin.query.sandbox.process import QueryFailed, ask
 from meshjoin.query.sandbox.worker import Engine
 
 
@@ -13,3 +14,17 @@ def test_bytes_that_are_not_text_do_not_leave_the_sandbox_as_text(monkeypatch):
     )
     with pytest.raises(duckdb.InternalException, match="corrupt"):
         Engine().run("SELECT 1", {})
+
+
+@pytest.mark.parametrize(
+    ("select", "reason"),
+    [
+        ("SELECT true FROM range(5000000)", "more than 4,000,000 rows"),
+        ("SELECT true, false, true FROM range(3000000)", "larger than 64 MB"),
+        ("SELECT {'a': true, 'b': true} FROM range(3000000)", "larger than 64 MB"),
+        ("SELECT list(true) FROM range(2000000)", "larger than 64 MB"),
+    ],
+)
+def test_an_answer_is_weighed_by_its_values_however_few_bits_they_take(select, reason):
+    with pytest.raises(QueryFailed, match=reason):
+        ask("run", select, {}, limit_s=60)

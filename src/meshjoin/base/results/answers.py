@@ -8,9 +8,9 @@ A stored answer has one more column, which is true for a summary's rows that are
 a listing's rows that its report adds.
 """
 
-from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from hashlib import blake2b
 
 import numpy as np
 import pyarrow as pa
@@ -24,6 +24,8 @@ from meshjoin.query.sandbox.session import LONGEST_PROBLEM
 
 PROVISIONAL = "provisional"
 ADDED = "report"  # like `provisional`, a name that no select list can have
+VALUES_AT_ONCE = 100_000  # as Python's objects, which take many times Arrow's memory
+DIGEST_BYTES = 16
 
 
 @dataclass(frozen=True)
@@ -49,9 +51,11 @@ def summary(
         is_kept = ~np.isin(answerer.sandbox.nodes["node"].to_numpy()[readings.station], list(excluded))
         readings = Readings(*(column[is_kept] for column in readings))
     rows = answerer.answer(readings, partials)
-    in_doubt = answerer.provisional(rows, excluded)
+    in_doubt = [flag for part in _parts(rows) for flag in answerer.provisional(part, excluded)]
     rows = rows.append_column(PROVISIONAL, pa.array(in_doubt, pa.bool_()))
-    is_changed = bool(before) and Counter(_as_text(unpacked(before))) != Counter(_as_text(rows))
+    is_changed = bool(before) and not np.array_equal(
+        np.sort(_digests(unpacked(before))), np.sort(_digests(rows))
+    )
     return Answer(len(rows), _packed(rows), is_changed, sum(in_doubt))
 
 
@@ -65,14 +69,8 @@ def listing(
     is_added = np.ones(len(rows), bool)
     if before:
         published = unpacked(before).drop_columns(ADDED)
-        unmatched: dict[str, list[int]] = {}
-        for index, text in enumerate(_as_text(published)):
-            unmatched.setdefault(text, []).append(index)
-        for index, text in enumerate(_as_text(rows)):
-            if unmatched.get(text):
-                unmatched[text].pop()
-                is_added[index] = False
-        kept = np.array([index for indices in unmatched.values() for index in indices], np.int64)
+        old, new = _digests(published), _digests(rows)
+        is_added, kept = _is_beyond(new, old), np.flatnonzero(_is_beyond(old, new))
         rows = pa.concat_tables([rows, published.take(kept)])
         is_added = np.append(is_added, np.zeros(len(kept), bool))
     return Answer(len(rows), _packed(rows.append_column(ADDED, pa.array(is_added))))
@@ -107,9 +105,27 @@ def packed(rows: pa.Table) -> bytes:
     return bytes(sink.getvalue())
 
 
-def _as_text(rows: pa.Table) -> list[str]:
-    """As DISTINCT sees them: NULL equals NULL, NaN equals NaN, and zero has no sign."""
-    columns = [
-        [v + 0.0 if isinstance(v, float) else v for v in column.to_pylist()] for column in rows.columns
-    ]
-    return [repr(row) for row in zip(*columns, strict=True)]
+def _parts(rows: pa.Table) -> Iterator[pa.Table]:
+    step = max(VALUES_AT_ONCE // rows.num_columns, 1)
+    return (rows.slice(first, step) for first in range(0, len(rows), step))
+
+
+def _is_beyond(digests: np.ndarray, others: np.ndarray) -> np.ndarray:
+    """The bag difference: a mask of those that are left once each of `others` has cancelled the first like it."""
+    order, others = digests.argsort(kind="stable"), np.sort(others)
+    ranked, is_left = digests[order], np.empty(len(digests), bool)
+    alike_before = np.arange(len(ranked)) - ranked.searchsorted(ranked)
+    is_left[order] = alike_before >= others.searchsorted(ranked, "right") - others.searchsorted(ranked)
+    return is_left
+
+
+def _digests(rows: pa.Table) -> np.ndarray:
+    """Equal for rows that DISTINCT takes for equal: NULL equals NULL, NaN equals NaN, and zero has no sign."""
+    digests = bytearray()
+    for part in _parts(rows):
+        columns = [
+            [v + 0.0 if isinstance(v, float) else v for v in column.to_pylist()] for column in part.columns
+        ]
+        for row in zip(*columns, strict=True):
+            digests += blake2b(repr(row).encode(), digest_size=DIGEST_BYTES).digest()
+    return np.frombuffer(digests, f"S{DIGEST_BYTES}")

@@ -22,6 +22,10 @@ from meshjoin.query.sandbox.polygons import Polygons
 PROCESS_BYTES = 1 << 30
 ENGINE_BYTES = PROCESS_BYTES // 2  # the rest is for the libraries, the request and the answer
 ANSWER_BYTES = 64 << 20
+ANSWER_ROWS = 4_000_000
+# The base makes an object of each value, however few bits Arrow needs for it. It can take the rows a few
+# at a time, but all that a list holds at once.
+LEAST_VALUE_BYTES, LEAST_LISTED_BYTES = 8, 64
 
 # One thread, so that even a sum of doubles is the same each time. The comparisons on x are implied by
 # the distance, and let DuckDB use a range join instead of trying every pair.
@@ -78,7 +82,9 @@ class Engine:
             answer.validate(full=True)
         except pa.ArrowInvalid:
             raise duckdb.InternalException("the SQL engine gave an answer that is corrupt") from None
-        if answer.nbytes > ANSWER_BYTES:
+        if len(answer) > ANSWER_ROWS:
+            raise OverflowError(f"it has more than {ANSWER_ROWS:,} rows in one window")
+        if sum(_weight_bytes(chunk) for column in answer.columns for chunk in column.chunks) > ANSWER_BYTES:
             raise OverflowError(f"its answer for one window is larger than {ANSWER_BYTES >> 20} MB")
         return answer
 
@@ -122,6 +128,14 @@ def _is_plain(kind: pa.DataType) -> bool:
         return bool(parts) and all(part.name and _is_plain(part.type) for part in parts)
     numbers = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean)
     return any(test(kind) for test in numbers) or pa.types.is_string(kind)
+
+
+def _weight_bytes(values: pa.Array, least_bytes: int = LEAST_VALUE_BYTES) -> int:
+    if pa.types.is_list(values.type):
+        return len(values) * least_bytes + _weight_bytes(values.flatten(), LEAST_LISTED_BYTES)
+    if pa.types.is_struct(values.type):
+        return len(values) * least_bytes + sum(_weight_bytes(part, least_bytes) for part in values.flatten())
+    return int(max(values.nbytes, len(values) * least_bytes))
 
 
 def _describe(error: Exception) -> dict[str, Any]:

@@ -1,0 +1,14 @@
+# Fifteen million narrow rows passed for 2 MB, and exhausted the base
+
+**How it showed.** A listing of one truth value took the base past 1.5 GB when its window was revised.
+
+**Cause.** The sandbox limited an answer by Arrow's bytes, in which a truth value is one bit. The base then made Python
+objects of all the rows at once, to compare them.
+
+**Fix.** An answer has at most 4 million rows, and each value weighs at least 8 bytes, or 64 inside a list. The base
+takes rows a few at a time, and compares them by 16-byte digests.
+
+**Test.** `tests/query/sandbox/test_worker.py::test_an_answer_is_weighed_by_its_values_however_few_bits_they_take`,
+`tests/base/results/test_answers.py::test_a_revision_does_not_make_objects_of_all_its_rows_at_once`
+
+**Cost.** A window whose lists hold over a million values in all now fails, with the reason.
