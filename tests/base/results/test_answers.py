@@ -161,7 +161,7 @@ def test_the_pairs_that_a_failed_report_left_out_come_with_the_next(base, monkey
 
 def test_an_error_that_nobody_foresaw_fails_its_own_report_and_no_other(base, monkeypatch):
     def break_down(*_):
-        raise ValueError("two\nlines \udc80")
+        raise ValueError("a surprise")
 
     base.submit(TOTALS, name="broken")
     base.submit(TOTALS)

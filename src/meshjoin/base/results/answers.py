@@ -111,7 +111,7 @@ def _parts(rows: pa.Table) -> Iterator[pa.Table]:
 
 
 def _is_beyond(digests: np.ndarray, others: np.ndarray) -> np.ndarray:
-    """The bag difference: a mask of those that are left once each of `others` has cancelled the first like it."""
+    """A mask of those that are left once each of `others` has cancelled the first that is like it."""
     order, others = digests.argsort(kind="stable"), np.sort(others)
     ranked, is_left = digests[order], np.empty(len(digests), bool)
     alike_before = np.arange(len(ranked)) - ranked.searchsorted(ranked)
@@ -120,7 +120,7 @@ def _is_beyond(digests: np.ndarray, others: np.ndarray) -> np.ndarray:
 
 
 def _digests(rows: pa.Table) -> np.ndarray:
-    """Equal for rows that DISTINCT takes for equal: NULL equals NULL, NaN equals NaN, and zero has no sign."""
+    """Of the rows as DISTINCT sees them: NULL equals NULL, NaN equals NaN, and zero has no sign."""
     digests = bytearray()
     for part in _parts(rows):
         columns = [

@@ -1,7 +1,8 @@
 """Starts the sandbox's worker processes, and turns the death of one into an ordinary exception.
 
 A worker is started when none is idle, so no thread waits for another's query. One that has died is
-simply not used again.
+simply not used again. One that stands still uses no processor time, so its own limit would never end it:
+it is watched from here, killed and replaced.
 """
 
 import atexit
@@ -10,14 +11,20 @@ import pickle
 import signal
 import subprocess
 import sys
+import threading
 from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 TIME_LIMIT_S = 3.0
 """Of processor time, for checking or pricing a query, which the base's loop waits for."""
 
 MOST_IDLE_WORKERS = 2
+TRIES = 2  # a worker may have been killed by another hand
+WATCH_EVERY_S = 0.05
+MOST_STILL_LOOKS = 400  # counted, not timed, so that a base which was itself frozen does not blame its worker
 
 # Each thread and each allocator's arena would count against the worker's memory limit.
 _ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "ARROW_DEFAULT_MEMORY_POOL": "system"}
@@ -44,15 +51,18 @@ class _Worker:
         )
         assert process.stdin and process.stdout
         self._requests, self._replies = process.stdin, process.stdout
+        self.was_stopped = False  # by a signal, which no query can send
         try:
-            pickle.load(self._replies)
+            with self._watched():
+                pickle.load(self._replies)
         except EOFError:
             raise OSError(f"the SQL sandbox did not start (exit code {self.stop()})") from None
 
     def exchange(self, request: object) -> Any:
-        pickle.dump(request, self._requests, pickle.HIGHEST_PROTOCOL)
-        self._requests.flush()
-        return pickle.load(self._replies)
+        with self._watched():
+            pickle.dump(request, self._requests, pickle.HIGHEST_PROTOCOL)
+            self._requests.flush()
+            return pickle.load(self._replies)
 
     def stop(self) -> int:
         self._process.kill()
@@ -64,18 +74,48 @@ class _Worker:
             self._requests.close()
         self._replies.close()
 
+    @contextmanager
+    def _watched(self) -> Iterator[None]:
+        watcher = threading.Thread(target=self._watch, args=[done := threading.Event()], daemon=True)
+        watcher.start()
+        try:
+            yield
+        finally:
+            done.set()
+            watcher.join()
+
+    def _watch(self, done: threading.Event) -> None:
+        """A worker that only waits for a processor is running, so a busy machine kills none."""
+        still_looks, used_before = 0, None
+        with suppress(OSError):  # it has gone, or this system cannot tell
+            while not done.wait(WATCH_EVERY_S):
+                state, *fields = (
+                    Path(f"/proc/{self._process.pid}/stat").read_text().rpartition(")")[2].split()
+                )
+                used = fields[10:12]  # its processor time
+                still_looks, used_before = (
+                    still_looks + 1 if state != "R" and used == used_before else 0,
+                    used,
+                )
+                self.was_stopped = state == "T"
+                if self.was_stopped or still_looks >= MOST_STILL_LOOKS:
+                    return self._process.kill()
+
 
 _idle: deque[_Worker] = deque()
 
 
 def ask(verb: str, *arguments: object, limit_s: float = TIME_LIMIT_S) -> Any:
-    """Calls the method of that name of a worker's `Engine`. Raises QueryFailed."""
-    for worker in map(_take, (_idle, deque[_Worker]())):  # a worker that another hand killed is replaced
+    """Calls the method of that name of a worker's `Engine`. Raises QueryFailed or OSError."""
+    tries = 0
+    while tries < TRIES:
+        worker = _Worker() if tries else _take()
         try:
             result, failure = worker.exchange((limit_s, verb, arguments))
         except (EOFError, OSError, pickle.UnpicklingError):
             if worker.stop() == -signal.SIGPROF:
                 raise QueryFailed(f"it needs more than {limit_s:g} s of processor time") from None
+            tries += not worker.was_stopped
             continue
         if (failure and failure["fatal"]) or len(_idle) >= MOST_IDLE_WORKERS:
             worker.stop()
@@ -84,12 +124,12 @@ def ask(verb: str, *arguments: object, limit_s: float = TIME_LIMIT_S) -> Any:
         if failure:
             raise QueryFailed(failure["exception_message"].partition("\n")[0], failure)
         return result
-    raise QueryFailed("it made the SQL engine crash, or run out of memory")
+    raise QueryFailed("it made the SQL engine crash, hang or run out of memory")
 
 
-def _take(workers: deque[_Worker]) -> _Worker:
+def _take() -> _Worker:
     try:
-        return workers.pop()
+        return _idle.pop()
     except IndexError:
         return _Worker()
 

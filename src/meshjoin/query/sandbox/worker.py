@@ -82,10 +82,10 @@ class Engine:
             answer.validate(full=True)
         except pa.ArrowInvalid:
             raise duckdb.InternalException("the SQL engine gave an answer that is corrupt") from None
-        if len(answer) > ANSWER_ROWS:
-            raise OverflowError(f"it has more than {ANSWER_ROWS:,} rows in one window")
         if sum(_weight_bytes(chunk) for column in answer.columns for chunk in column.chunks) > ANSWER_BYTES:
             raise OverflowError(f"its answer for one window is larger than {ANSWER_BYTES >> 20} MB")
+        if len(answer) > ANSWER_ROWS:
+            raise OverflowError(f"it has more than {ANSWER_ROWS:,} rows in one window")
         return answer
 
     def _answer(self, select: str) -> pa.Table:
