@@ -9,6 +9,7 @@ import csv
 import json
 import shutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from pkgutil import resolve_name
@@ -21,6 +22,7 @@ import pyarrow.parquet as pq
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
+from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.found import Found
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.measurements import gathered, write_measurements
@@ -65,22 +67,27 @@ class Summary:
 
 
 def clear(path: Path) -> None:
-    """Remove an earlier run, and refuse to remove anything else."""
+    """Remove an earlier run that is over, and refuse to remove anything else."""
     if _is_vacant(path):
         return
     if not (path / "run.json").is_file() or (path / "scenario.toml").exists():
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
-    shutil.rmtree(path)
+    with closing(FolderLock(path)):
+        shutil.rmtree(path)
 
 
-def require_vacant(path: Path) -> None:
+def _claim_vacant(path: Path) -> FolderLock:
+    path.mkdir(parents=True, exist_ok=True)
+    lock = FolderLock(path)
+    if _is_vacant(path):
+        return lock
+    lock.close()
     if (path / LOG_NAME).exists():
         raise FileExistsError(
             f"{path} holds a run that has not finished: carry on with `meshjoin run --resume`, "
             "choose another folder, or delete its reports and every node's log with --force"
         )
-    if not _is_vacant(path):
-        raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
+    raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
 
 
 def stopped_run(path: Path) -> dict[str, Any]:
@@ -125,14 +132,17 @@ class ParquetStream:
 
 class RunFolder:
     def __init__(
-        self, path: Path, deployment: Deployment, software: Software, resume: bool = False, **facts: object
+        self,
+        path: Path,
+        deployment: Deployment,
+        software: Software,
+        resumed: FolderLock | None = None,
+        **facts: object,
     ) -> None:
-        """With `resume`, the long records begin empty all the same, to be filled again from the log."""
-        if resume:
+        """To resume a run, give its lock. The long records begin empty, to be filled again from the log."""
+        if resumed:
             shutil.rmtree(path / "rows", ignore_errors=True)
-        else:
-            require_vacant(path)
-        path.mkdir(parents=True, exist_ok=True)
+        self.lock = resumed or _claim_vacant(path)
         self.path = path
         self.store_path = path / STORE_NAME
         self._deployment, self._software, self._facts = deployment, software, facts

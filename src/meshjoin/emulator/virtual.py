@@ -6,7 +6,7 @@ down to the bytes on the air.
 
 import gc
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from hashlib import blake2s
 from pathlib import Path
 from pkgutil import resolve_name
@@ -116,7 +116,8 @@ class Simulation:
         """Stop where the run now stands, and write its folder."""
         if self.base:
             self.world.motes[BASE].device.cut_power(None)
-        return self.world.finish()
+        with closing(self.world.folder.lock):
+            return self.world.finish()
 
     def _collect_from_base(self) -> None:
         device = self.world.motes[BASE].device

@@ -17,6 +17,7 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
+from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
     Died,
@@ -72,14 +73,24 @@ class Options:
     resume: bool = False
 
 
+def _take_over(out: Path, scenario: Scenario) -> tuple[FolderLock, RunLog]:
+    """Whatever forbids resuming is found before anything is changed."""
+    lock = FolderLock(out)
+    try:
+        return lock, RunLog(out, scenario)
+    except OSError:
+        lock.close()
+        raise
+
+
 class LiveRun:
     def __init__(self, scenario: Scenario, out: Path, options: Options) -> None:
         self._options = options
         # The checks allow more around a fault's edges in a faster run, so the fastest part is what counts.
         speed = max(options.speed, stopped_run(out)["speed"]) if options.resume else options.speed
-        earlier_log = RunLog(out, scenario) if options.resume else None  # its lock comes before any change
+        lock, earlier_log = _take_over(out, scenario) if options.resume else (None, None)
         facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": speed}
-        folder = RunFolder(out, scenario.deployment, options.software, options.resume, **facts)
+        folder = RunFolder(out, scenario.deployment, options.software, lock, **facts)
         self._log = earlier_log or RunLog(out, scenario)
         self.world = World(scenario, folder, options.seed)
         self._past = self._log.restore(self.world) if options.resume else Past()
@@ -130,6 +141,7 @@ class LiveRun:
         finally:
             self._shut_down(list(self._hosts))
             self._switchboard.close()
+            self.world.folder.lock.close()
         return summary
 
     def _serve_until_stopped(self, base: RemoteBase) -> None:

@@ -7,7 +7,6 @@ is also written each second of mesh time, so no program has seen a time much lat
 Entries go to the kernel but are not synced: they outlive any process, but not the machine's power.
 """
 
-import fcntl
 import marshal
 import struct
 from array import array
@@ -41,8 +40,6 @@ class Past:
 
 
 class RunLog:
-    """Holds a lock on its file, so that no run can be resumed while it is still going."""
-
     def __init__(self, run_folder: Path, scenario: Scenario) -> None:
         self._path = run_folder / LOG_NAME
         self._file = self._path.open("a+b")
@@ -122,10 +119,6 @@ class RunLog:
         self._file.close()
 
     def _claim(self, fingerprint: str) -> None:
-        try:
-            fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise BlockingIOError(f"the run in {self._path.parent} is still going") from None
         first = next(self._entries(), None)
         if first is None:
             self._append({"scenario": fingerprint})
