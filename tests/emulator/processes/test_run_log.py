@@ -10,10 +10,12 @@ from dataclasses import replace
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.deployment import Column, History, Lookup, Radio
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.driver import LiveRun
-from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.meshes import fault, frames, line, saved_s, table
+from meshjoin.emulator.processes.run_log import RunLog
+from meshjoin.scenario.model import Air, ScheduledQuery
+from tests.emulator.meshes import RAIN, fault, frames, line, saved_s, table
 from tests.emulator.processes.test_driver import FAST, eventually, pid_of, status_of
 from tests.emulator.programs import noted, saved_times
 
@@ -124,3 +126,31 @@ def test_a_run_resumes_only_with_its_own_scenario(tmp_path):
     with pytest.raises(FileExistsError, match="another scenario"):
         LiveRun(line(gauges=3), tmp_path, RESUME)
     assert LiveRun(line(), tmp_path, RESUME).run().ended_ms == 105_000
+
+
+def deployed(**changes):
+    return replace(line(), deployment=replace(line().deployment, **changes))
+
+
+SETTINGS, STATIONS = line().deployment.settings, line().deployment.stations
+EDITED = {
+    "lookup": deployed(lookups={"limits": Lookup(("mm",), ((12,),))}),
+    "static column": deployed(stations=(*STATIONS[:2], replace(STATIONS[2], static={"parent": 0}))),
+    "type": deployed(
+        settings=replace(SETTINGS, tables={"rain": replace(RAIN, columns=(Column("mm", 5, 2),))})
+    ),
+    "period": deployed(settings=replace(SETTINGS, tables={"rain": replace(RAIN, period_ms=5_000)})),
+    "deadline": deployed(settings=replace(SETTINGS, deadline_ms=1)),
+    "history": deployed(history={"rain": History([1], [0], ([5],))}),
+    "radio": line(radio=Radio(loss=0.5)),
+    "links": replace(line(), links={(0, 1): 1.0}),
+    "air": replace(line(), air=Air(burst_ms=3_000)),
+}
+
+
+@pytest.mark.parametrize("edit", EDITED)
+def test_nor_with_its_own_scenario_once_that_has_been_edited(tmp_path, edit):
+    RunLog(tmp_path, line())
+    with pytest.raises(FileExistsError, match="another scenario"):
+        RunLog(tmp_path, EDITED[edit])
+    RunLog(tmp_path, replace(deployed(settings=replace(SETTINGS, name="moved")), folder=tmp_path))

@@ -12,10 +12,12 @@ import struct
 from array import array
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import astuple, dataclass, field
+from dataclasses import astuple, dataclass, field, replace
 from hashlib import blake2s
 from pathlib import Path
 from typing import Any
+
+import numpy as np
 
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
@@ -123,7 +125,9 @@ class RunLog:
         if first is None:
             self._append({"scenario": fingerprint})
         elif first["scenario"] != fingerprint:
-            raise FileExistsError(f"the run in {self._path.parent} is of another scenario")
+            raise FileExistsError(
+                f"the run in {self._path.parent} is of another scenario, or of this one before it was edited"
+            )
 
     def _tick(self) -> None:
         self.write()
@@ -148,18 +152,14 @@ class RunLog:
 
 
 def _fingerprint(scenario: Scenario) -> str:
+    """Of all that a scenario holds, but for where it lies and what cannot bear on a run that has begun."""
     deployment = scenario.deployment
-    parts = (
-        [(station.node, station.kind, station.x, station.y) for station in deployment.stations],
-        [(query.sql, query.submit_ms, query.drop_ms) for query in scenario.queries],
-        [astuple(fault) for fault in scenario.faults],
-        (
-            deployment.settings.warmup_ms,
-            deployment.settings.finish_ms,
-            deployment.settings.hardware.flash_bytes,
-        ),
-    )
-    digest = blake2s(repr(parts).encode())
-    for _, trace in sorted(scenario.readings.items()):
-        digest.update(trace.ts.tobytes() + trace.values.tobytes())
+    plain = replace(deployment, settings=replace(deployment.settings, name=""), history={})
+    rest = replace(scenario, folder=Path(), deployment=plain, seed=0, may_refuse=frozenset(), readings={})
+    digest = blake2s(repr(rest).encode())
+    series: list[tuple[object, ...]] = [(n, t.ts, t.values) for n, t in sorted(scenario.readings.items())]
+    series += [(name, h.node, h.ts, *h.columns) for name, h in sorted(deployment.history.items())]
+    for key, *arrays in series:
+        for values in map(np.asarray, arrays):
+            digest.update(repr((key, values.shape)).encode() + values.astype(np.int64).tobytes())
     return digest.hexdigest()

@@ -1,0 +1,14 @@
+# Rows that had been published changed when a run was resumed with an edited scenario
+
+**How it showed.** A threshold in `tables/` and a catchment in `nodes.csv` were edited between Ctrl-C and `--resume`.
+Complete reports then gave other rows.
+
+**Cause.** Rows are worked out again from the stored readings and the scenario. The fingerprint in `resume.log` listed chosen
+parts of the scenario, and left out static columns, lookup tables, types, the origin and more.
+
+**Fix.** The fingerprint covers the whole scenario, and names the few things that it leaves out: the folder, the name, the
+seed and `may_refuse`.
+
+**Test.** `tests/emulator/processes/test_run_log.py::test_nor_with_its_own_scenario_once_that_has_been_edited`
+
+**Cost.** A run that an earlier version stopped cannot be resumed by this one.
