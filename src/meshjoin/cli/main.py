@@ -24,7 +24,7 @@ from meshjoin.cli import (
     table,
     verify,
 )
-from meshjoin.lab.spread import use_one_thread_for_arrays
+from meshjoin.lab.spread import keep_working_folder_off_import_path, use_one_thread_for_arrays
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
@@ -62,6 +62,7 @@ def meshjoin() -> None:
 
 def main() -> None:
     use_one_thread_for_arrays()
+    keep_working_folder_off_import_path()
     try:
         app()
     except tuple(EXIT_CODES) as error:

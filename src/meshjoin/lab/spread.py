@@ -24,9 +24,15 @@ def use_one_thread_for_arrays() -> None:
         os.environ.setdefault(variable, "1")
 
 
+def keep_working_folder_off_import_path() -> None:
+    """In the interpreters that this process starts. Those of `multiprocessing` would look there first."""
+    os.environ["PYTHONSAFEPATH"] = "1"
+
+
 def on_local_cores(workers: int | None = None) -> Mapper:
     def mapper(function: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
         use_one_thread_for_arrays()
+        keep_working_folder_off_import_path()
         pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
         try:
             for future in as_completed([pool.submit(function, item) for item in items]):

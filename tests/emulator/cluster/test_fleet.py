@@ -12,6 +12,7 @@ from meshjoin.lab.swarm import run_seed
 from meshjoin.node.log import saved_times
 from meshjoin.scenario.read import read_scenario
 from tests.cli.test_scenario import meshjoin
+from tests.cli.test_working_folder import typed_among_strays
 from tests.emulator.cluster.loopback import HEAD, OTHER, SPARE, two_machines
 from tests.emulator.meshes import saved_s, table
 from tests.lab.test_swarm import QUICK_SEEDS
@@ -99,6 +100,11 @@ def test_a_swarm_on_the_cluster_gives_what_it_gives_here(cluster):
     with command(cluster, "swarm", "--json", f"--first={seed}", "--count=1") as swarm:
         lines = [json.loads(line) for line in swarm.stdout if line.startswith("{")]
     assert [(line["seed"], line["windows"]) for line in lines] == [(seed, run_seed(seed).windows)]
+
+
+def test_no_worker_imports_from_the_folder_in_which_the_command_was_typed(cluster, tmp_path):
+    swarm = ["swarm", f"--first={QUICK_SEEDS[0]}", "--count=1", f"--cluster={cluster.address}"]
+    assert typed_among_strays(tmp_path, *swarm, env=cluster.env) == []
 
 
 def test_a_wrong_token_is_turned_away(cluster):
