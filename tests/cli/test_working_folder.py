@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 from tests.cli.test_scenario import meshjoin
 from tests.lab.test_swarm import QUICK_SEEDS
@@ -11,12 +12,12 @@ STRAYS = ("numpy", "pyarrow", "multiprocessing", "pickle", "struct", "meshjoin")
 
 
 def typed_among_strays(folder, *args, env=os.environ):
-    """The strays that were imported. With -P, the command starts as the `meshjoin` script does."""
+    """The strays that were imported."""
     for name in STRAYS:
         (folder / f"{name}.py").write_text(
             f"open({str(folder / name)!r} + '.ran', 'w')\nraise SystemExit(1)\n"
         )
-    command = [sys.executable, "-P", "-m", "meshjoin.cli.main", *args]
+    command = [Path(sys.executable).with_name("meshjoin"), *args]
     plain = {name: value for name, value in env.items() if name != "PYTHONSAFEPATH"}
     ended = subprocess.run(command, cwd=folder, env=plain, capture_output=True, text=True)
     imported = [path.stem for path in folder.glob("*.ran")]
