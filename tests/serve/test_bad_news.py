@@ -159,6 +159,22 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
         expect(page.locator("#banner")).to_contain_text(notice.text)
 
 
+def test_a_client_of_one_query_can_tell_which_of_its_reports_were_lost(mesh, client, command):
+    client.submit(flood("second"), override_energy=True)
+    mesh.advance(1_000)
+    before = {name: list(client.reports(name)) for name in ("flood", "second")}
+    mesh.strike_base("rollback", for_s=20)
+    mesh.advance(400)
+    for name, seen in before.items():
+        kept = [report for report in client.reports(name) if report in seen]
+        new = next(client.watch(name, after=seen[-1].report))
+        assert kept != seen and [report for report in seen if report.report <= new.follows_in_query] == kept
+        watched = command(mesh, "query", "watch", name, f"--after={seen[-1].report}", "--count=1")
+        assert f"lost its reports after #{kept[-1].report}" in watched.stderr
+    of_another = before["second"][0].report
+    assert "lost" not in command(mesh, "query", "watch", "flood", f"--after={of_another}", "--count=1").stderr
+
+
 def test_a_change_on_a_full_disk_is_answered_with_507_and_can_be_repeated(tmp_path):
     with Disk().mounted() as disk, closing(VirtualMesh(tmp_path)) as mesh, mesh.client() as client:
         disk.fill()

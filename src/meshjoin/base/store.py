@@ -35,7 +35,7 @@ CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
-    provisional_rows INT, failure TEXT, UNIQUE (query_id, window_start, revision));
+    provisional_rows INT, failure TEXT, follows_in_query INT, UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
@@ -104,6 +104,7 @@ class Report(NamedTuple):
     follows: int = 0  # the number of the report before it in the store, of any query
     provisional_rows: int | None = None  # of a summary's rows, those that the excluded could change
     failure: str | None = None  # why its answer could not be worked out. It then brings no rows
+    follows_in_query: int = 0  # the number of the report before it under the same name
 
     @property
     def status(self) -> str:
@@ -283,6 +284,10 @@ class Store:
     def answer(self, report: int) -> bytes | None:
         [data] = self._db.execute("SELECT data FROM answers WHERE report = ?", [report]).fetchone() or [None]
         return data
+
+    def last_report_of(self, query: str) -> int:
+        sql = "SELECT max(report) FROM reports WHERE query = ?"
+        return self._db.execute(sql, [query]).fetchone()[0] or 0
 
     def last_window_start(self, query_id: int) -> int | None:
         return self._db.execute(

@@ -18,6 +18,7 @@ from meshjoin.query.statements import Statement, split_statements
 from meshjoin.serve.errors import Refused
 
 if TYPE_CHECKING:
+    from meshjoin.serve.client import Client
     from meshjoin.serve.schemas import Decision, Query, Report
 
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
@@ -101,10 +102,9 @@ def watch(
         if after is None:
             after = max((report.report for report in mesh.latest()), default=0)
         for report in islice(mesh.watch(query, after, WATCH_PATIENCE_S), count):
-            if report.follows < after:
-                print(
-                    f"The base has lost its reports after #{report.follows}: see its status.", file=sys.stderr
-                )
+            follows = report.follows_in_query if query else report.follows
+            if follows < after and not _is_kept(mesh, after):
+                print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
             after = report.report
             added = list(mesh.rows(report.report, "report")) if rows and report.rows else []
             if as_json:
@@ -144,6 +144,11 @@ def _decide_each(source: str, override: bool, decide: Callable[[Statement], Deci
         refused = f"Refused {decision.query}, the statement at line {statement.line}: {decision.reason}"
         _confirm(decision, admitted if decision.admitted else refused, as_json)
     raise typer.Exit(0 if all_admitted else 1)
+
+
+def _is_kept(mesh: Client, number: int) -> bool:
+    """The number that a watch starts after may be of another query."""
+    return any(report.report == number for report in islice(mesh.reports(after=number - 1), 1))
 
 
 def _caveat(decision: Decision) -> str:

@@ -130,6 +130,9 @@ class Report(BaseModel):
     id: str = Field(description="Unique across runs. Drop a report whose id you have seen.")
     report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
     follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
+    follows_in_query: int = Field(
+        description="The same among the reports of this name, for a filtered stream."
+    )
     query: str
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."

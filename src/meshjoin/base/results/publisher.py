@@ -172,6 +172,7 @@ class Publisher:
             excluded=tuple(sorted(statement.excluded)) if is_summary else (),
             no_reading=tuple(sorted(statement.no_reading)),
             follows=self._store.last_report,
+            follows_in_query=self._store.last_report_of(statement.entry.query.name),
             provisional_rows=answer.provisional_rows,
             failure=answer.failure,
         )
