@@ -50,6 +50,7 @@ class Desk(CatalogApi):
         """What `submit` would decide, and at what cost. Changes nothing."""
         record = self.record_of(sql, now_ms)
         try:
+            self.check_spelling(record)
             entry = self.catalog.draft(record)
             overruns = base_objections(entry, self.beside(record.name))
         except QueryError as error:

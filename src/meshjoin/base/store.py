@@ -32,7 +32,7 @@ CREATE TABLE queries (
     submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT);
 CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
-    report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
+    report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
     provisional_rows INT, failure TEXT, follows_in_query INT, UNIQUE (query_id, window_start, revision));

@@ -106,6 +106,13 @@ class CatalogApi:
         record = QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
         return record._replace(tables_version=self.catalog.tables_version)
 
+    def check_spelling(self, record: QueryRecord) -> None:
+        """Clients and MQTT topics know a query by its name, so that keeps one spelling. Raises QueryError."""
+        known = self.catalog.latest(record.name)
+        if known and known.admitted and known.name != record.name:
+            problem = f"this name is spelt {known.name}, and its reports go by that: write it the same way"
+            raise QueryError.at(record.sql, record.sql.find(record.name), problem)
+
     def beside(self, name: str) -> list[Entry]:
         """The running queries that one of this name would share the mesh with."""
         return [entry for entry in self.catalog.running if entry.record.name.lower() != name.lower()]
@@ -118,6 +125,7 @@ class CatalogApi:
         table: TableVersion | None = None,
     ) -> tuple[Entry | None, Decision]:
         try:
+            self.check_spelling(record)
             entry = self.catalog.draft(record, table)
             # What the base could not answer is not worth planning for the mesh.
             objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])

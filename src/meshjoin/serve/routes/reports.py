@@ -85,7 +85,9 @@ def stream_reports(
         backend.tally.catch_up()
     if after and not backend.archive.report(after) and not backend.may_have_lost(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
-    return StreamingResponse(_events(backend, after, query or None, follow), media_type="text/event-stream")
+    return StreamingResponse(
+        _events(backend, after, query.lower() or None, follow), media_type="text/event-stream"
+    )
 
 
 @router.get("/reports/{number}", responses=UNKNOWN)
@@ -145,7 +147,7 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
     spoke_s = time.monotonic()
     while (head := backend.tally.last_report) > after or follow:
         if fresh := backend.tally.following(after, STREAMED_AT_ONCE):
-            events = "".join(_event(backend, r) for r in fresh if query in (None, r.query))
+            events = "".join(_event(backend, r) for r in fresh if query in (None, r.query.lower()))
             after = fresh[-1].report
         elif head > after:
             events, last = await run_in_threadpool(_next_events, backend, after, query)
