@@ -77,3 +77,45 @@ def test_no_firm_row_of_a_random_summary_is_changed_by_what_the_excluded_nodes_m
         except (QueryError, QueryFailed):
             continue
     assert telling
+
+
+def in_doubt_without(select: str, dead: int) -> list[bool]:
+    answerer = Answerer(plan_query(f"CREATE QUERY q AS {select} WINDOW TUMBLING (SIZE 1 HOUR)", BASIN), BASIN)
+    return answerer.provisional(answerer.answer(without(STORM, BASIN, [dead])), [dead])
+
+
+SAME_CATCHMENT = "FROM rain r JOIN soil s USING (catchment)"
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT r.node, arg_max(s.node, s.saturation) {SAME_CATCHMENT} GROUP BY r.node",
+        f"SELECT r.node, min_by(s.node, r.ts) {SAME_CATCHMENT} GROUP BY r.node",
+        f"SELECT DISTINCT ON (r.node) r.node, s.node {SAME_CATCHMENT} ORDER BY r.node, r.ts",
+        f"SELECT r.node, first(s.node ORDER BY r.ts) {SAME_CATCHMENT} GROUP BY r.node",
+        f"SELECT r.node, s.node, row_number() OVER (PARTITION BY r.node ORDER BY r.ts) {SAME_CATCHMENT}",
+        f"SELECT r.node, sum(s.saturation / 10) > 5 {SAME_CATCHMENT} GROUP BY r.node",
+        "SELECT catchment, sum(part) FROM (SELECT catchment, mm * 1e-1 AS part FROM rain) GROUP BY 1",
+        "SELECT node, mm / 10 AS cm, sum(cm) OVER (PARTITION BY node) FROM rain",
+        "SELECT catchment, arg_max(node, mm) FROM rain GROUP BY catchment",
+        "SELECT catchment, arg_max(mm, ts) FROM rain GROUP BY catchment, name",
+    ],
+)
+def test_where_the_order_of_rows_may_matter_every_row_is_provisional(select):
+    assert set(in_doubt_without(select, dead=5)) == {True}
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT node, arg_max(mm, ts) - arg_min(mm, ts) FROM rain GROUP BY node",
+        "SELECT node, avg(mm) AS mm FROM rain GROUP BY node",
+        "SELECT node, last(mm ORDER BY ts) FROM rain GROUP BY node",
+        "SELECT DISTINCT ON (node) node, mm FROM rain ORDER BY node, ts DESC",
+        "SELECT node, mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) FROM rain",
+        f"SELECT r.node, median(mm), avg(abs(mm - 0.5 * saturation)) {SAME_CATCHMENT} GROUP BY r.node",
+    ],
+)
+def test_where_it_cannot_the_other_gauges_rows_stay_firm(select):
+    assert set(in_doubt_without(select, dead=5)) == {False}

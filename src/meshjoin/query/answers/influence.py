@@ -6,7 +6,8 @@ rows whose keys it can meet. Which those are is a question about `nodes`, which 
 `station_joins`.
 
 Leaving out a condition, a table or a key can only put more rows in doubt. So whatever is not understood
-is left out, and a use of a sensor table that is not understood puts every row in doubt.
+is left out, and a use of a sensor table that is not understood puts every row in doubt. So does every
+use, unless the answer is known not to depend on the order of rows: see `sandbox.steadiness`.
 """
 
 from collections import defaultdict
@@ -25,7 +26,7 @@ from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
 # Each of these lets a row appear, vanish or change because of rows with other keys.
-_MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets, exp.Collate)
+_MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets)
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,7 @@ class _Key:
 
 class Influence:
     def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
-        self._keys, uses = _trace(tree, scopes)
+        self._keys, uses = _trace(tree, scopes) if sandbox.is_steady(prepared) else ([], [])
         self._reach: dict[int, set[tuple[object, ...]]] = defaultdict(set)
         traced = set()
         for use in uses:

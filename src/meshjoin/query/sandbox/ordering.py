@@ -3,13 +3,15 @@
 LIMIT, DISTINCT ON, `first`, `list`, `row_number`, `lag` and their like need an ORDER BY that leaves no
 tie between rows that differ. That cannot always be told from the text, so the doubt goes to the query
 wherever its order names a node. `arg_max` and `arg_min` are let through too. What ties remain are
-broken the same way each time, since the sandbox sorts its tables and uses one thread.
+broken the same way for the same readings, since the sandbox sorts its tables and uses one thread. Any
+other reading may change DuckDB's plan, and so break them another way: see `steadiness`.
 """
 
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from meshjoin.query.model import fold_case
+from meshjoin.query.sandbox.calls import is_row_wise
 from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
 
 _ORDERED_AGGREGATES = {
@@ -18,7 +20,6 @@ _ORDERED_AGGREGATES = {
 }
 _NEVER_ORDERED = {"json_group_array", "json_group_object", "json_group_structure", "variant_group_array"}
 _ORDERED_WINDOWS = {"row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value", "fill"}
-_COMMON_AGGREGATES = {"count", "count_star", "sum", "avg", "min", "max", "median", "arg_min", "arg_max"}
 _COSMETIC = ("alias", "query_location", "query_location_length")
 
 
@@ -36,40 +37,40 @@ def check_ordering(query: Node, columns: Columns) -> None:
     only_counted = [node["subquery"]["node"] for node in walk(query) if node.get("subquery_type") == "EXISTS"]
     for node in walk(query):
         if "cte_map" in node:
-            block = _Block(node, columns)
+            block = Block(node, columns)
             block.check_calls()
             if not any(node is other for other in only_counted):
                 block.check_modifiers()
 
 
-class _Block:
+class Block:
     """One SELECT, or one set operation, without the queries inside it."""
 
     def __init__(self, query: Node, columns: Columns) -> None:
         self._query = query
         self._columns = columns
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
-        self._outputs: list[Node] = first.get("select_list", [])
-        self._groups = [self._resolved(key) for key in query.get("group_expressions", [])]
+        self.outputs: list[Node] = first.get("select_list", [])
+        self.groups = [self.resolved(key) for key in query.get("group_expressions", [])]
         if query.get("aggregate_handling") == "FORCE_AGGREGATES":  # GROUP BY ALL
-            self._groups = [output for output in self._outputs if not _has_aggregate(output)]
-        self._is_grouped = bool(self._groups) or any(map(_has_aggregate, self._outputs))
-        tables = [node for node in _own_parts(query) if node.get("type") == "BASE_TABLE"]
+            self.groups = [output for output in self.outputs if not _has_aggregate(output)]
+        self._is_grouped = bool(self.groups) or any(map(_has_aggregate, self.outputs))
+        tables = [node for node in own_parts(query) if node.get("type") == "BASE_TABLE"]
         self._reads_sensors = any(fold_case(node["table_name"]) in columns.sensor_tables for node in tables)
 
     def check_modifiers(self) -> None:
         modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
-        order = [self._resolved(key) for key in _keys(modifiers.get("ORDER_MODIFIER", {}).get("orders", []))]
+        order = [self.resolved(key) for key in keys_of(modifiers.get("ORDER_MODIFIER", {}).get("orders", []))]
         if any(key["class"] == "STAR" for key in order):  # ORDER BY ALL
             return
-        if (limit := modifiers.get("LIMIT_MODIFIER")) and not self._settles(order, self._outputs):
+        if (limit := modifiers.get("LIMIT_MODIFIER")) and not self.settles(order, self.outputs):
             raise Refusal(limit, _ties("LIMIT", "ORDER BY"))
         on = modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets", [])
-        if on and not self._settles([*map(self._resolved, on), *order], self._outputs):
+        if on and not self.settles([*map(self.resolved, on), *order], self.outputs):
             raise Refusal(on[0], _ties("DISTINCT ON", "ORDER BY"))
 
     def check_calls(self) -> None:
-        for call in _own_parts(self._query):
+        for call in own_parts(self._query):
             name = function_name(call)
             values = [argument["expression"] for argument in call.get("arguments", [])]
             if name in _NEVER_ORDERED:
@@ -77,20 +78,21 @@ class _Block:
             if call.get("class") == "WINDOW":
                 self._check_window(call, name, values)
             elif name in _ORDERED_AGGREGATES:
-                keys = [*self._groups, *_keys(call["order_bys"].get("orders", []))]
-                if not self._settles(keys, values, before_grouping=True):
+                keys = [*self.groups, *keys_of(call["order_bys"].get("orders", []))]
+                if not self.settles(keys, values, before_grouping=True):
                     raise Refusal(call, _ties(name, f"an ORDER BY inside {name}(...)"))
 
     def _check_window(self, call: Node, name: str, values: list[Node]) -> None:
-        whole = (call["start"], call["end"]) == ("UNBOUNDED_PRECEDING", "UNBOUNDED_FOLLOWING")
-        counts_rows = not whole and "ROWS" in call["start"] + call["end"]
-        if name in _ORDERED_WINDOWS or name in _ORDERED_AGGREGATES or counts_rows:
-            keys = [*call.get("partitions", []), *_keys(call.get("orders", []) + call.get("arg_orders", []))]
-            beside = [output for output in self._outputs if all("start" not in part for part in walk(output))]
-            if not self._settles([self._resolved(key) for key in keys], [*values, *beside] or [call]):
+        if name in _ORDERED_WINDOWS or name in _ORDERED_AGGREGATES or counts_rows(call):
+            keys = [
+                *call.get("partitions", []),
+                *keys_of(call.get("orders", []) + call.get("arg_orders", [])),
+            ]
+            beside = [output for output in self.outputs if all("start" not in part for part in walk(output))]
+            if not self.settles([self.resolved(key) for key in keys], [*values, *beside] or [call]):
                 raise Refusal(call, _ties(name, "an ORDER BY inside OVER (...)"))
 
-    def _settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
+    def settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
         """Whether rows that agree in all the keys must agree in all the values."""
         names = {column_name(key) for key in keys}
         has_node = not names.isdisjoint(self._columns.identifying)
@@ -106,16 +108,21 @@ class _Block:
             is_opaque = node.get("class") in ("STAR", "SUBQUERY", "WINDOW", "POSITIONAL_REFERENCE")
             return not is_opaque and not _has_aggregate(node) and all(map(is_fixed, children(node)))
 
-        one_row_each = self._is_grouped and not before_grouping and all(map(is_fixed, self._groups))
+        one_row_each = self._is_grouped and not before_grouping and all(map(is_fixed, self.groups))
         return one_row_each or all(map(is_fixed, values))
 
-    def _resolved(self, key: Node) -> Node:
+    def resolved(self, key: Node) -> Node:
         """The item of the select list that a key names by its alias or number, or else the key."""
-        for number, output in enumerate(self._outputs, start=1):
+        for number, output in enumerate(self.outputs, start=1):
             is_alias = len(key.get("column_names", [])) == 1 and column_name(key) == _alias(output)
             if is_alias or key.get("literal", {}).get("text") == str(number):
                 return output
         return key
+
+
+def counts_rows(window: Node) -> bool:
+    """Whether its frame may part rows that tie."""
+    return "ROWS" in window["start"] + window["end"]
 
 
 def _ties(what: str, order: str) -> str:
@@ -131,14 +138,14 @@ def _branches(query: Node) -> Iterator[Node]:
         yield from _branches(branch)
 
 
-def _own_parts(node: Node) -> Iterator[Node]:
+def own_parts(node: Node) -> Iterator[Node]:
     for child in children(node):
         if "cte_map" not in child:
             yield child
-            yield from _own_parts(child)
+            yield from own_parts(child)
 
 
-def _keys(orders: list[Node]) -> list[Node]:
+def keys_of(orders: list[Node]) -> list[Node]:
     return [order["expression"] for order in orders]
 
 
@@ -147,8 +154,8 @@ def _alias(output: Node) -> str:
 
 
 def _has_aggregate(node: Node) -> bool:
-    calls = (part for part in [node, *_own_parts(node)] if part.get("class") == "FUNCTION")
-    return any(function_name(call) in _COMMON_AGGREGATES | _ORDERED_AGGREGATES for call in calls)
+    calls = (part for part in [node, *own_parts(node)] if part.get("class") == "FUNCTION")
+    return not all(map(is_row_wise, calls))
 
 
 def _shape(value: object) -> object:

@@ -19,6 +19,7 @@ from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
+from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal
 
@@ -86,6 +87,16 @@ class Sandbox:
         """The answer over one window's readings. Raises QueryFailed."""
         answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
+
+    def is_steady(self, prepared: Prepared) -> bool:
+        """Whether its answer is known not to depend on the order of rows."""
+        columns = Columns((), (), ())
+        if len(prepared.tables) == 1 and (table := self._sensors.get(min(prepared.tables))):
+            stations = self.nodes.filter(np.array(self.nodes["kind"].to_pylist()) == table.name)
+            static = {fold_case(name): stations[name] for name in stations.column_names}
+            names = {name for name, column in static.items() if _identifies(column) and not column.null_count}
+            columns = Columns(prepared.tables, static.keys(), {"node", *names})
+        return is_steady(prepared.tree, columns)
 
     def _tables(
         self, names: Iterable[str], readings: Readings, more: Mapping[str, pa.Table] | None

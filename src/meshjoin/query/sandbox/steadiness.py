@@ -1,0 +1,116 @@
+"""Whether an answer is known not to depend on the order in which DuckDB meets the rows.
+
+That order follows from DuckDB's plan, which follows from the sizes of the tables. So where it matters, as
+to a tie in `arg_max` or to the last digit of a sum of doubles, any reading may change any row. Unlike
+`ordering`, which must not refuse a sensible query, this gives a query the benefit of no doubt.
+"""
+
+import re
+from collections.abc import Collection
+
+from meshjoin.query.model import fold_case
+from meshjoin.query.sandbox.calls import is_row_wise
+from meshjoin.query.sandbox.ordering import Block, Columns, counts_rows, keys_of, own_parts
+from meshjoin.query.sandbox.tree import Node, column_name, function_name, walk
+
+_BLIND_TO_ORDER = {
+    *("count", "count_star", "count_if", "countif", "min", "max", "bool_and", "bool_or"),
+    *("median", "mad", "quantile", "quantile_cont", "quantile_disc"),
+    *("rank", "dense_rank", "percent_rank", "cume_dist"),
+}
+_SUMS = {"sum", "avg", "mean"}
+_CHOOSERS = {"arg_max", "arg_min", "argmax", "argmin", "max_by", "min_by"}
+_EXACT = {"+", "-", "*", "abs", "round", "greatest", "least", "min", "max", "sum", "count", "count_star"}
+_WHOLE_ROW = {"class": "STAR"}
+
+
+def is_steady(query: Node, columns: Columns) -> bool:
+    """`columns` tell apart the readings of the query's table, if it reads no other."""
+    parts = list(walk(query))
+    if any(map(_picks_among_equals, parts)):
+        return False
+    stands_alone = not any("ref_type" in part or "subquery_type" in part for part in parts)
+    has_exact_columns = _has_exact_columns(query)
+    for select in (part for part in parts if "cte_map" in part):
+        table = select.get("from_table", {})
+        reads_it = fold_case(table.get("table_name", "")) in columns.sensor_tables
+        is_told_apart = stands_alone and reads_it and "column_name_alias" not in table
+        if not _Steadiness(
+            select, columns if is_told_apart else Columns((), (), ()), has_exact_columns
+        ).holds():
+            return False
+    return True
+
+
+class _Steadiness:
+    """Of one SELECT within a query."""
+
+    def __init__(self, select: Node, columns: Columns, has_exact_columns: bool) -> None:
+        self._select, self._has_exact_columns = select, has_exact_columns
+        self._block = Block(select, columns)
+
+    def holds(self) -> bool:
+        calls = (part for part in own_parts(self._select) if part.get("class") in ("FUNCTION", "WINDOW"))
+        return self._has_steady_modifiers() and all(map(self._is_steady, calls))
+
+    def _has_steady_modifiers(self) -> bool:
+        modifiers = {modifier["type"]: modifier for modifier in self._select.get("modifiers", [])}
+        order = keys_of(modifiers.pop("ORDER_MODIFIER", {}).get("orders", []))
+        on = modifiers.pop("DISTINCT_MODIFIER", {}).get("distinct_on_targets", [])
+        keys = [self._block.resolved(key) for key in [*on, *order]]
+        return not modifiers and (not on or self._settles(keys, self._block.outputs))
+
+    def _is_steady(self, call: Node) -> bool:
+        name, values = function_name(call), [argument["expression"] for argument in call.get("arguments", [])]
+        is_exact_sum = name in _SUMS and self._adds_exact_numbers(call)
+        is_blind = is_exact_sum or name in _BLIND_TO_ORDER
+        if call["class"] == "WINDOW":
+            if is_blind and not counts_rows(call):
+                return True
+            keys = [*call.get("partitions", []), *keys_of(call.get("orders", []))]
+            is_by_place = is_blind or call["type"] != "WINDOW_AGGREGATE"
+            return is_by_place and "arg_orders" not in call and self._settles(keys, [_WHOLE_ROW])
+        if is_blind or is_row_wise(call):
+            return True
+        order = values[1:2] if name in _CHOOSERS else keys_of(call["order_bys"].get("orders", []))
+        return bool(order) and self._settles([*self._block.groups, *order], values, before_grouping=True)
+
+    def _adds_exact_numbers(self, call: Node) -> bool:
+        """A name may also be the alias of another item."""
+        inexact: list[str] = []
+        for item in self._block.outputs:
+            if (
+                "alias" in item
+                and not _is_exact(item, inexact)
+                and all(part is not call for part in walk(item))
+            ):
+                inexact.append(fold_case(item["alias"]))
+        return self._has_exact_columns and all(_is_exact(each, inexact) for each in call["arguments"])
+
+    def _settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
+        has_one_grouping = len(self._select.get("group_sets", [])) <= 1
+        return has_one_grouping and self._block.settles(keys, values, before_grouping)
+
+
+def _picks_among_equals(part: Node) -> bool:
+    return part.get("ref_type") in ("ASOF", "NEAREST") or part.get("type") in (
+        "COLLATE",
+        "RECURSIVE_CTE_NODE",
+    )
+
+
+def _has_exact_columns(query: Node) -> bool:
+    """Tables hold no doubles, but FROM or a subquery may work some out."""
+    inner = list(walk(query))[1:]
+    makes_tables = any(part.get("type") in ("TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT") for part in inner)
+    return not makes_tables and all(_is_exact(item) for part in inner for item in part.get("select_list", []))
+
+
+def _is_exact(value: Node, inexact_names: Collection[str] = ()) -> bool:
+    for part in walk(value):
+        is_number = part.get("kind") in ("NUMERIC", "INTEGER")
+        is_float = is_number and not re.fullmatch(r"-?[0-9.]{1,18}", part["text"])
+        is_float |= len(part.get("column_names", [])) == 1 and column_name(part) in inexact_names
+        if is_float or part.get("class") == "CAST" or function_name(part) not in {"", *_EXACT}:
+            return False
+    return True
