@@ -119,3 +119,18 @@ def test_where_the_order_of_rows_may_matter_every_row_is_provisional(select):
 )
 def test_where_it_cannot_the_other_gauges_rows_stay_firm(select):
     assert set(in_doubt_without(select, dead=5)) == {False}
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT * SIMILAR TO 'y|kind', catchment, sum(mm) FROM rain GROUP BY ALL",
+        "SELECT r.* ILIKE '%K%', catchment, sum(mm) FROM rain r GROUP BY ALL",
+        "SELECT unlist({'a': 7, 'b': 8}), catchment, sum(mm) FROM rain GROUP BY catchment",
+        "SELECT ({'a': 7, 'b': 8}).unnest(), catchment, sum(mm) FROM rain GROUP BY catchment",
+        "SELECT catchment, sum(mm) FROM (SELECT catchment::TEXT, * FROM rain) GROUP BY catchment",
+        "SELECT (CASE node WHEN 5 THEN '1 day' ELSE '24 hours' END)::INTERVAL, sum(mm) FROM rain GROUP BY 1",
+    ],
+)
+def test_a_total_that_lacks_a_gauge_is_provisional_wherever_its_key_stands(select):
+    assert any(in_doubt_without(select, dead=5))

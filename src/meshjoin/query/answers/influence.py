@@ -22,11 +22,12 @@ from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
-from meshjoin.query.sql.dialect import printed
+from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
 # Each of these lets a row appear, vanish or change because of rows with other keys.
 _MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets)
+_PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataType.Type.BOOLEAN)
 
 
 @dataclass(frozen=True)
@@ -76,10 +77,10 @@ def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[Use]]:
         return list(_passed_on(scope, keys)), uses
     join = StationJoin(scope, scopes)
     keys = [
-        _Key(position, fold_case(item.alias_or_name), qualified(each))
+        _Key(position, _name_of(item), qualified(each))
         for position, item in _separating_items(scope)
         for each in conjuncts_in(scope, [item.unalias()])
-        if each.references() and is_static(each, join.firm)
+        if each.references() and is_static(each, join.firm) and _has_one_spelling(item)
     ]
     return keys, list(join.uses())
 
@@ -95,10 +96,27 @@ def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
     if (distinct := select.args.get("distinct")) and (on := distinct.args.get("on")):
         partitions.append([key for key in on.expressions if fold_case(key.name) not in scope.aliases])
     for position, item in enumerate(select.expressions):
-        if item.is_star or item.find(exp.Columns, exp.Explode, exp.Unnest):
-            return  # it may stand for several columns, so later positions are not known
+        if any(map(_may_expand, item.walk())):
+            return  # later positions are not known
         if all(item.unalias() in partition for partition in partitions):
             yield position, item
+
+
+def _may_expand(node: exp.Expr) -> bool:
+    """Whether it may make its item stand for several columns, or for none."""
+    if isinstance(node, exp.Star):
+        return not isinstance(node.parent, exp.Count)
+    return isinstance(node, exp.Columns | exp.Explode | exp.Unnest) or call_name(node) in ("unnest", "unlist")
+
+
+def _name_of(item: exp.Expr) -> str:
+    """Empty where DuckDB names it after its text."""
+    return fold_case(item.alias_or_name) if isinstance(item, exp.Alias | exp.Column) else ""
+
+
+def _has_one_spelling(item: exp.Expr) -> bool:
+    """Keys are compared as they are shown, and 24 hours is not shown as a day."""
+    return all(kind.is_type(*_PLAIN_TYPES) for kind in item.find_all(exp.DataType))
 
 
 def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:
@@ -110,7 +128,7 @@ def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:
         column = item.unalias()
         is_own = isinstance(column, exp.Column) and fold_case(column.table) in ("", scope.sources[0].alias)
         if is_own and (key := by_name.get(fold_case(column.name))):
-            yield replace(key, position=position, name=fold_case(item.alias_or_name))
+            yield replace(key, position=position, name=_name_of(item))
 
 
 def _is_only_star(scope: Scope) -> bool:
