@@ -263,3 +263,21 @@ def test_a_comparison_with_a_distance_chooses_the_pairs_exactly(test):
 def test_a_distance_is_not_squared_where_that_could_change_the_comparison(metres):
     query = checked(f"SELECT count(*) FROM rain r JOIN soil s ON ST_Distance(r.pos, s.pos) < {metres}")
     assert query.blocks[0].static == TRUE
+
+
+@pytest.mark.parametrize(
+    "item",
+    [
+        "(SELECT 50 AS cap) t",
+        "LATERAL (SELECT 50 AS cap) t",
+        "(VALUES (50)) t(cap)",
+        "unnest([50]) t(cap)",
+        "range(50, 51) t(cap)",
+        "limits t(a, b, cap)",
+    ],
+)
+def test_no_condition_is_pushed_beneath_an_unpivot_of_the_whole_join(item):
+    query = checked(
+        f"SELECT count(*) FROM rain r CROSS JOIN {item} UNPIVOT (mm FOR what IN (mm, cap)) WHERE mm > 0.5"
+    )
+    assert [sketch(block) for block in query.blocks] == ["rain"]

@@ -22,6 +22,7 @@ _CLAUSES = {
     *("with_", "distinct", "expressions", "from_", "joins", "where"),
     *("group", "having", "windows", "qualify", "order", "limit", "offset"),
 }
+_ITEM_PARTS = ("this", "alias", "expressions", "ordinality", "offset")
 
 
 class Role(Enum):
@@ -125,6 +126,7 @@ class Scope:
         self.conjuncts: list[exp.Expr] = []
         aliases = [source.alias for source in self.sources if source.alias]
         self.is_plain = bool(first) and has_only(select, *_CLAUSES) and len(set(aliases)) == len(aliases)
+        self.is_plain &= all(_stands_for_itself(source.node) for source in self.sources)
         if not (self.is_plain and all(self._read_join(position) for position in range(len(self._joins)))):
             self.is_plain = False
             for source in self.sources:
@@ -199,6 +201,12 @@ def conjuncts_of(condition: exp.Expr) -> list[exp.Expr]:
 def has_only(node: exp.Expr, *arguments: str) -> bool:
     """A rule must overlook no part of a node, so it first asks whether it knows them all."""
     return all(key in arguments for key, value in node.args.items() if value)
+
+
+def _stands_for_itself(item: exp.Expr) -> bool:
+    """sqlglot hangs on an item of FROM whatever follows it. To DuckDB, a PIVOT there is of the whole join."""
+    inner = item.this if isinstance(item, exp.Lateral) else item
+    return all(has_only(each, *_ITEM_PARTS) for each in (item, inner))
 
 
 def _source(node: exp.Expr, known: Mapping[str, frozenset[str]], sensors: Mapping[str, Table]) -> Source:
