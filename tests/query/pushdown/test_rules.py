@@ -4,15 +4,18 @@ import json
 from dataclasses import replace
 from random import Random
 
+import numpy as np
 import pytest
 
 from meshjoin.deployment import Lookup, Station
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.boxes import Readings
 from meshjoin.query.code import Op
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Measured, Operation
 from meshjoin.query.pushdown.driver import plan_query
-from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, plan
+from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, chosen, needed, plan
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
 PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"
@@ -281,3 +284,36 @@ def test_no_condition_is_pushed_beneath_an_unpivot_of_the_whole_join(item):
         f"SELECT count(*) FROM rain r CROSS JOIN {item} UNPIVOT (mm FOR what IN (mm, cap)) WHERE mm > 0.5"
     )
     assert [sketch(block) for block in query.blocks] == ["rain"]
+
+
+def steady_rain(tenths: int) -> Readings:
+    """Every gauge and probe measures the same, three times."""
+    stations = np.array([i for i, s in enumerate(STATIONS) if s.kind in ("rain", "soil")]).repeat(3)
+    return Readings(stations, np.arange(len(stations)) % 3, np.full((len(stations), 2), tenths))
+
+
+@pytest.mark.parametrize(
+    ("select", "is_folded"),
+    [
+        ("SELECT count(*) FROM rain WHERE zone = 1 HAVING avg(mm) > 12.7", True),
+        ("SELECT avg(mm) AS mean FROM rain WHERE zone = 1 HAVING mean = 12.7", True),
+        ("SELECT zone, count(*), avg(mm) FROM rain GROUP BY zone HAVING avg(mm) > 12.7", True),
+        ("SELECT zone, count(*), avg(mm) FROM rain GROUP BY ALL ORDER BY 3, 1 LIMIT 2", True),
+        ("SELECT avg(mm) <= 12.7 FROM rain WHERE zone = 1 GROUP BY ALL", False),
+        ("SELECT zone, sum(mm), avg(mm) AS mean FROM rain GROUP BY zone HAVING mean > 12.7", False),
+        ("FROM (SELECT zone, avg(mm) AS mean, count(*) FROM rain GROUP BY 1) WHERE mean > 12.7", False),
+        ("SELECT zone, max(mm) FROM rain GROUP BY zone HAVING avg(mm) > 12.7", True),
+        ("SELECT zone, count(DISTINCT node) FROM rain GROUP BY 1 HAVING avg(mm) = 12.7", True),
+        ("SELECT zone, count(*) FROM rain r GROUP BY GROUPING SETS ((zone), (r.zone, name))", False),
+        ("SELECT r.zone, count(*) FROM rain r GROUP BY zone, ROLLUP (r.zone)", False),
+        ("SELECT zone, count(*) FROM rain r GROUP BY GROUPING SETS ((zone), (zone, r.name))", True),
+        ("SELECT DISTINCT s.x FROM rain r, soil s WHERE ST_DWithin(r.pos, s.pos, 3.605551275463989)", False),
+    ],
+)  # fmt: skip
+def test_nothing_is_pushed_down_that_would_round_or_group_in_another_way(select, is_folded):
+    query, readings = plan(select), steady_rain(127)
+    answerer = Answerer(query, DEPLOYMENT)
+    partials = answerer.joins[0].partials(readings) if query.over_partials else None
+    given = answerer.answer(chosen(readings, needed(query, readings)), partials)
+    assert sorted(map(repr, given.to_pylist())) == sorted(map(repr, answerer.answer(readings).to_pylist()))
+    assert bool(query.over_partials) == is_folded

@@ -112,7 +112,7 @@ def read_grouping(cover: Cover) -> Grouping:
         raise NotApplicable("a condition depends on the time of a reading")
     if (distinct := scope.select.args.get("distinct")) and distinct.args.get("on"):
         raise NotApplicable("DISTINCT ON chooses among whole rows")
-    parts = [part for clause in _clauses(scope.select) for part in _outside_aggregates(clause)]
+    parts = [part for clause in _clauses(scope.select) for part in outside_aggregates(clause)]
     aggregates = [_aggregate(part) for part in parts if _is_aggregate(part)]
     for part in parts:
         is_window_function = isinstance(part.parent, exp.Window) and part.arg_key == "this"
@@ -122,6 +122,8 @@ def read_grouping(cover: Cover) -> Grouping:
             is_counted = isinstance(part, exp.Star) and isinstance(part.parent, exp.Count)
             if not is_counted:
                 raise NotApplicable(f"nodes cannot work out their share of {printed(part)}")
+    if _spells_a_grouped_column_twice(parts):
+        raise NotApplicable("its grouping sets spell one column in two ways, which DuckDB takes for two")
     is_grouped = bool(aggregates or scope.select.args.get("group"))
     named = (_meaning(part, scope, is_grouped) for part in parts if isinstance(part, exp.Column))
     has_windows = any(isinstance(part, exp.Window) for part in parts)
@@ -159,11 +161,18 @@ def over_partials(
     return Summary(result, select)
 
 
+def _spells_a_grouped_column_twice(parts: list[exp.Expr]) -> bool:
+    """The rewriting gives each column one spelling."""
+    spellings = {(fold_case(c.table), fold_case(c.name)) for c in parts if isinstance(c, exp.Column)}
+    has_sets = any(isinstance(part, exp.Rollup | exp.Cube | exp.GroupingSets) for part in parts)
+    return has_sets and any(table and ("", name) in spellings for table, name in spellings)
+
+
 def _clauses(select: exp.Select) -> Iterator[exp.Expr]:
     return (clause for clause in select.iter_expressions() if clause.arg_key in _AROUND_ROWS)
 
 
-def _outside_aggregates(clause: exp.Expr) -> Iterator[exp.Expr]:
+def outside_aggregates(clause: exp.Expr) -> Iterator[exp.Expr]:
     return clause.dfs(prune=_is_aggregate)
 
 

@@ -2,7 +2,8 @@
 
 It is safe, on top of what `grouping` asks, when each argument is exact integer arithmetic that is never
 NULL in a match and does not depend on a reading's time. Counts and sums of parts then add up, and the
-least of their minima is the minimum. An average is the sum over the count. Each result is cast to the
+least of their minima is the minimum. An average is the sum over the count, as far as `averages`
+allows. Each result is cast to the
 type that DuckDB gives the original.
 
 Sources are merged only if they agree in every static column that the rest of the SELECT mentions. So a
@@ -18,6 +19,7 @@ from sqlglot import exp
 from meshjoin.query.algebra import conjunction, conjuncts, fields
 from meshjoin.query.logical import Fold, Term, Totals
 from meshjoin.query.model import TRUE, Static, Time
+from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.pushdown.grouping import (
     Aggregate,
@@ -94,9 +96,12 @@ def _refolded(
     if term not in terms:
         terms.append(term)
     folded = f"{term.fold.name}({partial_column(stations, f'term_{terms.index(term)}')}){only}"
-    if isinstance(aggregate.call, exp.Avg):
-        return f"{folded} / ({count} * {10**value.number.scale})"
-    return f"CAST({folded} AS DECIMAL(38, 0)) * {Decimal(1).scaleb(-value.number.scale):f}"
+    exact = f"CAST({folded} AS DECIMAL(38, 0)) * {Decimal(1).scaleb(-value.number.scale):f}"
+    if not isinstance(aggregate.call, exp.Avg):
+        return exact
+    if rounds_the_sum_first(aggregate, value, grouping):
+        return f"CAST({exact} AS DOUBLE) / {count}"
+    return f"{folded} / ({count} * {10**value.number.scale})"
 
 
 def _types(aggregates: list[Aggregate], grouping: Grouping, constants: Constants) -> list[str]:

@@ -27,7 +27,7 @@ from meshjoin.query.sql.scope import Reference, Source, has_only
 
 _MAX_DEPTH = MAX_DEPTH - 8  # leaves room to merge the predicates of many queries into one program
 _MAX_DIGITS = 38  # DuckDB reads a longer literal as a floating-point number
-# In units of its last digit. Up to this, a number compares with a rounded root as with the exact one.
+# In units of its last digit. Up to this, a distance compares in doubles as it does exactly.
 _MAX_BESIDE_A_ROOT = 2**24
 
 _ARITHMETIC = {exp.Add: fixed.add, exp.Sub: fixed.subtract, exp.Mul: fixed.multiply}
@@ -171,6 +171,8 @@ class Lowering:
 
     def _within(self, arguments: list[exp.Expr], wanted: bool) -> Expr:
         squared, distance = self._squared_distance(*arguments[:2]), self._number(arguments[2])
+        if distance.number.magnitude > _MAX_BESIDE_A_ROOT:
+            raise CannotLower
         near = fixed.compare(Op.LE, squared, fixed.multiply(distance.number, distance.number))
         holds = conjunction(fixed.compare(Op.LE, fixed.constant(0), distance.number), near)
         return conjunction(distance.known, holds if wanted else negation(holds))
