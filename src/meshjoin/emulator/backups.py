@@ -17,6 +17,8 @@ from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO
 
+from meshjoin.emulator import disk
+
 # The log's format is given in section 4 of SQLite's "Database File Format".
 _LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 _FRAME_HEADER = struct.Struct(">4xI8s8x")  # the store's size if the frame ends a commit, and salt
@@ -39,13 +41,13 @@ class Backups:
         with self._open_log() as log:
             identity = log.read(_LOG_HEADER.size) or self._stamp_of_store()
             if identity != self._identity or self._is_written_over(log):
-                self._identity = identity
+                self._identity = None  # if this fails, the next call must begin anew
                 self._begin_generation(now_ms)
+                self._identity = identity
             if piece := _commits(log, self._copied_bytes):
+                disk.append(self._path(self._generation_ms, "log"), _PIECE.pack(now_ms, len(piece)) + piece)
                 self._copied_bytes += len(piece)
                 self._last_piece = piece
-                with self._path(self._generation_ms, "log").open("ab") as file:
-                    file.write(_PIECE.pack(now_ms, len(piece)) + piece)
 
     def wipe(self, now_ms: int) -> None:
         self._go_back(-1, now_ms)

@@ -54,11 +54,11 @@ class BaseMote(Mote):
         stored = self._stored_orders()
         self.orders = [*stored, *without(self.orders, stored)]
         self._folder.write_ahead()
-        self._backups.update(fault.start_ms)
+        self._folder.insist(self._backups.update, fault.start_ms)
         if fault.kind == "wipe":
-            self._backups.wipe(fault.start_ms)
+            self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
-            self._backups.roll_back(fault.start_ms, fault.back_ms)
+            self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
 
     def _catch_up(self) -> None:
         for order in self.orders:
@@ -74,7 +74,7 @@ class BaseMote(Mote):
 
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
-            self._backups.update(self._agenda.now_ms)
+            self._folder.insist(self._backups.update, self._agenda.now_ms)
             if self.running:
                 self.orders = []
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)

@@ -3,16 +3,21 @@
 Writes wait in RAM until they are synced, so a power cut (or SIGKILL) drops exactly the unsynced
 ones. Every change to the cells first notes what it replaces, wipes and rollbacks included, so the
 chip can always be put back as it was at any moment of the last `history_ms`.
+
+A real chip does not share a disk with anything. So while its file cannot be written, a sync waits.
 """
 
 import mmap
 import os
 import struct
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import Protocol
 
+from meshjoin.emulator import disk
 from meshjoin.scenario.model import DEFAULT_BACK_MS
 
 _CHANGE = struct.Struct("<qII")  # when, offset and length; then the bytes that were there before
@@ -52,11 +57,15 @@ class Chip:
 
     @classmethod
     def in_file(cls, path: Path, size_bytes: int, history_ms: int = DEFAULT_BACK_MS) -> "Chip":
-        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-        os.ftruncate(descriptor, size_bytes)
+        undo, is_new = _UndoInFiles(path), not path.exists()
+        path.touch(0o600)
+        os.truncate(path, size_bytes)
+        if is_new:
+            disk.sync(path.parent)
+        descriptor = os.open(path, os.O_RDWR)
         cells = mmap.mmap(descriptor, size_bytes)
         cells.madvise(mmap.MADV_RANDOM)  # or read-ahead fills the page cache with a thousand empty files
-        return cls(cells, _UndoInFiles(path), history_ms, descriptor)
+        return cls(cells, undo, history_ms, descriptor)
 
     def read(self, offset: int, length: int) -> bytes:
         self._check(offset, length)
@@ -82,7 +91,10 @@ class Chip:
             span = slice(offset, offset + len(data))
             change = _CHANGE.pack(self.now_ms, offset, len(data)) + self._cells[span]
             self._undo.append(self.now_ms // self._history_ms, change)
-            self._cells[span] = data
+            if self._descriptor is None:
+                self._cells[span] = data
+            else:  # through the map, a full disk would be a SIGBUS
+                _until_written(disk.write_at, self._descriptor, offset, data)
         self._unsynced.clear()
         if self._descriptor is not None:
             os.fsync(self._descriptor)
@@ -132,6 +144,13 @@ class Chip:
             raise ValueError(f"{length} bytes at {offset} lie outside a flash of {len(self._cells)} bytes")
 
 
+def _until_written(write: Callable[..., None], *args: object) -> None:
+    while True:
+        with suppress(OSError):
+            return write(*args)
+        time.sleep(disk.RETRY_EVERY_S)
+
+
 def _changes(log: bytes) -> Iterator[tuple[int, int, bytes]]:
     end = 0
     while (start := end + _CHANGE.size) <= len(log):
@@ -163,13 +182,15 @@ class _UndoInFiles:
         self._era = -1
 
     def append(self, era: int, change: bytes) -> None:
+        _until_written(self._append, era, change)
+
+    def _append(self, era: int, change: bytes) -> None:
         if era != self._era:
             self._era = era
             for path in self._folder.iterdir():
                 if int(path.name) < era - 1:
                     path.unlink()
-        with open(f"{self._folder}/{era}", "ab", buffering=0) as file:
-            file.write(change)
+        disk.append(self._folder / str(era), change)
 
     def read(self) -> bytes:
         eras = sorted(self._folder.iterdir(), key=lambda path: int(path.name))

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import numpy as np
 
+from meshjoin.emulator import disk
+
 MATCH = np.dtype(
     [("plan", "<u4"), ("fragment", "<u2"), ("window_ms", "<i8"), ("left", "<u2"), ("right", "<u2")]
 )
@@ -24,9 +26,8 @@ class Found:
     def save(self) -> None:
         if self.unsaved:
             matches = np.array(self.unsaved, MATCH)
+            disk.append(self._path, matches[matches["left"] != matches["right"]].tobytes())
             self.unsaved.clear()
-            with self._path.open("ab") as file:
-                matches[matches["left"] != matches["right"]].tofile(file)
 
     def read(self) -> np.ndarray:
         self.save()

@@ -2,7 +2,7 @@
 
 The two long records, frames and saved readings, stream out in row groups. `run.json` is written
 first and again last, so a folder that holds one is ours to replace, and one that says
-`"finished": true` is whole.
+`"finished": true` is whole. No write is lost for lack of room: the run waits at it, or ends there.
 """
 
 import csv
@@ -11,15 +11,18 @@ import shutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
+from io import BytesIO
 from pathlib import Path
 from pkgutil import resolve_name
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.emulator import disk
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
 from meshjoin.emulator.folder_lock import FolderLock
@@ -48,6 +51,8 @@ FRAMES = pa.schema(
         "tag": pa.binary(),
     }
 )
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -104,12 +109,20 @@ def _is_vacant(path: Path) -> bool:
     return not path.exists() or (path.is_dir() and not any(path.iterdir()))
 
 
+def _give_up(error: Exception) -> None:
+    raise error
+
+
 class ParquetStream:
+    """Parquet's writer cannot go on after a write has failed, so it writes to memory, for `spool`."""
+
     def __init__(self, path: Path, schema: pa.Schema) -> None:
         self.rows: list[Any] = []
         self._written = 0
         self._schema = schema
-        self._writer = pq.ParquetWriter(path, schema, compression="zstd")
+        path.write_bytes(b"")
+        self.spool, self._encoded = disk.Spool(path), BytesIO()
+        self._writer = pq.ParquetWriter(self._encoded, schema, compression="zstd")
 
     def __len__(self) -> int:
         return self._written + len(self.rows)
@@ -124,10 +137,17 @@ class ParquetStream:
             self._writer.write_table(pa.table(columns, schema=self._schema))
             self._written += len(self.rows)
             self.rows.clear()
+            self._spool_encoded()
 
     def close(self) -> None:
         self.flush()
         self._writer.close()
+        self._spool_encoded()
+
+    def _spool_encoded(self) -> None:
+        self.spool.add(self._encoded.getvalue())
+        self._encoded.seek(0)
+        self._encoded.truncate()
 
 
 class RunFolder:
@@ -146,17 +166,27 @@ class RunFolder:
         self.path = path
         self.store_path = path / STORE_NAME
         self._deployment, self._software, self._facts = deployment, software, facts
-        self.write_ahead: Callable[[], None] = lambda: None
-        """Called before anything is done that a resumed run would have to know of."""
+        self.write_log: Callable[[], None] = lambda: None
+        """Brings the write-ahead log up to date, if the run keeps one."""
+        self.await_room: Callable[[Exception], None] = _give_up
+        """Called again and again while the disk is full."""
+        self._failures = disk.Spool(path / FAILURES_NAME)
         self._write_facts({"finished": False})
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
         self.found = Found(path / "found.bin")
 
+    def insist(self, write: Callable[..., T], *args: object) -> T:
+        """`write` must be safe to repeat."""
+        return disk.once_there_is_room(partial(write, *args), self.await_room)
+
+    def write_ahead(self) -> None:
+        """Call it before anything is done that a resumed run would have to know of."""
+        self.insist(self.write_log)
+
     def keep_key(self, key: bytes) -> None:
         """For the run's owner alone. With it, the frame log can be read."""
-        (self.path / KEY_NAME).touch(mode=0o600)
-        (self.path / KEY_NAME).write_text(key.hex() + "\n")
+        disk.put(self.path / KEY_NAME, f"{key.hex()}\n".encode(), mode=0o600)
 
     def kept_key(self) -> bytes:
         """Empty if there is none yet."""
@@ -167,16 +197,21 @@ class RunFolder:
         return resolve_name(self._software.archive)(self.store_path, self._deployment)
 
     def log_failure(self, node: int, now_ms: int, traceback: str) -> Path:
-        with (path := self.path / FAILURES_NAME).open("a") as file:
-            print(f"Node {node} at {now_ms / 1000} s:\n{traceback}", file=file)
-        return path
+        self._failures.add(f"Node {node} at {now_ms / 1000} s:\n{traceback}\n".encode())
+        disk.if_there_is_room(self._failures.flush)
+        return self._failures.path
 
     def spill(self) -> None:
         self.write_ahead()
-        self.found.save()
         for stream in (self.frames, self.saved):
             if len(stream.rows) >= ROW_GROUP_ROWS:
                 stream.flush()
+        self.insist(self._flush)
+
+    def _flush(self) -> None:
+        self.found.save()
+        for spool in (self.frames.spool, self.saved.spool, self._failures):
+            spool.flush()
 
     def write_readings(self, traces: Mapping[int, Trace]) -> None:
         """What the sensors really measured, where that is not what the scenario says."""
@@ -195,6 +230,7 @@ class RunFolder:
     ) -> Summary:
         self.frames.close()
         self.saved.close()
+        self._flush()
         memory = ((node, *used) for node, used in usage.items() if node != BASE)
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
@@ -215,6 +251,7 @@ class RunFolder:
             joined_in_mesh=archive.joined_in_mesh(self._saved_readings(traces), self.found.read()),
         )
         finished = now_ms >= self._deployment.settings.finish_ms
+        self._sync_records()
         self._write_facts({"finished": finished, **facts, **vars(summary)})
         return summary
 
@@ -231,9 +268,13 @@ class RunFolder:
         rows = np.concatenate(parts)
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
 
+    def _sync_records(self) -> None:
+        """Not the store: it syncs itself, and closing a handle on it would drop this process's locks."""
+        patterns = "*.parquet", "*.csv", "*.json", "found.bin", "rows", "rows/*", "readings", "readings/*"
+        disk.sync(*(path for pattern in patterns for path in self.path.glob(pattern)), self.path)
+
     def _write_facts(self, more: Mapping[str, object]) -> None:
-        (draft := self.path / "run.json.new").write_text(json.dumps({**self._facts, **more}, indent=2) + "\n")
-        draft.replace(self.path / "run.json")
+        disk.put(self.path / "run.json", f"{json.dumps({**self._facts, **more}, indent=2)}\n".encode())
 
     def _write_csv(self, name: str, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
         with (self.path / name).open("w", newline="") as file:

@@ -1,6 +1,7 @@
 """The medium never waits for a host, however much either has to say."""
 
 import os
+import resource
 import signal
 import threading
 
@@ -8,9 +9,9 @@ import pytest
 
 from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.processes import host
-from meshjoin.emulator.processes.host import Audit, LocalHost, Saved, Share, Start
+from meshjoin.emulator.processes.host import Audit, Kill, LocalHost, Saved, Share, Spoil, Start
 from meshjoin.emulator.processes.worker import Rendezvous
-from tests.emulator.meshes import line
+from tests.emulator.meshes import fault, line
 from tests.emulator.processes.test_driver import eventually, pid_of, status_of
 from tests.emulator.programs import RELAYS
 
@@ -50,17 +51,10 @@ def test_posting_to_a_frozen_host_does_not_wait_for_it(forker):
     assert local.close() == [Saved(1, [])]
 
 
-def test_a_host_that_is_stuck_is_killed_as_it_closes(forker, tmp_path, monkeypatch):
+def test_a_host_that_is_stuck_is_killed_as_it_closes(forker, monkeypatch):
     local, pid = forker
     monkeypatch.setattr(host, "CLOSING_PATIENCE_S", 0.1)
-    (tmp_path / "nodes/1.pid").unlink()
-    os.mkfifo(tmp_path / "nodes/1.pid")  # which nobody reads
-    local.post(Start(1, 2))
-    eventually(lambda: children_of(pid) == 2)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, 0))
+    local.post(Kill(1), Spoil(1, fault("wipe", 1, 2, 1)))  # which waits for room
     local.close()
     assert status_of(pid) is None
-
-
-def children_of(pid):
-    with open(f"/proc/{pid}/task/{pid}/children") as listing:
-        return len(listing.read().split())

@@ -22,8 +22,8 @@ from tests.emulator.programs import noted, saved_times
 RESUME = replace(FAST, speed=1_000, resume=True)
 
 
-def live_until_killed(scenario, run, at_s, prepare):
-    live = LiveRun(scenario, run, replace(FAST, speed=1_000))
+def live_until_killed(scenario, run, at_s, prepare, service):
+    live = LiveRun(scenario, run, replace(FAST, speed=1_000, service=service))
     prepare(live)
     live.world.agenda.at(round(at_s * 1e6), os.kill, os.getpid(), signal.SIGKILL)
     live.run()
@@ -33,9 +33,9 @@ def nothing(live):
     pass
 
 
-def kill(scenario, run, at_s, prepare=nothing):
+def kill(scenario, run, at_s, prepare=nothing, service=None):
     medium = multiprocessing.get_context("spawn").Process(
-        target=live_until_killed, args=[scenario, run, at_s, prepare]
+        target=live_until_killed, args=[scenario, run, at_s, prepare, service]
     )
     medium.start()
     medium.join()
@@ -154,3 +154,44 @@ def test_nor_with_its_own_scenario_once_that_has_been_edited(tmp_path, edit):
     with pytest.raises(FileExistsError, match="another scenario"):
         RunLog(tmp_path, EDITED[edit])
     RunLog(tmp_path, replace(deployed(settings=replace(SETTINGS, name="moved")), folder=tmp_path))
+
+
+@pytest.mark.parametrize("kept", [0, 0.5])
+def test_a_log_that_has_lost_what_was_synced_is_refused_and_nothing_is_changed(tmp_path, kept):
+    kill(line(), tmp_path, 45.5)
+    os.truncate(log := tmp_path / "resume.log", int(log.stat().st_size * kept))
+    before = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    with pytest.raises(OSError, match="damaged"):
+        LiveRun(line(), tmp_path, RESUME)
+    assert {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()} == before
+
+
+def test_zeros_that_a_power_cut_has_left_at_the_end_of_the_log_are_cut_off(tmp_path):
+    kill(line(), tmp_path, 45.5)
+    os.truncate(log := tmp_path / "resume.log", log.stat().st_size + 4096)
+    LiveRun(line(), tmp_path, RESUME).run()
+    assert outages(tmp_path) == [("45", "50", "crash", "0 1 2")]
+
+
+def test_a_power_cut_can_take_nothing_that_resuming_needs_nor_the_records_that_replace_the_log(
+    tmp_path, monkeypatch
+):
+    synced, fsync, log = {}, os.fsync, tmp_path / "resume.log"
+
+    def spy(descriptor):
+        """Notes how much of each file is safe, while the log is there to fall back on."""
+        fsync(descriptor)
+        if log.exists() or not (tmp_path / "outages.csv").exists():
+            status = os.fstat(descriptor)
+            synced[status.st_ino] = status.st_size
+
+    def at_risk(*names):
+        files = {name: (tmp_path / name).stat() for name in names}
+        return [name for name, status in files.items() if synced.get(status.st_ino) != status.st_size]
+
+    monkeypatch.setattr(os, "fsync", spy)
+    live, seen = LiveRun(line(seconds=30), tmp_path, FAST), []
+    live.world.agenda.at(15_000_001, lambda: seen.append(at_risk("resume.log", "run.json", "mesh.key")))
+    live.run()
+    assert seen == [[]]
+    assert at_risk("frames.parquet", "saved.parquet", "outages.csv", "energy.csv", "run.json") == []

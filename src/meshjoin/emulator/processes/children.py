@@ -9,11 +9,14 @@ import os
 import subprocess
 import sys
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
 from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import Any
 
+from meshjoin.emulator import disk
 from meshjoin.emulator.processes.worker import die_with
 
 
@@ -69,6 +72,11 @@ class Child:
             while True:
                 self._unheard.put(self._pipe.recv())
         self._unheard.put(None)
+
+
+def note_pid(path: Path, pid: int) -> None:
+    """For people to read, so it is not worth waiting for."""
+    disk.if_there_is_room(partial(disk.put, path, b"%d\n" % pid, durably=False))
 
 
 def attach() -> Connection:

@@ -3,6 +3,7 @@
 The medium is the only keeper of mesh time. It advances at `speed` times real time, but never past
 the switchboard's horizon, and afterwards catches up as `pace` allows. So a machine that is too slow takes
 longer, and says so, but inside the run no event is handled later than that horizon allows.
+A full disk stops the clock too, until there is room.
 """
 
 import logging
@@ -11,11 +12,13 @@ import secrets
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from meshjoin.deployment import BASE
+from meshjoin.emulator import disk
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
 from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.processes.base_process import BaseSetup
@@ -102,6 +105,7 @@ class LiveRun:
         self._start_up_s = self._watch_at_s = 0.0
         self._memory_bytes = self._machines = 0
         self._give_up_at_s: float | None = None
+        self._full_at_ms: int | None = None
 
     @property
     def failures(self) -> int:
@@ -121,6 +125,7 @@ class LiveRun:
         """
         began_s, lingers = time.monotonic(), False
         base = self._start_hosts()
+        self.world.folder.await_room = partial(self._await_room, base)
         try:
             try:
                 self._boot(base)
@@ -131,11 +136,8 @@ class LiveRun:
             finally:
                 self._weigh()
                 self._shut_down([host for host in self._hosts if not (lingers and BASE in host.nodes)])
-                self._log.write(with_accounts=True)
-                summary = self.world.finish(**self._facts())
-                self._log.close(is_finished=summary.ended_ms >= self.world.settings.finish_ms)
+                summary = self._write_folder()
             if linger and lingers:
-                self.world.folder.write_ahead = lambda: None
                 linger(summary)
                 self._serve_until_stopped(base)
         finally:
@@ -143,6 +145,28 @@ class LiveRun:
             self._switchboard.close()
             self.world.folder.lock.close()
         return summary
+
+    def _write_folder(self) -> Summary:
+        folder = self.world.folder
+        folder.insist(partial(self._log.write, with_accounts=True))
+        folder.write_log = lambda: None
+        summary = folder.insist(partial(self.world.finish, **self._facts()))
+        if summary.ended_ms >= self.world.settings.finish_ms:
+            self._log.discard()
+        return summary
+
+    def _await_room(self, base: RemoteBase, error: Exception) -> None:
+        """Mesh time stands still, but the base's service goes on. Any process may be waiting for room too."""
+        path, now_ms = self.world.folder.path, self.world.agenda.now_ms
+        if self._give_up_at_s is not None:
+            raise OSError(f"no room to write {path} ({error}): make some, and carry on with --resume")
+        if now_ms != self._full_at_ms:
+            self._full_at_ms = now_ms
+            log.warning("At %.0f s, the disk of %s is full. The clock waits for room.", now_ms / 1000, path)
+        until_s = time.monotonic() + disk.RETRY_EVERY_S
+        base.poll_on_a_full_disk()
+        self._wait_until(lambda: base.settled and time.monotonic() >= until_s)
+        self._switchboard.forgive()
 
     def _serve_until_stopped(self, base: RemoteBase) -> None:
         """Mesh time stands still, so the base only answers its service."""
@@ -166,6 +190,7 @@ class LiveRun:
         )
         node_folder = folder.path / "nodes"
         node_folder.mkdir(exist_ok=True)
+        disk.sync(folder.path)
         for stale in node_folder.glob("*.pid"):
             stale.unlink()
         stations = {s.node: s for s in self.world.scenario.deployment.stations if s.node != BASE}
@@ -238,8 +263,10 @@ class LiveRun:
             due_us = min(finish_us, pace.due_us)
             while agenda.step(min(due_us, switchboard.horizon_us)):
                 pass
-            if progress and time.monotonic() >= progress_at_s:
-                progress(agenda.now_ms)
+            if time.monotonic() >= progress_at_s:
+                self.world.folder.insist(disk.require_room, self.world.folder.path)
+                if progress:
+                    disk.if_there_is_room(partial(progress, agenda.now_ms))
                 progress_at_s = time.monotonic() + PROGRESS_EVERY_S
             awaited: Account = "idle"
             timeout_s = WATCH_HOSTS_EVERY_S

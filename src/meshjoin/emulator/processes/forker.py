@@ -8,6 +8,7 @@ collector, and does as little as it can between one fork and the next.
 import gc
 import os
 import signal
+import time
 import traceback
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -17,9 +18,10 @@ from pathlib import Path
 from pkgutil import resolve_name
 from typing import NoReturn
 
+from meshjoin.emulator import disk
 from meshjoin.emulator.board import Board
 from meshjoin.emulator.flash import Chip
-from meshjoin.emulator.processes.children import attach
+from meshjoin.emulator.processes.children import attach, note_pid
 from meshjoin.emulator.processes.host import (
     Audit,
     Command,
@@ -81,7 +83,7 @@ class Forker:
                 return False
             self._obey(command)
         for pid in self._started.keys() - known:
-            self._pid_path(self._started[pid].node).write_text(f"{pid}\n")
+            note_pid(self._pid_path(self._started[pid].node), pid)
         return True
 
     def _obey(self, command: Command) -> None:
@@ -139,7 +141,8 @@ class Forker:
 
     def _board(self, node: int) -> Board:
         path, firmware = self._share.node_folder / f"{node}.flash", self._share.firmware
-        chip = Chip.in_file(path, firmware.settings.hardware.flash_bytes, firmware.history_ms)
+        open_chip = partial(Chip.in_file, path, firmware.settings.hardware.flash_bytes, firmware.history_ms)
+        chip = disk.once_there_is_room(open_chip, lambda _: time.sleep(disk.RETRY_EVERY_S))
         return Board(self._share.stations[node], firmware, chip)
 
 

@@ -8,9 +8,10 @@ from pathlib import Path
 from typing import Any
 
 from meshjoin.deployment import BASE
+from meshjoin.emulator import disk
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
-from meshjoin.emulator.processes.children import Child
+from meshjoin.emulator.processes.children import Child, note_pid
 from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start, Weigh, Weight
 from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
@@ -54,7 +55,7 @@ class BaseHost:
                 self._life = life
                 self._child = Child("meshjoin.emulator.processes.base_process")
                 self._child.tell((self._setup, life))
-                self._pid_path.write_text(f"{self._child.process.pid}\n")
+                note_pid(self._pid_path, self._child.process.pid)
             case Kill():
                 self._kill()
             case Freeze(_, frozen) if self._child:
@@ -74,27 +75,51 @@ class BaseHost:
 class RemoteBase(RemoteDevice):
     def __init__(self, mote: Mote, host: BaseHost, context: Context, patience_s: float, speed: float) -> None:
         super().__init__(mote, host, context, patience_s)
-        self._speed = speed
+        self._speed, self._folder = speed, context.world.folder
+        self._is_polled = False  # in this life: so it has had all that must come before its service
+        self._unconfirmed: list[tuple[int, object]] = []  # results that the log must hold first
+
+    def boot(self, now_ms: int) -> None:
+        self._is_polled, self._unconfirmed = False, []
+        self._folder.insist(disk.require_room, self._folder.path)
+        super().boot(now_ms)
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
-        self._context.world.folder.write_ahead()
+        self._folder.write_ahead()
         super().call(method, now_ms, *args)
 
     def keep_polling(self) -> None:
         if self._mote.running:
+            self._is_polled = True
             self.call("poll", self._agenda.now_ms)
         self._agenda.at(self._agenda.now_us + round(POLL_EVERY_S * self._speed * 1e6), self.keep_polling)
 
+    def poll_on_a_full_disk(self) -> None:
+        """It hears no frame meanwhile, so it can publish nothing that rests on what the log lacks."""
+        if self._is_polled and self._mote.running:
+            super().call("poll", self._agenda.now_ms)
+
     def answered(self, event: Event, answer: Answer) -> None:
+        """In the midst of taking in answers, so it must not wait for room."""
         super().answered(event, answer)
-        if event.method == "poll":
-            for ticket, what, args in answer[-1]:
-                try:
-                    outcome = getattr(self, f"_{what}")(*args), None
-                except ValueError as error:
-                    self.call("resolve", self._agenda.now_ms, ticket, None, str(error))
+        if event.method != "poll":
+            return
+        for ticket, what, args in answer[-1]:
+            try:
+                result = getattr(self, f"_{what}")(*args)
+            except ValueError as error:
+                self._resolve(ticket, None, str(error))
+            else:
+                if what == "observe":
+                    self._resolve(ticket, result, None)
                 else:
-                    self.call("resolve", self._agenda.now_ms, ticket, *outcome)
+                    self._unconfirmed.append((ticket, result))
+        if self._unconfirmed and disk.if_there_is_room(self._folder.write_log):
+            while self._unconfirmed:
+                self._resolve(*self._unconfirmed.pop(0), None)
+
+    def _resolve(self, ticket: int, result: object, error: str | None) -> None:
+        super().call("resolve", self._agenda.now_ms, ticket, result, error)
 
     def _inject(self, kind: str, nodes: list[int], duration_ms: int | None, back_ms: int) -> object:
         start_ms = self._in_a_moment_ms()

@@ -4,10 +4,14 @@ The base's store and the nodes' flash are on disk already. This adds what only t
 the frames, the saved readings, the accounts, the outages, the storms and the operator's orders. An entry is
 written before each event that goes to the base, so no report can rest on anything that the log lacks. One
 is also written each second of mesh time, so no program has seen a time much later than the last entry's.
-Entries go to the kernel but are not synced: they outlive any process, but not the machine's power.
+
+That one is synced, and so is any that changes an outage or an order. So a power cut can take a second's
+frames, but cannot set the clock back. A mark beside the log says how much was synced: an entry that is torn
+beyond the mark is cut off, and a log that does not reach the mark is damaged, and refused.
 """
 
 import marshal
+import os
 import struct
 from array import array
 from collections import defaultdict
@@ -16,9 +20,11 @@ from dataclasses import astuple, dataclass, field, replace
 from hashlib import blake2s
 from pathlib import Path
 from typing import Any
+from zlib import crc32
 
 import numpy as np
 
+from meshjoin.emulator import disk
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
@@ -29,7 +35,10 @@ from meshjoin.scenario.model import Fault, Scenario
 ENTRY_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 ACCOUNTS_EVERY_MS = 10_000  # they are long. The energy of later frames is worked out again from the frames
 
-_LENGTH = struct.Struct("<I")
+_HEAD = struct.Struct("<II")  # an entry's length and checksum
+_MARK = struct.Struct("<Q")
+_CHECKSUM_SEED = 1  # so that a run of zeros is no entry
+_ROUTINE = {"now_ms", "frames", "saved", "accounts"}  # changes that can wait for the second's sync
 
 
 @dataclass
@@ -44,21 +53,18 @@ class Past:
 class RunLog:
     def __init__(self, run_folder: Path, scenario: Scenario) -> None:
         self._path = run_folder / LOG_NAME
-        self._file = self._path.open("a+b")
+        self._spool, self._mark_path = disk.Spool(self._path), self._path.with_suffix(".synced")
+        self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
         self._frames = self._saved = 0
         self._accounts_due_ms = 0
-        try:
-            self._claim(_fingerprint(scenario))
-        except OSError:
-            self._file.close()
-            raise
+        self._claim(_fingerprint(scenario))
 
     def restore(self, world: World) -> Past:
         """Put a new world where the log ends."""
         state, folder, past = self._written, world.folder, Past()
         uncharged: list[LoggedFrame] = []
-        for entry in self._entries():
+        for entry in (marshal.loads(data) for data in self._entries()):
             frames, saved = entry.pop("frames", []), entry.pop("saved", [])
             folder.frames.rows += frames
             folder.saved.rows += saved
@@ -85,11 +91,11 @@ class RunLog:
     def follow(self, world: World, count_failures: Callable[[], int]) -> None:
         self._world, self._count_failures = world, count_failures
         self._objects: dict[str, list[Any]] = {}
-        world.folder.write_ahead = self.write
+        world.folder.write_log = self.write
         world.agenda.at(world.agenda.now_us, self._tick)
 
     def write(self, with_accounts: bool = False) -> None:
-        """Whatever has changed since the last entry."""
+        """Whatever has changed since the last entry. If it fails, the next call makes up for it."""
         world, folder, entry = self._world, self._world.folder, {}
         lists: dict[str, list[Any]] = {
             "outages": world.outages,
@@ -113,42 +119,63 @@ class RunLog:
             usage = {node: tuple(mote.device.usage()) for node, mote in world.motes.items()}
             changes["accounts"] = world.batteries.spent_mj(), usage, self._count_failures()
         if changes:
-            self._append(changes)
+            self._add(changes)
+        if with_accounts or changes.keys() - _ROUTINE:
+            self._synced_tick = None
+        self._spool.flush()
+        if self._synced_tick != (tick := now_ms // ENTRY_EVERY_MS):
+            self._sync()
+            self._synced_tick = tick
 
-    def close(self, is_finished: bool) -> None:
-        if is_finished:
-            self._path.unlink()
-        self._file.close()
+    def discard(self) -> None:
+        """Once the run has finished, and its folder is safely written."""
+        self._path.unlink()
+        self._mark_path.unlink()
 
     def _claim(self, fingerprint: str) -> None:
-        first = next(self._entries(), None)
-        if first is None:
-            self._append({"scenario": fingerprint})
-        elif first["scenario"] != fingerprint:
+        self._path.touch()
+        mark = self._mark_path.read_bytes() if self._mark_path.exists() else b""
+        synced_bytes = _MARK.unpack(mark)[0] if len(mark) == _MARK.size else 0
+        if (end := sum(_HEAD.size + len(data) for data in self._entries())) < synced_bytes:
+            raise OSError(
+                f"{self._path} is damaged: only {end} of its {synced_bytes} bytes can be read. "
+                "Resuming would set the mesh's clock back, so put back a whole copy of the run's folder"
+            )
+        if end and marshal.loads(next(self._entries()))["scenario"] != fingerprint:
             raise FileExistsError(
                 f"the run in {self._path.parent} is of another scenario, or of this one before it was edited"
             )
+        os.truncate(self._path, end)
+        if not end:
+            self._add({"scenario": fingerprint})
+            self._spool.flush()
+        self._mark_path.touch()
+        self._sync()
+        disk.sync(self._mark_path, self._path.parent)
 
     def _tick(self) -> None:
-        self.write()
+        self._world.folder.write_ahead()
         self._world.agenda.at(self._world.agenda.now_us + ENTRY_EVERY_MS * 1000, self._tick)
 
-    def _append(self, entry: dict[str, Any]) -> None:
+    def _add(self, entry: dict[str, Any]) -> None:
         data = marshal.dumps(entry)
-        self._file.write(_LENGTH.pack(len(data)) + data)
-        self._file.flush()
+        self._spool.add(_HEAD.pack(len(data), crc32(data, _CHECKSUM_SEED)) + data)
 
-    def _entries(self) -> Iterator[dict[str, Any]]:
-        """A last entry that is torn is cut off."""
-        file = self._file
-        end = file.seek(0)
-        while len(head := file.read(_LENGTH.size)) == _LENGTH.size:
-            (length,) = _LENGTH.unpack(head)
-            if len(data := file.read(length)) < length:
-                break
-            end = file.tell()
-            yield marshal.loads(data)
-        file.truncate(end)
+    def _sync(self) -> None:
+        """The mark itself need not be synced: it may lag, but is never ahead."""
+        disk.sync(self._path)
+        with self._mark_path.open("r+b") as mark:
+            mark.write(_MARK.pack(self._path.stat().st_size))
+
+    def _entries(self) -> Iterator[bytes]:
+        """Up to the first that is not whole."""
+        size = self._path.stat().st_size
+        with self._path.open("rb") as file:
+            while len(head := file.read(_HEAD.size)) == _HEAD.size:
+                length, checksum = _HEAD.unpack(head)
+                if length > size or crc32(data := file.read(length), _CHECKSUM_SEED) != checksum:
+                    return
+                yield data
 
 
 def _fingerprint(scenario: Scenario) -> str:

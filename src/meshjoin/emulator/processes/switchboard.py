@@ -85,6 +85,11 @@ class Switchboard:
         if line.in_flight is None:
             self._next_exchange(line)
 
+    def forgive(self) -> None:
+        """Hold the silence so far against nobody."""
+        for line in self._busy.values():
+            line.restart_wait()
+
     def holds_the_clock(self, node: int) -> bool:
         line = self._busy.get(node)
         return line is not None and any(event.answer_by_us == self.horizon_us for event in line.unanswered)

@@ -1,0 +1,18 @@
+# A full disk ended the whole run, though the base is meant to go on when there is room
+
+**How it showed.** The disk of the run folder was full for ten seconds. The medium died of its first write, and took every
+process with it.
+
+**Cause.** Only the base expected a write to fail. The medium's log, backups, Parquet files and process ids did not, nor did
+a node's flash file, which was written through a memory map.
+
+**Fix.** Each write now happens whole or not at all (`emulator/disk.py`), and the medium repeats it with the clock stopped,
+while it goes on polling the base for the API. It also waits while less than 1 MiB is free, and does not start a base without
+that. A node's sync waits too. Ctrl-C ends the wait with one line, and the run can be resumed.
+
+**Test.**
+`tests/emulator/processes/test_full_disk.py::test_the_base_serves_while_the_disk_is_full_and_the_run_goes_on_and_can_be_resumed`
+and the others there
+
+**Cost.** Mesh time stands still while the disk is full, and a fault or a storm is confirmed only once there is room. Lines
+of the display may be skipped meanwhile.

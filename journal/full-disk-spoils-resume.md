@@ -1,0 +1,21 @@
+# A full disk or a power cut could leave a run that could not be resumed, or that resumed with its clock set back
+
+**How it showed.** The disk filled in the middle of an entry of `resume.log`, and `--resume` then failed for good. A log that
+was cut short resumed at an earlier time. An independent check also found that `run.json`, the key, the tokens and the final
+records were never synced.
+
+**Cause.** Further entries were appended after the torn one. Entries had no checksum, nothing was synced, and nothing said
+how long the log ought to be.
+
+**Fix.** A failed append is undone, and its bytes wait in memory. Entries have checksums. The log is synced each second of
+mesh time and at each change of an order or an outage, and `resume.synced` says how far. A log that falls short of that is
+refused before anything is changed. The other files, and the names in their folders, are synced before anything rests on
+them.
+
+**Test.**
+`tests/emulator/processes/test_full_disk.py::test_the_base_serves_while_the_disk_is_full_and_the_run_goes_on_and_can_be_resumed`,
+and in `tests/emulator/processes/test_run_log.py`,
+`test_a_log_that_has_lost_what_was_synced_is_refused_and_nothing_is_changed` and the two after it
+
+**Cost.** One sync for each second of mesh time, so a disk that takes 10 ms over it limits the speed to 100. The log's format
+has changed. A power cut can still take the last second's frames from the record.

@@ -1,0 +1,117 @@
+"""Writing to a disk that may fill up, or lose its power.
+
+A write here happens whole or leaves the file as it was, so one that fails can simply be tried again.
+"""
+
+import errno
+import os
+import shutil
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+RETRY_EVERY_S = 0.05
+LEAST_ROOM_BYTES = 1 << 20  # enough for the base to start
+_NO_ROOM = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG}
+_NO_ROOM_FOR_SQLITE = {"SQLITE_FULL", "SQLITE_IOERR_SHMSIZE", "SQLITE_IOERR_WRITE"}
+
+T = TypeVar("T")
+
+
+def lacks_room(error: BaseException) -> bool:
+    return (
+        getattr(error, "errno", None) in _NO_ROOM
+        or getattr(error, "sqlite_errorname", None) in _NO_ROOM_FOR_SQLITE
+        or (error.__cause__ is not None and lacks_room(error.__cause__))
+    )
+
+
+def require_room(folder: Path) -> None:
+    usage = shutil.disk_usage(folder)
+    if usage.free < LEAST_ROOM_BYTES < usage.total:
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(folder))
+
+
+def if_there_is_room(write: Callable[[], object]) -> bool:
+    """Returns whether there was."""
+    try:
+        write()
+    except Exception as error:
+        if not lacks_room(error):
+            raise
+        return False
+    return True
+
+
+def once_there_is_room(write: Callable[[], T], wait: Callable[[Exception], None]) -> T:
+    """`wait` is called between the tries, and may give up by raising."""
+    while True:
+        try:
+            return write()
+        except Exception as error:
+            if not lacks_room(error):
+                raise
+            wait(error)
+
+
+def write_at(descriptor: int, offset: int, data: bytes) -> None:
+    """Unlike the others, it may fail half way."""
+    written = 0
+    while written < len(data):
+        written += os.pwrite(descriptor, data[written:], offset + written)
+
+
+def append(path: Path, data: bytes) -> None:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
+    end = os.lseek(descriptor, 0, os.SEEK_END)
+    try:
+        write_at(descriptor, end, data)
+    except OSError:
+        os.ftruncate(descriptor, end)
+        raise
+    finally:
+        os.close(descriptor)
+
+
+def sync(*paths: Path) -> None:
+    """Files, or the names in folders."""
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def put(path: Path, data: bytes, mode: int = 0o666, durably: bool = True) -> None:
+    """Create or replace a file."""
+    draft = path.with_name(f"{path.name}.new")
+    try:
+        draft.unlink(missing_ok=True)
+        draft.touch(mode)
+        draft.write_bytes(data)
+        if durably:
+            sync(draft)
+        draft.replace(path)
+    except OSError:
+        with suppress(OSError):
+            draft.unlink()
+        raise
+    if durably:
+        sync(path.parent)
+
+
+class Spool:
+    """A file that only grows. What is added to it waits in memory until a `flush` succeeds."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, self._waiting = path, bytearray()
+
+    def add(self, data: bytes) -> None:
+        self._waiting += data
+
+    def flush(self) -> None:
+        if self._waiting:
+            append(self.path, bytes(self._waiting))
+            self._waiting.clear()
