@@ -2,25 +2,30 @@
 
 The two long records, frames and saved readings, stream out in row groups. `run.json` is written
 first and again last, so a folder that holds one is ours to replace, and one that says
-`"finished": true` is whole.
+`"finished": true` is whole. No write is lost for lack of room: the run waits at it, or ends there.
 """
 
 import csv
 import json
 import shutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
+from io import BytesIO
 from pathlib import Path
 from pkgutil import resolve_name
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.emulator import disk
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
+from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.found import Found
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.measurements import gathered, write_measurements
@@ -47,6 +52,8 @@ FRAMES = pa.schema(
     }
 )
 
+T = TypeVar("T")
+
 
 @dataclass(frozen=True)
 class Summary:
@@ -65,22 +72,27 @@ class Summary:
 
 
 def clear(path: Path) -> None:
-    """Remove an earlier run, and refuse to remove anything else."""
+    """Remove an earlier run that is over, and refuse to remove anything else."""
     if _is_vacant(path):
         return
     if not (path / "run.json").is_file() or (path / "scenario.toml").exists():
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
-    shutil.rmtree(path)
+    with closing(FolderLock(path)):
+        shutil.rmtree(path)
 
 
-def require_vacant(path: Path) -> None:
+def _claim_vacant(path: Path) -> FolderLock:
+    path.mkdir(parents=True, exist_ok=True)
+    lock = FolderLock(path)
+    if _is_vacant(path):
+        return lock
+    lock.close()
     if (path / LOG_NAME).exists():
         raise FileExistsError(
             f"{path} holds a run that has not finished: carry on with `meshjoin run --resume`, "
             "choose another folder, or delete its reports and every node's log with --force"
         )
-    if not _is_vacant(path):
-        raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
+    raise FileExistsError(f"{path} already exists: choose another folder, or replace it with --force")
 
 
 def stopped_run(path: Path) -> dict[str, Any]:
@@ -97,12 +109,20 @@ def _is_vacant(path: Path) -> bool:
     return not path.exists() or (path.is_dir() and not any(path.iterdir()))
 
 
+def _give_up(error: Exception) -> None:
+    raise error
+
+
 class ParquetStream:
+    """Parquet's writer cannot go on after a write has failed, so it writes to memory, for `spool`."""
+
     def __init__(self, path: Path, schema: pa.Schema) -> None:
         self.rows: list[Any] = []
         self._written = 0
         self._schema = schema
-        self._writer = pq.ParquetWriter(path, schema, compression="zstd")
+        path.write_bytes(b"")
+        self.spool, self._encoded = disk.Spool(path), BytesIO()
+        self._writer = pq.ParquetWriter(self._encoded, schema, compression="zstd")
 
     def __len__(self) -> int:
         return self._written + len(self.rows)
@@ -117,36 +137,56 @@ class ParquetStream:
             self._writer.write_table(pa.table(columns, schema=self._schema))
             self._written += len(self.rows)
             self.rows.clear()
+            self._spool_encoded()
 
     def close(self) -> None:
         self.flush()
         self._writer.close()
+        self._spool_encoded()
+
+    def _spool_encoded(self) -> None:
+        self.spool.add(self._encoded.getvalue())
+        self._encoded.seek(0)
+        self._encoded.truncate()
 
 
 class RunFolder:
     def __init__(
-        self, path: Path, deployment: Deployment, software: Software, resume: bool = False, **facts: object
+        self,
+        path: Path,
+        deployment: Deployment,
+        software: Software,
+        resumed: FolderLock | None = None,
+        **facts: object,
     ) -> None:
-        """With `resume`, the long records begin empty all the same, to be filled again from the log."""
-        if resume:
+        """To resume a run, give its lock. The long records begin empty, to be filled again from the log."""
+        if resumed:
             shutil.rmtree(path / "rows", ignore_errors=True)
-        else:
-            require_vacant(path)
-        path.mkdir(parents=True, exist_ok=True)
+        self.lock = resumed or _claim_vacant(path)
         self.path = path
         self.store_path = path / STORE_NAME
         self._deployment, self._software, self._facts = deployment, software, facts
-        self.write_ahead: Callable[[], None] = lambda: None
-        """Called before anything is done that a resumed run would have to know of."""
+        self.write_log: Callable[[], None] = lambda: None
+        """Brings the write-ahead log up to date, if the run keeps one."""
+        self.await_room: Callable[[Exception], None] = _give_up
+        """Called again and again while the disk is full."""
+        self._failures = disk.Spool(path / FAILURES_NAME)
         self._write_facts({"finished": False})
         self.frames = ParquetStream(path / "frames.parquet", FRAMES)
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
         self.found = Found(path / "found.bin")
 
+    def insist(self, write: Callable[..., T], *args: object) -> T:
+        """`write` must be safe to repeat."""
+        return disk.once_there_is_room(partial(write, *args), self.await_room)
+
+    def write_ahead(self) -> None:
+        """Call it before anything is done that a resumed run would have to know of."""
+        self.insist(self.write_log)
+
     def keep_key(self, key: bytes) -> None:
         """For the run's owner alone. With it, the frame log can be read."""
-        (self.path / KEY_NAME).touch(mode=0o600)
-        (self.path / KEY_NAME).write_text(key.hex() + "\n")
+        disk.put(self.path / KEY_NAME, f"{key.hex()}\n".encode(), mode=0o600)
 
     def kept_key(self) -> bytes:
         """Empty if there is none yet."""
@@ -157,16 +197,21 @@ class RunFolder:
         return resolve_name(self._software.archive)(self.store_path, self._deployment)
 
     def log_failure(self, node: int, now_ms: int, traceback: str) -> Path:
-        with (path := self.path / FAILURES_NAME).open("a") as file:
-            print(f"Node {node} at {now_ms / 1000} s:\n{traceback}", file=file)
-        return path
+        self._failures.add(f"Node {node} at {now_ms / 1000} s:\n{traceback}\n".encode())
+        disk.if_there_is_room(self._failures.flush)
+        return self._failures.path
 
     def spill(self) -> None:
         self.write_ahead()
-        self.found.save()
         for stream in (self.frames, self.saved):
             if len(stream.rows) >= ROW_GROUP_ROWS:
                 stream.flush()
+        self.insist(self._flush)
+
+    def _flush(self) -> None:
+        self.found.save()
+        for spool in (self.frames.spool, self.saved.spool, self._failures):
+            spool.flush()
 
     def write_readings(self, traces: Mapping[int, Trace]) -> None:
         """What the sensors really measured, where that is not what the scenario says."""
@@ -185,6 +230,7 @@ class RunFolder:
     ) -> Summary:
         self.frames.close()
         self.saved.close()
+        self._flush()
         memory = ((node, *used) for node, used in usage.items() if node != BASE)
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
@@ -205,6 +251,7 @@ class RunFolder:
             joined_in_mesh=archive.joined_in_mesh(self._saved_readings(traces), self.found.read()),
         )
         finished = now_ms >= self._deployment.settings.finish_ms
+        self._sync_records()
         self._write_facts({"finished": finished, **facts, **vars(summary)})
         return summary
 
@@ -221,9 +268,13 @@ class RunFolder:
         rows = np.concatenate(parts)
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
 
+    def _sync_records(self) -> None:
+        """Not the store: it syncs itself, and closing a handle on it would drop this process's locks."""
+        patterns = "*.parquet", "*.csv", "*.json", "found.bin", "rows", "rows/*", "readings", "readings/*"
+        disk.sync(*(path for pattern in patterns for path in self.path.glob(pattern)), self.path)
+
     def _write_facts(self, more: Mapping[str, object]) -> None:
-        (draft := self.path / "run.json.new").write_text(json.dumps({**self._facts, **more}, indent=2) + "\n")
-        draft.replace(self.path / "run.json")
+        disk.put(self.path / "run.json", f"{json.dumps({**self._facts, **more}, indent=2)}\n".encode())
 
     def _write_csv(self, name: str, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
         with (self.path / name).open("w", newline="") as file:
