@@ -140,3 +140,32 @@ def test_a_reading_stays_for_more_than_a_day_at_the_usual_rate():
     assert horizon_ms(TABLE, Hardware().flash_bytes) >= 24 * 3_600_000
     logger = Logger(records=Hardware().flash_bytes // record_bytes(TABLE)).sample(8_641)
     assert logger.covered(1, 30_000) == [(1, 30_000)]
+
+
+def test_a_pause_that_skips_one_sample_is_a_hole_in_which_nothing_was_saved():
+    logger = Logger().sample(3)
+    logger.wait(1)
+    assert logger.sample().covered() == [(1, 30_002), (40_002, 40_003)]
+    logger.wait(PERIOD_MS)
+    assert logger.sample(2).covered()[1:] == [(40_002, 40_003), (60_002, 70_003)]
+    assert logger.log.hole_at(50_002, logger.now_ms) == (40_003, 60_002, False)
+
+
+def test_an_overwritten_past_is_not_taken_for_a_pause():
+    logger = Logger(records=20).sample(73)
+    assert logger.log.hole_at(100_000, logger.now_ms) == (0, 540_001, True)
+
+
+@pytest.mark.parametrize("damage", [b"\x5a", bytes(record_bytes(TABLE))], ids=["corrupt", "erased"])
+@pytest.mark.parametrize(("position", "hole"), [(3, (20_002, 40_001)), (6, (50_002, 65_000))])
+def test_nor_is_a_damaged_record_even_if_it_is_the_newest(damage, position, hole):
+    logger = Logger().sample(6)
+    logger.chip.write(plan_area_bytes(logger.flash_bytes) + position * record_bytes(TABLE), damage)
+    assert logger.log.hole_at(hole[0], 65_000) == (*hole, True)
+
+
+def test_damage_elsewhere_in_the_log_leaves_a_pause_a_pause():
+    logger = Logger().sample(2)
+    logger.wait(PERIOD_MS)
+    logger.sample(4).chip.write(plan_area_bytes(logger.flash_bytes) + 5 * record_bytes(TABLE), b"\x5a")
+    assert logger.log.hole_at(30_000, logger.now_ms) == (20_002, 40_001, False)

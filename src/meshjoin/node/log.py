@@ -116,13 +116,17 @@ class Log:
         return stretches[::-1]
 
     def hole_at(self, time_ms: int, now_ms: int) -> tuple[int, int, bool]:
-        """The whole of the hole that includes this moment, and whether flash may have been lost in it."""
-        until_ms, rebooted = now_ms, False
+        """The whole of the hole that includes this moment, and whether flash may have been lost in it.
+
+        It is a mere pause only if it lies between two intact neighbours, of which the later is no boot."""
+        until_ms, may_have_lost = now_ms, False
         for record in self._newest_first():
-            if record and record.ts <= until_ms:
-                if record.ts < time_ms:
-                    return record.ts + 1, until_ms, rebooted
-                until_ms, rebooted = record.ts, record.kind == _BOOT
+            if record is None or record.ts > until_ms:
+                may_have_lost = True
+            elif record.ts < time_ms:
+                return record.ts + 1, until_ms, may_have_lost
+            else:
+                until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
 
     def _append(self, record: _Record) -> None:

@@ -38,7 +38,8 @@ class Bounded(NamedTuple):
 
 
 class Hole(NamedTuple):
-    """Its log has nothing from one record to the next. Unless it `rebooted`, it was only frozen."""
+    """Its log has nothing from one record to the next. It was only frozen, unless it `rebooted`, which
+    stands for all that may have lost readings: also a damaged record, and an overwritten past."""
 
     node: int
     start_ms: int
