@@ -120,3 +120,15 @@ def test_a_node_that_is_heard_where_the_base_knows_no_way_brings_a_call_when_the
     assert caller.wait_until_due(200_000) is None
     caller.monitor.heard(caller.now_ms, EVERYONE[-1:])
     assert caller.is_due() and not caller.is_due(is_air_free=False)
+
+
+def test_where_each_call_fills_the_air_and_its_echo_is_late_the_base_waits_longer_until_one_is_echoed():
+    """As when a hundred nodes all hear each other."""
+    roll_call, stamps_s = Caller().roll_call, []
+    for now_ms in range(START_MS, START_MS + 300_000, 200):
+        echoed_s = max((stamp_s for stamp_s in stamps_s if 1000 * stamp_s + 12_000 <= now_ms), default=0)
+        if (outcome := roll_call.end(now_ms, now_ms, echoed_s)) and len(outcome.silent):
+            break
+        if roll_call.is_due(now_ms, is_air_free=True):
+            stamps_s.append(roll_call.begin(now_ms, Flood(now_ms // 1000)).stamp_s)
+    assert len(stamps_s) == 3

@@ -26,6 +26,7 @@ LEAST_TRIES = 48
 FLOWING_TRIES = 30  # between answers, at most, while they are queued behind other traffic
 UNHEARD_CALLS = 3  # in a row, with no frame from anyone, that show the base to be cut off
 UNHEARD_TRIES = 54  # in which the base has sent all its copies, and some neighbour would have passed one on
+MOST_PATIENCE = 16  # times as long, in air so full that each call would bury the echo of the last
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS, LONGEST_REST_MS = 15_000, 120_000  # after a call, doubling while calls follow each other closely
 ISOLATED_REST_MS = 6_000  # the mesh may hear a base that does not hear it
@@ -45,6 +46,7 @@ class RollCall:
         self.has_ended_once = False
         self.answered_ms = self._stamp_s = 0
         self._unheard_ms: list[int] = []  # the latest calls, if they were
+        self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
         self._wide = max(FEWEST_CHANGES, len(deployment.stations) // NODES_PER_CHANGE)
         self._next_at_ms, self._repeat_ms = first_at_ms, REPEAT_MS
@@ -92,8 +94,11 @@ class RollCall:
             return None
         stations, nobody = len(self._deployment.stations), np.zeros(0, int)
         if echoed_s < self._stamp_s:
-            if now_ms - called_ms < UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh):
+            wait_ms = UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh)
+            self._patience = self._patience if last_heard_ms >= now_ms - wait_ms else 1
+            if now_ms - called_ms < self._patience * wait_ms:
                 return None
+            self._patience = min(2 * self._patience, MOST_PATIENCE)
             self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
             self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
             is_isolated = len(self._unheard_ms) == UNHEARD_CALLS
@@ -113,7 +118,7 @@ class RollCall:
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
         self._rest_ms = min(2 * self._rest_ms, LONGEST_REST_MS) if is_soon else REST_MS
         self.called_ms, self.has_ended_once, self._ended_ms = None, True, now_ms
-        self._rested_ms, self._unheard_ms = now_ms + self._rest_ms, []
+        self._rested_ms, self._unheard_ms, self._patience = now_ms + self._rest_ms, [], 1
         if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
             self._next_at_ms = now_ms + self._repeat_ms

@@ -1,0 +1,14 @@
+# Where a hundred nodes all heard each other, the roll was called every 4.6 s for ever
+
+**How it showed.** With no fault, no window was ever complete.
+
+**Cause.** A roll call fills such air, so its echo came after the base had stopped waiting for it. The base called again, and the new call's echo
+stood behind the old one's copies.
+
+**Fix.** While the base hears frames but no echo, it waits twice as long with each call, up to 16 times. In silent air it calls as promptly as before,
+so it finds out as soon that it is cut off.
+
+**Test.** `tests/base/health/test_roll_call.py::test_where_each_call_fills_the_air_and_its_echo_is_late_the_base_waits_longer_until_one_is_echoed`.
+Meshes of 100, 150 and 200 such nodes settled by their fourth call.
+
+**Cost.** If two calls in a row are lost in busy air, the third comes 4.6 s later than it did.
