@@ -102,3 +102,14 @@ def test_no_loss_and_no_reboot_makes_a_batch_say_anything_untrue(seed):
         air.order([1, node], m.Order(parent))
     covered = [len(at_base(air, end_ms)) for end_ms in range(END_MS, air.now_ms, ROUND_MS)]
     assert sum(covered) > len(covered) * len(SOURCES) / 2
+
+
+@pytest.mark.parametrize("is_gathering", [False, True])
+def test_facts_that_are_too_long_for_one_packet_to_the_parent_take_a_detour(is_gathering):
+    """On the way up by themselves, or in a wave."""
+    air = running().run_for(30 if is_gathering else 20_000)
+    wide = tuple((-20_000, 20_000) for _ in range(32))
+    facts = [m.Hole(2, 0, 1, False), *(m.Bounded(2, ms, ms + 1, wide) for ms in range(30))]
+    air.programs[RELAY].collection.note(air.now_ms, facts)
+    air.run_for(25_000)
+    assert [fact for fact in facts if fact not in air.root.facts] == [] and at_base(air) == SOURCES

@@ -1,5 +1,10 @@
 """Requests down a source route, and what the sources say on the way back."""
 
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.deployment import Hardware
 from meshjoin.net.timing import usual_shape
 from meshjoin.wire import band, series
 from meshjoin.wire import messages as m
@@ -69,3 +74,40 @@ def test_a_long_answer_begins_with_the_newest_and_leaves_the_rest_to_be_asked_ag
         *(f.start_ms for f in facts[1:]),
         7_000_000,
     ]
+
+
+@pytest.mark.parametrize("ram_bytes", [2_048, 32_768])
+@pytest.mark.parametrize("reboots", [1, 100])
+def test_to_ask_again_for_whatever_is_still_lacking_brings_every_reading_in_the_end(ram_bytes, reboots):
+    """The newest readings lie within the band, and bounds leave a span lacking."""
+    air = Air((0, 1), settings=replace(SETTINGS, hardware=Hardware(ram_bytes=ram_bytes)))
+    air.measure = lambda node, now_ms: (100 + now_ms**2 % 30_011 if now_ms < 7_000_000 else 0,)
+    for reboot in range(reboots):
+        air.run_to(7_010_000 + 20_000 * reboot).boot(1)
+    end_ms, times = air.run_for(60_000).now_ms, set()
+    while len(times) < 700:
+        air.root.replies.clear()
+        facts = answer(air, 0, end_ms, ((0, 90),))
+        for fact in (fact for fact in facts if isinstance(fact, m.Logged)):
+            readings = series.decode(fact.series, fact.start_ms, fact.end_ms, usual_shape(SETTINGS))
+            times |= {ts for ts, _ in readings if ts < 7_000_000}
+        assert facts and facts[0].start_ms < end_ms
+        assert len(times) == 700 or not any(isinstance(fact, m.Bounded) for fact in facts)
+        end_ms = facts[0].start_ms
+
+
+def test_a_reply_that_is_too_long_for_one_packet_still_reaches_the_base():
+    air = forked().dispatch(1, TREE)
+    air.run_to(110_000, lambda: air.said(m.Dispatch, src=1))
+    wide = tuple((-20_000, 20_000) for _ in range(32))
+    facts = [m.Bounded(2, start_ms, start_ms + 1, wide) for start_ms in range(30)]
+    air.programs[1]._replies.add(air.now_ms, 2, m.Reply(100_000, False, facts))
+    assert sorted(fact for fact in air.run_for(20_000).root.facts if type(fact) is m.Bounded) == facts
+
+
+def test_a_relay_whose_queue_has_no_room_for_a_reply_to_wait_passes_it_on_at_once():
+    air = forked().order([1, 2], m.Order(request=m.Request(0, 90_000, band.NOTHING)))
+    air.run_to(110_000, lambda: air.said(m.Dispatch, src=1))
+    (queue := air.programs[1].memory.queue).take(queue.capacity_bytes - queue.used_bytes)
+    replies = air.run_for(5_000).root.replies
+    assert [type(fact) for reply in replies for fact in reply.facts] == [m.Logged]

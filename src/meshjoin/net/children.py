@@ -139,8 +139,7 @@ class Children:
             ) * (2 if received else 1):
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1
-            else:
-                transport.deliver(now_ms, node, Poll(packed=False))
+            elif transport.deliver(now_ms, node, Poll(packed=False)):
                 child.nack_at_ms = NEVER
         self._rearm()
 

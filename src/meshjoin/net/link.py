@@ -71,6 +71,10 @@ class _Assembly:
     size_bytes: int = 0
 
 
+def longest_packet_bytes(payload_bytes: int) -> int:
+    return MAX_FRAMES * (payload_bytes - 1)
+
+
 def part_of(payload: bytes) -> tuple[int, bool] | None:
     """Its number in a longer packet, and whether it is the last. None if it is a whole packet."""
     return (payload[0] & _NUMBER, bool(payload[0] & _LAST)) if payload[0] & _MORE else None
@@ -103,9 +107,9 @@ class Link:
         in_order: bool = False,
         expires_ms: int = NEVER,
     ) -> bool:
-        """False if there is no room for it. `about` is handed back if the neighbour has to be given up.
+        """False if it does not fit. `about` is handed back if the neighbour has to be given up.
         Only a packet `in_order` is sure not to overtake those before it. None is sealed once it expires."""
-        fits = len(data) <= MAX_FRAMES * (self.payload_bytes - 1)
+        fits = len(data) <= longest_packet_bytes(self.payload_bytes)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.setdefault(dst, _Flow())

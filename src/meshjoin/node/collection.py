@@ -129,11 +129,9 @@ class Collection:
             self.check_parent(now_ms)
         elif packed or self.round.state == State.SENT_ONCE:  # or else the transport is seeing to it
             self.round.apply(Event.PARENT_POLLS)
-            if packed or sent.expires_ms <= now_ms:
-                self._transport.deliver(now_ms, src, Wave(sent.promise, sent.wave.notes, sent.packed()))
-            else:
-                data = codec.encode(sent.wave, now_ms)
-                self._transport.send(now_ms, src, data, sent.wave, expires_ms=sent.expires_ms)
+            is_packed = packed or sent.expires_ms <= now_ms
+            wave = Wave(sent.promise, sent.wave.notes, sent.packed()) if is_packed else sent.wave
+            self._deliver(now_ms, src, sent, wave, in_order=False)
 
     def on_idle(self, now_ms: int, dst: int) -> None:
         if dst == self.parent:
@@ -235,19 +233,24 @@ class Collection:
         else:
             # A relative wave that overtakes the one before cannot be read, which costs a poll.
             may_overtake = transport.is_harsh(now_ms) and 3 * sent.plan.round_ms >= PACKET_LIFE_MS
-            transport.send(
-                now_ms, parent, data, sent.wave, in_order=not may_overtake, expires_ms=sent.expires_ms
-            )
+            self._deliver(now_ms, parent, sent, sent.wave, in_order=not may_overtake)
             self._enrolment.parent_heard_ms = now_ms
+
+    def _deliver(self, now_ms: int, parent: int, sent: SentWave, wave: Wave, in_order: bool) -> None:
+        data, expires_ms = codec.encode(wave, now_ms), sent.expires_ms if wave.relative else NEVER
+        if not self._transport.send(now_ms, parent, data, wave, in_order=in_order, expires_ms=expires_ms):
+            self._detours.post(now_ms, [sent.packed(), *wave.notes])
 
     def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:
         parent, transport = self.parent, self._transport
         if hops > LONGEST_ROUTE_HOPS:
             self._detours.post(now_ms, [*facts, Unplaced(transport.node)])
-        elif parent is None or transport.neighbours.has_failed(now_ms, parent):
+        elif facts and (
+            parent is None
+            or transport.neighbours.has_failed(now_ms, parent)
+            or not transport.deliver(now_ms, parent, Upward(hops, facts))
+        ):
             self._detours.post(now_ms, facts)
-        elif facts:
-            transport.deliver(now_ms, parent, Upward(hops, facts))
 
     def _review_enrolment(self, now_ms: int) -> None:
         self._enrolment.review_at_ms = NEVER

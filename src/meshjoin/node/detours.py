@@ -100,9 +100,19 @@ class Detours:
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
             ways = neighbours.nearly_best(now_ms) or [next_hop]
             next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
-        transport.deliver(now_ms, next_hop, Detour(cost, packet[0].setbacks, [each.fact for each in packet]))
+        self._send(now_ms, next_hop, Detour(cost, packet[0].setbacks, [each.fact for each in packet]))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
+
+    def _send(self, now_ms: int, next_hop: int, detour: Detour) -> None:
+        """What the link refuses goes in halves. A single fact that it refuses has had a setback."""
+        if self._transport.deliver(now_ms, next_hop, detour):
+            return
+        if half := len(detour.facts) // 2:
+            self._send(now_ms, next_hop, detour._replace(facts=detour.facts[:half]))
+            self._send(now_ms, next_hop, detour._replace(facts=detour.facts[half:]))
+        else:
+            self.post(now_ms, detour.facts, detour.setbacks + 1)
 
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""

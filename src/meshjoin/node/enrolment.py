@@ -66,7 +66,8 @@ class Enrolment:
         if parent is None or end_ms == NEVER or transport.neighbours.has_failed(now_ms, parent):
             return
         if not told or told.end_ms != end_ms or due_ms > told.due_ms + 2 * transport.timing.exchange_ms:
-            transport.deliver(now_ms, parent, Enrol(end_ms, due_ms))
+            if not transport.deliver(now_ms, parent, Enrol(end_ms, due_ms)):
+                return  # so a wave that the parent does not expect is acknowledged
             promised = told.promised if told and told.end_ms == end_ms else None
             self.told, self.parent_heard_ms = Told(parent, end_ms, due_ms, promised), now_ms
 

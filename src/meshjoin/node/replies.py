@@ -1,8 +1,8 @@
 """Passes a dispatch down its source route, and gathers the replies on their way back (an echo).
 
 A node waits a little for the branches that owe a reply, and sends all that they said in one packet. A branch
-that cannot be reached is reported in its place. Whatever comes late, or cannot go back the way it came, takes
-a detour.
+that cannot be reached is reported in its place. Whatever comes late, or cannot go back the way it came or in
+one packet, takes a detour.
 """
 
 from dataclasses import dataclass, field
@@ -59,6 +59,8 @@ class Replies:
         if self._pool.take(sum(map(held_bytes, reply.facts))):
             echo.facts += reply.facts
             echo.size_bytes += reply_bytes
+        elif reply.facts:  # they cannot wait here, but a packet may borrow room
+            self._send(now_ms, echo.upstream, reply._replace(last=False))
         if reply.last:
             echo.awaited.discard(src)  # type: ignore[arg-type]
         if echo.facts and src is not None:
@@ -80,8 +82,12 @@ class Replies:
     def _flush(self, now_ms: int, issued_ms: int, last: bool) -> None:
         echo = self._echoes.pop(issued_ms) if last else self._echoes[issued_ms]
         self._pool.give_back(sum(map(held_bytes, echo.facts)) + _ECHO_BYTES * last)
-        self._transport.deliver(now_ms, echo.upstream, Reply(issued_ms, last, echo.facts))
+        self._send(now_ms, echo.upstream, Reply(issued_ms, last, echo.facts))
         echo.facts, echo.size_bytes, echo.flush_ms = [], 0, NEVER
+
+    def _send(self, now_ms: int, upstream: int, reply: Reply) -> None:
+        if not self._transport.deliver(now_ms, upstream, reply):
+            self._detours.post(now_ms, reply.facts)
 
     def _rearm(self) -> None:
         self.wake_at_ms = min(

@@ -7,7 +7,10 @@ its own predicate. The lead then wakes the followers that are its neighbours, an
 the others, and later sends them all back to sleep.
 """
 
+from collections.abc import Iterator
+
 from meshjoin.deployment import Values
+from meshjoin.net.link import longest_packet_bytes
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
@@ -16,7 +19,7 @@ from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log, Stretch
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch
-from meshjoin.wire.facts import size_bytes
+from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import Bounded, Confirm, Fact, FloodedRequest, Hole, Logged, Request, Status, Wake
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
@@ -26,7 +29,7 @@ ON_ITS_WAY_TRIES = (
     80  # besides the time to give a neighbour up, for which an answer is taken to be on its way
 )
 SHORT_SPAN_MS = 60_000
-PIECE_VALUES = 256  # so that any series fits a packet
+PIECE_VALUES = 256  # in one series
 WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
 
 
@@ -36,7 +39,7 @@ class Source:
         self.log, self._table, self._volunteered_ms = log, table, 0
         self._transport, self._node, self._period_ms = transport, transport.node, period_ms
         queue_bytes = transport.memory.queue.capacity_bytes
-        self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
+        self._answer_bytes = answer_bytes(queue_bytes, transport.payload_bytes)
         # A piece of an answer only waits in queues. Small ones would each pay for a span and a first value.
         self._piece_values = min(PIECE_VALUES, queue_bytes // 4)
         self._tuple_values = min(PIECE_VALUES, transport.memory.tuples.capacity_bytes // 8)
@@ -135,28 +138,47 @@ class Source:
         return facts
 
     def _evidence(self, now_ms: int, request: Request) -> list[Fact]:
+        """The base asks from the first moment that it lacks to the last, and bounds leave a span lacking.
+        So an answer that is cut short has none: then the next request is sure to end earlier."""
         facts: list[Fact] = []
-        room_bytes, until_ms = self._answer_bytes, min(request.end_ms, now_ms)
+        room_bytes = self._answer_bytes
+        for fact in self._all_evidence(now_ms, request):
+            if room_bytes <= 0:
+                has_bounds = any(isinstance(each, Bounded) for each in facts)
+                return self._evidence(now_ms, request._replace(band=band.NOTHING)) if has_bounds else facts
+            facts.append(fact)
+            room_bytes -= held_bytes(fact)
+        return facts
+
+    def _all_evidence(self, now_ms: int, request: Request) -> Iterator[Fact]:
+        until_ms = min(request.end_ms, now_ms)
         stretches = self.log.read(request.start_ms, until_ms, now_ms)
         has_hole = [stretch[:2] for stretch in stretches] != [(request.start_ms, until_ms)]
         if has_hole and until_ms - request.start_ms <= SHORT_SPAN_MS:  # then no band would satisfy the base
             request = request._replace(band=band.NOTHING)
         for stretch in reversed(stretches):
             if stretch.end_ms < until_ms:
-                facts.append(Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms)))
+                yield Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms))
             until_ms = stretch.start_ms
             if stretch.readings and band.contains(request.band, band.around(v for _, v in stretch.readings)):
-                facts.append(Bounded(self._node, stretch.start_ms, stretch.end_ms, request.band))
-                continue
-            for start_ms, end_ms, readings in _pieces(stretch, self._piece_values):
-                coded = series.encode(readings, start_ms, end_ms, self._transport.shape)
-                facts.append(Logged(self._node, start_ms, end_ms, coded))
-                room_bytes -= size_bytes(facts[-1])
-                if room_bytes <= 0:
-                    return facts
+                yield Bounded(self._node, stretch.start_ms, stretch.end_ms, request.band)
+            else:
+                yield from self._pieces(stretch)
         if request.start_ms < until_ms:
-            facts.append(Hole(self._node, *self.log.hole_at(request.start_ms, now_ms)))
-        return facts
+            yield Hole(self._node, *self.log.hole_at(request.start_ms, now_ms))
+
+    def _pieces(self, stretch: Stretch) -> Iterator[Logged]:
+        """Newest first. None is longer than an answer, unless it is a single reading."""
+        start_ms, end_ms, readings = stretch
+        most = max(1, self._piece_values // len(readings[0][1])) if readings else 1
+        while start_ms < end_ms:
+            from_ms = readings[-most][0] if len(readings) > most else start_ms
+            coded = series.encode(readings[-most:], from_ms, end_ms, self._transport.shape)
+            if coded.length > 8 * self._answer_bytes and most > 1:
+                most = most * 3 // 4
+                continue
+            yield Logged(self._node, from_ms, end_ms, coded)
+            end_ms, readings = from_ms, readings[:-most]
 
     def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
         """A source with no plan cannot tell whether it is meant, so it answers once for each span.
@@ -190,13 +212,6 @@ class Source:
         return [Status(self._node, keenest)]
 
 
-def _pieces(stretch: Stretch, most_values: int) -> list[Stretch]:
-    """Cuts a stretch into spans with few enough readings, newest first."""
-    start_ms, end_ms, readings = stretch
-    most = max(1, most_values // len(readings[0][1])) if readings else 1
-    pieces = []
-    while len(readings) > most:
-        cut_ms = readings[-most][0]
-        pieces.append(Stretch(cut_ms, end_ms, readings[-most:]))
-        end_ms, readings = cut_ms, readings[:-most]
-    return [*pieces, Stretch(start_ms, end_ms, readings)]
+def answer_bytes(queue_bytes: int, payload_bytes: int) -> int:
+    """An answer ends with the fact that takes it past this. So it fills about half a queue or packet."""
+    return min(ANSWER_BYTES, queue_bytes // 4, longest_packet_bytes(payload_bytes) // 4)

@@ -3,6 +3,8 @@ import numpy as np
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
+from meshjoin.net.link import MAX_FRAMES
+from meshjoin.wire import codec
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Alive, Bounded, Order, Request
 from tests.base.health.road import DEPLOYMENT, GAUGE, PROBE, SIZE, monitor
@@ -102,3 +104,11 @@ def test_a_request_is_answered_only_by_evidence_within_its_span():
         downlink.answered(500, GAUGE, fact)
     downlink.answered(500, PROBE, Alive(PROBE))
     assert downlink.awaited().keys() == {GAUGE}
+
+
+def test_orders_with_bands_of_many_columns_are_spread_over_dispatches_that_fit_a_packet():
+    size = len(CROWD.stations)
+    orders = {station: Order(band=((-20_000, 20_000 + station),) * 32) for station in range(2, size)}
+    outgoing = Downlink(CROWD).send(0, orders, Monitor(Topology(CROWD), size).reach, np.ones(size), 0)
+    longest_bytes = max(len(codec.encode(each.dispatch, 0)) for each in outgoing)
+    assert longest_bytes <= MAX_FRAMES * (CROWD.settings.radio.payload_bytes - 1)

@@ -19,9 +19,11 @@ from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
-from meshjoin.node.source import ANSWER_BYTES
+from meshjoin.node.source import answer_bytes
 from meshjoin.planner.mesh import route
 from meshjoin.wire import facts
+from meshjoin.wire.band import Band, write_band
+from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole, Logged, Order
 
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
@@ -70,7 +72,7 @@ class Downlink:
         self._first_window_bytes = min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
         self._most_window_bytes = min(MOST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
         self._window_bytes = float(self._first_window_bytes)
-        self._answer_bytes = min(ANSWER_BYTES, queue_bytes // 4)
+        self._answer_bytes = answer_bytes(queue_bytes, self._frame_bytes)
         self._swell = dict.fromkeys(
             settings.tables, 1.0
         )  # how much larger answers are than at the usual rate
@@ -332,9 +334,17 @@ class Downlink:
     def _size_bytes(self, station: int, order: Order) -> int:
         """On the air near the base, there and back."""
         size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
+        size_bytes += _wide_band_bytes(order.band or ())
         if order.request:
+            size_bytes += _wide_band_bytes(order.request.band)
             usual_bytes = self._usual_bytes(station, order.request.end_ms - order.request.start_ms)
             size_bytes += min(
                 int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
             )
         return size_bytes
+
+
+def _wide_band_bytes(band: Band) -> int:
+    """What ORDER_BYTES does not allow for. Left out, bands of many columns could outgrow any packet."""
+    write_band(out := BitWriter(), band)
+    return max(out.length // 8 - ORDER_BYTES, 0)
