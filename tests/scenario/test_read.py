@@ -211,3 +211,17 @@ def test_floating_point_numbers_that_fit_are_read_exactly(folder, kind):
     pq.write_table(table, folder / "readings" / "rain.parquet")
     trace = read_scenario(folder).readings[40]
     assert (trace.ts.tolist(), trace.values.tolist()) == ([0, 10**4, 10**7], [[81], [0], [-32_768]])
+
+
+def test_a_table_with_more_columns_than_the_radio_can_carry_is_refused(folder):
+    columns = ", ".join(f'c{n} = "DECIMAL(5,1)"' for n in range(32))
+    toml = FILES["scenario.toml"].replace("columns = {", f"columns = {{ {columns},")
+    (folder / "scenario.toml").write_text(toml)
+    assert complaint(folder).startswith("scenario.toml:11: tables.rain.columns: ")
+    assert "at most 32" in complaint(folder)
+
+
+def test_so_are_more_tables_than_a_flooded_request_can_name(folder):
+    tables = (f'[tables.t{n}]\nperiod_s = 10\ncolumns = {{ a = "DECIMAL(5,1)" }}\n' for n in range(64))
+    (folder / "scenario.toml").write_text(FILES["scenario.toml"] + "".join(tables))
+    assert "at most 64" in complaint(folder)

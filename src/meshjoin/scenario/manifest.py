@@ -22,6 +22,8 @@ from meshjoin.deployment import Column, Hardware, Radio, Settings, Station, Tabl
 from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError
 from meshjoin.scenario.rows import read_text, warn
 from meshjoin.scenario.static_columns import typed
+from meshjoin.wire.codec import MOST_TABLES
+from meshjoin.wire.series import MAX_COLUMNS
 
 RESERVED_COLUMNS = frozenset({"node", "ts", "pos", "kind", "x", "y"})
 RESERVED_KINDS = frozenset({"base", "relay"})
@@ -68,7 +70,7 @@ class _Air(_Section):
 class _Table(_Section):
     period_s: float = Field(ge=0.001)
     burst: Count = 1
-    columns: dict[str, str] = Field(min_length=1)
+    columns: dict[str, str] = Field(min_length=1, max_length=MAX_COLUMNS)
     nullable: list[str] = []
 
 
@@ -92,7 +94,7 @@ class _File(_Section):
     node: _Node = _Node()
     radio: _Radio = _Radio()
     air: _Air = _Air()
-    tables: dict[str, _Table] = Field(min_length=1)
+    tables: dict[str, _Table] = Field(min_length=1, max_length=MOST_TABLES)
     origin: _Origin | None = None
 
 
