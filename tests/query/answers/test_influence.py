@@ -111,6 +111,7 @@ def test_where_the_order_of_rows_may_matter_every_row_is_provisional(select):
     [
         "SELECT node, arg_max(mm, ts) - arg_min(mm, ts) FROM rain GROUP BY node",
         "SELECT node, avg(mm) AS mm FROM rain GROUP BY node",
+        f"SELECT r.node, arg_max(r.mm, r.ts) {SAME_CATCHMENT} GROUP BY r.node",
         "SELECT node, last(mm ORDER BY ts) FROM rain GROUP BY node",
         "SELECT DISTINCT ON (node) node, mm FROM rain ORDER BY node, ts DESC",
         "SELECT node, mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) FROM rain",

@@ -90,12 +90,12 @@ class Sandbox:
 
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""
-        columns = Columns((), (), ())
+        columns = Columns(self._sensors.keys(), (), ())
         if len(prepared.tables) == 1 and (table := self._sensors.get(min(prepared.tables))):
             stations = self.nodes.filter(np.array(self.nodes["kind"].to_pylist()) == table.name)
             static = {fold_case(name): stations[name] for name in stations.column_names}
             names = {name for name, column in static.items() if _identifies(column) and not column.null_count}
-            columns = Columns(prepared.tables, static.keys(), {"node", *names})
+            columns = Columns(self._sensors.keys(), static.keys(), {"node", *names})
         return is_steady(prepared.tree, columns)
 
     def _tables(

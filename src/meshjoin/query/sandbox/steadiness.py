@@ -6,7 +6,8 @@ to a tie in `arg_max` or to the last digit of a sum of doubles, any reading may 
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
@@ -25,40 +26,42 @@ _WHOLE_ROW = {"class": "STAR"}
 
 
 def is_steady(query: Node, columns: Columns) -> bool:
-    """`columns` tell apart the readings of the query's table, if it reads no other."""
+    """The static and identifying `columns` are those of the query's table, if it reads only one."""
     parts = list(walk(query))
     if any(map(_picks_among_equals, parts)):
         return False
+    defined = {
+        fold_case(common["key"]) for part in parts for common in part.get("cte_map", {}).get("map", [])
+    }
     stands_alone = not any("ref_type" in part or "subquery_type" in part for part in parts)
-    has_exact_columns = _has_exact_columns(query)
+    sensor_tables, has_exact_columns = set(columns.sensor_tables) - defined, _has_exact_columns(query)
     for select in (part for part in parts if "cte_map" in part):
-        table = select.get("from_table", {})
-        reads_it = fold_case(table.get("table_name", "")) in columns.sensor_tables
-        is_told_apart = stands_alone and reads_it and "column_name_alias" not in table
-        if not _Steadiness(
-            select, columns if is_told_apart else Columns((), (), ()), has_exact_columns
-        ).holds():
+        sensors = set(_aliases(select.get("from_table", {}), sensor_tables))
+        block = Block(select, columns if stands_alone and sensors else Columns((), (), ()))
+        if not _Steadiness(select, block, sensors, has_exact_columns).holds():
             return False
     return True
 
 
+@dataclass(frozen=True)
 class _Steadiness:
-    """Of one SELECT within a query."""
+    """Of one SELECT within a query. `sensors` are the aliases of its sensor tables."""
 
-    def __init__(self, select: Node, columns: Columns, has_exact_columns: bool) -> None:
-        self._select, self._has_exact_columns = select, has_exact_columns
-        self._block = Block(select, columns)
+    select: Node
+    block: Block
+    sensors: Collection[str]
+    has_exact_columns: bool
 
     def holds(self) -> bool:
-        calls = (part for part in own_parts(self._select) if part.get("class") in ("FUNCTION", "WINDOW"))
+        calls = (part for part in own_parts(self.select) if part.get("class") in ("FUNCTION", "WINDOW"))
         return self._has_steady_modifiers() and all(map(self._is_steady, calls))
 
     def _has_steady_modifiers(self) -> bool:
-        modifiers = {modifier["type"]: modifier for modifier in self._select.get("modifiers", [])}
+        modifiers = {modifier["type"]: modifier for modifier in self.select.get("modifiers", [])}
         order = keys_of(modifiers.pop("ORDER_MODIFIER", {}).get("orders", []))
         on = modifiers.pop("DISTINCT_MODIFIER", {}).get("distinct_on_targets", [])
-        keys = [self._block.resolved(key) for key in [*on, *order]]
-        return not modifiers and (not on or self._settles(keys, self._block.outputs))
+        keys = [self.block.resolved(key) for key in [*on, *order]]
+        return not modifiers and (not on or self._settles(keys, self.block.outputs))
 
     def _is_steady(self, call: Node) -> bool:
         name, values = function_name(call), [argument["expression"] for argument in call.get("arguments", [])]
@@ -73,23 +76,40 @@ class _Steadiness:
         if is_blind or is_row_wise(call):
             return True
         order = values[1:2] if name in _CHOOSERS else keys_of(call["order_bys"].get("orders", []))
-        return bool(order) and self._settles([*self._block.groups, *order], values, before_grouping=True)
+        return bool(order) and self._settles([*self.block.groups, *order], values, before_grouping=True)
 
     def _adds_exact_numbers(self, call: Node) -> bool:
         """A name may also be the alias of another item."""
         inexact: list[str] = []
-        for item in self._block.outputs:
+        for item in self.block.outputs:
             if (
                 "alias" in item
                 and not _is_exact(item, inexact)
                 and all(part is not call for part in walk(item))
             ):
                 inexact.append(fold_case(item["alias"]))
-        return self._has_exact_columns and all(_is_exact(each, inexact) for each in call["arguments"])
+        return self.has_exact_columns and all(_is_exact(each, inexact) for each in call["arguments"])
 
     def _settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
-        has_one_grouping = len(self._select.get("group_sets", [])) <= 1
-        return has_one_grouping and self._block.settles(keys, values, before_grouping)
+        """Under any join, a table's node and ts fix its other columns."""
+        named = set(map(_path, keys))
+        fixed = {alias for alias in self.sensors if {(alias, "node"), (alias, "ts")} <= named}
+        columns = (part for value in values for part in walk(value) if len(_path(part)) == 2)
+        keys = keys + [column for column in columns if _path(column)[0] in fixed]
+        has_one_grouping = len(self.select.get("group_sets", [])) <= 1
+        return has_one_grouping and self.block.settles(keys, values, before_grouping)
+
+
+def _aliases(table: Node, names: Collection[str]) -> Iterator[str]:
+    """Of those tables that are joined in FROM just as they are."""
+    if table.get("type") == "JOIN":
+        yield from (*_aliases(table["left"], names), *_aliases(table["right"], names))
+    elif fold_case(table.get("table_name", "")) in names and "column_name_alias" not in table:
+        yield fold_case(table.get("alias", table["table_name"]))
+
+
+def _path(node: Node) -> tuple[str, ...]:
+    return tuple(map(fold_case, node.get("column_names", [])))
 
 
 def _picks_among_equals(part: Node) -> bool:
@@ -110,7 +130,7 @@ def _is_exact(value: Node, inexact_names: Collection[str] = ()) -> bool:
     for part in walk(value):
         is_number = part.get("kind") in ("NUMERIC", "INTEGER")
         is_float = is_number and not re.fullmatch(r"-?[0-9.]{1,18}", part["text"])
-        is_float |= len(part.get("column_names", [])) == 1 and column_name(part) in inexact_names
+        is_float |= len(_path(part)) == 1 and column_name(part) in inexact_names
         if is_float or part.get("class") == "CAST" or function_name(part) not in {"", *_EXACT}:
             return False
     return True
