@@ -105,7 +105,7 @@ def _aliases(table: Node, names: Collection[str]) -> Iterator[str]:
     if table.get("type") == "JOIN":
         yield from (*_aliases(table["left"], names), *_aliases(table["right"], names))
     elif fold_case(table.get("table_name", "")) in names and "column_name_alias" not in table:
-        yield fold_case(table.get("alias", table["table_name"]))
+        yield fold_case(table.get("alias") or table["table_name"])
 
 
 def _path(node: Node) -> tuple[str, ...]:
