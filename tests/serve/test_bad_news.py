@@ -71,18 +71,26 @@ def test_sensors_that_have_stopped_are_never_shown_as_dry_weather(tmp_path, comm
             expect(page.get_by_text("Every source is accounted for")).to_have_count(0)
 
 
-def test_a_suspended_query_shows_its_reason_and_can_be_resumed(mesh, client, command):
-    mesh.call(lambda base, now_ms: base.desk.suspend(now_ms, "flood", "it took too long"))
+def test_a_window_that_fails_is_never_shown_as_complete_and_says_why(mesh, client, command):
+    sql = "CREATE QUERY flood AS SELECT 1 // (mm - mm) FROM rain WINDOW TUMBLING (SIZE 30 SECONDS)"
+    client.replace("flood", sql, override_energy=True)
+    mesh.advance(WARMUP_S + 120)
     mesh.strike_base("crash", for_s=1)
-    assert (client.query("flood").state, client.query("flood").suspended) == ("suspended", "it took too long")
-    assert "suspended  it took too long" in command(mesh, "query", "list").stdout
+    report = eventually(lambda: client.query("flood").latest)
+    assert (report.status, report.missing, report.rows) == ("incomplete", [], 0) and "zero" in report.failure
+    assert f"INCOMPLETE, not answered: {report.failure}" in command(mesh, "query", "list").stdout
+    assert 'window_failed{query="flood"} 1' in mesh.http("GET", "/metrics").text
+    sheet = mesh.http("GET", f"/api/v1/reports/{report.report}/download")
+    assert "incomplete.csv" in sheet.headers["content-disposition"]
+    assert json.loads(client.download(report.report, "geojson"))["report"]["failure"] == report.failure
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
-        expect(page.locator("#banner")).to_contain_text("flood is suspended: it took too long")
+        expect(page.locator("#banner")).to_contain_text(report.failure)
+        expect(tile(page, "Picture")).to_have_text("Incomplete")
+        expect(tile(page, "Matches")).to_have_text("Unknown")
         page.locator("button.query").click()
-        press(page, "Resume")
-        expect(page.locator("#panel .state")).to_have_text("running")
-    assert client.query("flood").suspended is None
+        expect(page.get_by_role("region", name="Window")).to_contain_text(report.failure)
+        expect(page.locator("#panel .clear")).to_have_count(0)
 
 
 def test_an_energy_refusal_can_be_overridden_for_one_query_and_on_the_record(tmp_path, command):
@@ -149,6 +157,22 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
         expect(page.locator("#banner")).to_contain_text(notice.text)
+
+
+def test_a_client_of_one_query_can_tell_which_of_its_reports_were_lost(mesh, client, command):
+    client.submit(flood("second"), override_energy=True)
+    mesh.advance(1_000)
+    before = {name: list(client.reports(name)) for name in ("flood", "second")}
+    mesh.strike_base("rollback", for_s=20)
+    mesh.advance(400)
+    for name, seen in before.items():
+        kept = [report for report in client.reports(name) if report in seen]
+        new = next(client.watch(name, after=seen[-1].report))
+        assert kept != seen and [report for report in seen if report.report <= new.follows_in_query] == kept
+        watched = command(mesh, "query", "watch", name, f"--after={seen[-1].report}", "--count=1")
+        assert f"lost its reports after #{kept[-1].report}" in watched.stderr
+    of_another = before["second"][0].report
+    assert "lost" not in command(mesh, "query", "watch", "flood", f"--after={of_another}", "--count=1").stderr
 
 
 def test_a_change_on_a_full_disk_is_answered_with_507_and_can_be_repeated(tmp_path):

@@ -18,6 +18,7 @@ from meshjoin.query.statements import Statement, split_statements
 from meshjoin.serve.errors import Refused
 
 if TYPE_CHECKING:
+    from meshjoin.serve.client import Client
     from meshjoin.serve.schemas import Decision, Query, Report
 
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
@@ -76,7 +77,7 @@ def pause(name: Name, run: Run = None, as_json: Json = False) -> None:
 
 @app.command()
 def resume(name: Name, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
-    """Start a paused or suspended query again, if the budgets still allow it."""
+    """Start a paused query again, if the budgets still allow it."""
     with connect(run) as mesh:
         decision = mesh.resume(name, override)
     _confirm(decision, f"Resumed {name}.{_caveat(decision)}", as_json)
@@ -101,10 +102,9 @@ def watch(
         if after is None:
             after = max((report.report for report in mesh.latest()), default=0)
         for report in islice(mesh.watch(query, after, WATCH_PATIENCE_S), count):
-            if report.follows < after:
-                print(
-                    f"The base has lost its reports after #{report.follows}: see its status.", file=sys.stderr
-                )
+            follows = report.follows_in_query if query else report.follows
+            if follows < after and not _is_kept(mesh, after):
+                print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
             after = report.report
             added = list(mesh.rows(report.report, "report")) if rows and report.rows else []
             if as_json:
@@ -146,6 +146,11 @@ def _decide_each(source: str, override: bool, decide: Callable[[Statement], Deci
     raise typer.Exit(0 if all_admitted else 1)
 
 
+def _is_kept(mesh: Client, number: int) -> bool:
+    """The number that a watch starts after may be of another query."""
+    return any(report.report == number for report in islice(mesh.reports(after=number - 1), 1))
+
+
 def _caveat(decision: Decision) -> str:
     label = "Refusal overridden" if decision.overridden else "Warning"
     return f" {label}: {decision.warning}" if decision.warning else ""
@@ -156,8 +161,7 @@ def _state(query: Query) -> str:
 
 
 def _newest(query: Query) -> str:
-    why_not = query.suspended if query.state == "suspended" else query.reason
-    return why_not or (_describe(query.latest) if query.latest else "no data yet")
+    return query.reason or (_describe(query.latest) if query.latest else "no data yet")
 
 
 def _confirm(answer: object, text: str, as_json: bool) -> None:
@@ -174,9 +178,12 @@ def _describe(report: Report) -> str:
     effect = "replaces the answer" if report.kind == "summary" else f"adds {report.rows:,}"
     revision = f"  (revision {report.revision} {effect})" if report.revision else ""
     blind = f", NO READING from {listed(report.no_reading, most=4)}" if report.no_reading else ""
-    if not report.missing:
+    if report.status == "complete":
         return f"{window}  complete, {report.total_rows:,} rows{blind}{revision}"
     missing = listed([f"{missing.node} ({missing.cause})" for missing in report.missing], most=4)
+    if report.failure:
+        lacking = f", missing {missing}" if report.missing else ""
+        return f"{window}  INCOMPLETE, not answered: {report.failure}{lacking}{blind}{revision}"
     rows = f"{report.total_rows:,} rows so far"
     if report.kind == "summary":
         rows = f"{report.total_rows:,} rows ({report.provisional_rows:,} provisional)"

@@ -24,7 +24,7 @@ NodeId = Annotated[  # JSON does not tell 7.0 from 7
 Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
 Seconds = Annotated[float, Field(ge=1, le=1e7)]
 FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
-QueryState = Literal["running", "paused", "suspended", "dropped", "refused"]
+QueryState = Literal["running", "paused", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
 TableFormat = Literal["csv", "geojson"]
@@ -130,6 +130,9 @@ class Report(BaseModel):
     id: str = Field(description="Unique across runs. Drop a report whose id you have seen.")
     report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
     follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
+    follows_in_query: int = Field(
+        description="The same among the reports of this name, for a filtered stream."
+    )
     query: str
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."
@@ -145,6 +148,9 @@ class Report(BaseModel):
     )
     revision: int
     status: Literal["complete", "incomplete"]
+    failure: str | None = Field(
+        description="Why its answer could not be worked out. It is then incomplete, and brings no rows."
+    )
     missing: list[Missing]
     excluded: list[int] = Field(description="The missing nodes whose readings a summary leaves out.")
     no_reading: list[int] = Field(
@@ -202,7 +208,6 @@ class Query(BaseModel):
     state: QueryState
     reason: str | None
     warning: str | None
-    suspended: str | None = Field(description="Why the base stopped it.")
     overridden: str | None = Field(description="The refusal that an operator overrode.")
     submitted_ms: int
     dropped_ms: int | None
