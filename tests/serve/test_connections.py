@@ -72,8 +72,9 @@ def test_a_service_that_stops_gives_no_false_answer_and_ends_its_streams_quietly
         assert "traceback" not in (mesh.folder / LOG_NAME).read_text()
         mesh.start_service()
         monkeypatch.setattr(mesh, "call", lambda _: asked.set() or (released.wait() and []))
-        stack.callback(released.set)
         waiting = connect(stack, mesh, request("/questions", token))
         assert asked.wait(PATIENCE_S)
-        mesh.stop_service()
+        (stopping := threading.Thread(target=mesh.stop_service)).start()
+        stack.callback(stopping.join)
+        stack.callback(released.set)
         assert waiting.recv(100) == b""
