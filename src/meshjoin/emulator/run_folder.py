@@ -35,6 +35,7 @@ from meshjoin.scenario.write import write_faults
 STORE_NAME = "base.sqlite"
 KEY_NAME = "mesh.key"
 LOG_NAME = "resume.log"
+NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})

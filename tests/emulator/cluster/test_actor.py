@@ -1,5 +1,6 @@
 """The actor by itself, called as Ray might call it on a bad day."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -44,4 +45,35 @@ def test_logs_are_kept_only_on_the_disk_that_the_medium_last_knew(folder, mark, 
     actor = HostActor()
     assert (actor.open(SHARE, "ours.disk") == "ours.disk") is kept
     assert actor.close(0, [], 0) == ([], {"1.flash": b"log"} if kept else {})
+    actor.discard()
     assert not folder.exists()
+    assert [path.read_bytes() for path in folder.parent.rglob("*.flash")] == ([] if kept else [b"log\0\0"])
+
+
+@pytest.mark.parametrize(
+    ("opened", "mode"), [("a/state", 0o777), ("a/state", 0o1777), ("a/state", 0o770), ("a", 0o777)]
+)
+def test_a_state_folder_that_others_can_change_is_refused(tmp_path, monkeypatch, opened, mode):
+    (state := tmp_path / "a/state").mkdir(mode=0o700, parents=True)
+    (tmp_path / opened).chmod(mode)
+    monkeypatch.setenv(STATE_VARIABLE, str(state))
+    with pytest.raises(PermissionError, match=f"other users can change {tmp_path / opened}:"):
+        HostActor().open(SHARE, None)
+    assert not [*state.iterdir()]
+
+
+def test_so_is_one_that_belongs_to_another_user(tmp_path, monkeypatch):
+    if os.geteuid() == 0:
+        os.chown(tmp_path, 65_534, -1)
+    else:
+        monkeypatch.setattr(os, "geteuid", lambda: 65_534)
+    with pytest.raises(PermissionError, match="other users"):
+        HostActor().open(SHARE, None)
+
+
+def test_one_that_is_made_for_the_run_is_private(tmp_path, monkeypatch):
+    monkeypatch.setenv(STATE_VARIABLE, str(state := tmp_path / "state"))
+    actor = HostActor()
+    actor.open(SHARE, None)
+    actor.close(0, [], 0)
+    assert state.stat().st_mode & 0o777 == 0o700

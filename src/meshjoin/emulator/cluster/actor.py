@@ -7,9 +7,11 @@ and an exchange can be repeated without anything being done or told twice.
 import os
 import secrets
 import shutil
+import stat
 from dataclasses import replace
 from pathlib import Path
 
+from meshjoin.emulator import disk
 from meshjoin.emulator.processes.host import Command, LocalHost, Notice, Share
 
 STATE_VARIABLE = "MESHJOIN_STATE"
@@ -19,27 +21,58 @@ DEFAULT_STATE = "/var/tmp/meshjoin"  # unlike /tmp, it outlasts a reboot
 class HostActor:
     _host: LocalHost
     _folder: Path
+    _mark: Path
 
     def __init__(self) -> None:
         self._obeyed = self._confirmed = 0
         self._unconfirmed: list[Notice] = []
 
-    def open(self, share: Share, disk: str | None) -> str:
-        """Returns the mark of the disk: `disk` itself, or a new one if that is not the disk we have.
+    def open(self, share: Share, mark: str | None) -> str:
+        """Returns the mark of the disk: `mark` itself, or a new one if that is not the disk we have.
 
         Logs without the expected mark were left here before another machine took the share over.
-        The nodes have lived on since, so those logs are erased.
+        The nodes have lived on since, so those logs are set aside.
         """
-        self._folder = Path(os.environ.get(STATE_VARIABLE, DEFAULT_STATE)) / share.node_folder
-        if disk is None or not (self._folder / disk).exists():
-            shutil.rmtree(self._folder, ignore_errors=True)
-            disk = f"{secrets.token_hex(8)}.disk"
-            _create_durably(self._folder / disk)
-        self._host = LocalHost(replace(share, node_folder=self._folder))
-        return disk
+        state = _private(Path(os.environ.get(STATE_VARIABLE, DEFAULT_STATE)))
+        disk.require_room(state)
+        self._folder = folder = state / share.node_folder
+        if mark is None or not (folder / mark).exists():
+            mark = f"{secrets.token_hex(8)}.disk"
+            if folder.exists():
+                folder.rename(f"{folder}.before-{mark}")
+            folder.mkdir(mode=0o700)
+            disk.put(folder / mark, b"")  # were it lost with the power, so would the logs be
+            disk.sync(state)
+        self._mark = folder / mark
+        self._check_disk()
+        self._host = LocalHost(replace(share, node_folder=folder))
+        return mark
 
     def exchange(self, first: int, commands: list[Command], notices_seen: int) -> list[Notice]:
         """Obey the commands numbered from `first` on. Returns all notices after the first `notices_seen`."""
+        notices = self._obey(first, commands, notices_seen)
+        self._check_disk()
+        return notices
+
+    def close(
+        self, first: int, commands: list[Command], notices_seen: int
+    ) -> tuple[list[Notice], dict[str, bytes]]:
+        """The last exchange. Hands over the flash files, less their erased ends, and their histories.
+
+        It deletes nothing, because the reply may never arrive.
+        """
+        notices, folder = self._obey(first, commands, notices_seen) + self._host.close(), self._folder
+        self._mark.stat()  # a disk that has gone is not one without logs
+        files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.glob("*.undo/*")}
+        return notices, files | {
+            path.name: path.read_bytes().rstrip(b"\0") for path in folder.glob("*.flash")
+        }
+
+    def discard(self) -> None:
+        """Once the medium has the files on its own disk."""
+        shutil.rmtree(self._folder)
+
+    def _obey(self, first: int, commands: list[Command], notices_seen: int) -> list[Notice]:
         if fresh := commands[self._obeyed - first :]:
             self._host.post(*fresh)
             self._obeyed += len(fresh)
@@ -48,21 +81,22 @@ class HostActor:
         self._unconfirmed += self._host.notices()
         return self._unconfirmed
 
-    def close(
-        self, first: int, commands: list[Command], notices_seen: int
-    ) -> tuple[list[Notice], dict[str, bytes]]:
-        """The last exchange. Hands over the flash files, less their erased ends, and leaves nothing."""
-        notices = self.exchange(first, commands, notices_seen) + self._host.close()
-        flashes = {path.name: path.read_bytes().rstrip(b"\0") for path in self._folder.glob("*.flash")}
-        shutil.rmtree(self._folder)
-        return notices, flashes
+    def _check_disk(self) -> None:
+        """One that is gone, read-only or full is the machine's trouble, and no fault of its nodes."""
+        os.utime(self._mark)
+        disk.require_room(self._folder)
 
 
-def _create_durably(mark: Path) -> None:
-    """Were the mark lost with the power, logs that had survived would be erased."""
-    mark.parent.mkdir(mode=0o700, parents=True)
-    mark.touch()
-    for path in (mark, mark.parent, mark.parent.parent):
-        descriptor = os.open(path, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
+def _private(state: Path) -> Path:
+    """Whoever else could change the folder could lead the nodes' writes, by links, into any file of ours."""
+    state.mkdir(mode=0o700, parents=True, exist_ok=True)
+    real, trusted = state.resolve(), {os.geteuid(), Path("/").stat().st_uid}
+    for path in (state, *state.absolute().parents, real, *real.parents):
+        status = path.lstat()
+        if path == real:
+            is_open = status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+        else:  # in a sticky folder, such as /var/tmp, nobody can move what is another's
+            is_open = not path.is_symlink() and status.st_mode & (stat.S_IWOTH | stat.S_ISVTX) == stat.S_IWOTH
+        if is_open or status.st_uid not in trusted:
+            raise PermissionError(f"other users can change {path}: set {STATE_VARIABLE} to a private folder")
+    return real

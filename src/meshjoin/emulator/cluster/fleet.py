@@ -2,16 +2,17 @@
 
 Nodes are dealt out like cards, so that a storm in one valley loads every machine alike. A share
 belongs to its machine's address, because its logs are on that disk: it waits for the machine to
-return, and moves only to one that has joined at an address that no share has.
+return, and moves only to one that has joined, at a new address, since its own last answered.
 """
 
 import secrets
+import time
 from dataclasses import replace
 from pathlib import Path
 
 import ray
 
-from meshjoin.emulator.cluster.host import Place, RayHost
+from meshjoin.emulator.cluster.host import LOOK_FOR_A_MACHINE_EVERY_S, Place, RayHost
 from meshjoin.emulator.cluster.session import ClusterError
 from meshjoin.emulator.processes.host import Host, Share
 
@@ -28,6 +29,7 @@ class Fleet:
         if not self._places:
             raise ClusterError("no machine of the cluster offers a CPU")
         self._hosts: list[RayHost] = []
+        self._seen, self._look_again_s = frozenset[str](), 0.0
 
     def __len__(self) -> int:
         return len(self._places)
@@ -38,15 +40,21 @@ class Fleet:
             part = replace(share, stations=dict(stations[number :: len(self)]))
             if part.stations:
                 folder, wait_s = Path(f"{run}-{number}"), patience_s * MACHINE_PATIENCE_FACTOR
-                self._hosts.append(RayHost(part, folder, place, self._find_place, wait_s))
+                self._hosts.append(RayHost(part, folder, place, self, wait_s))
         for host in self._hosts:
             host.await_start()
         return list(self._hosts)
 
-    def _find_place(self, last_address: str) -> Place | None:
-        places, taken = _places(), {host.address for host in self._hosts}
-        newcomers = (place for address, place in places.items() if address not in taken)
-        return places.get(last_address) or next(newcomers, None)
+    def addresses(self) -> frozenset[str]:
+        if (now_s := time.monotonic()) >= self._look_again_s:
+            self._seen, self._look_again_s = self._seen.union(_places()), now_s + LOOK_FOR_A_MACHINE_EVERY_S
+        return self._seen
+
+    def places_for(self, host: RayHost) -> list[Place]:
+        places, others = _places(), [other for other in self._hosts if other is not host]
+        barred = host.bystanders.union(*((other.home, other.address) for other in others))
+        newcomers = [address for address in places if address not in barred]
+        return [places[address] for address in (host.home, *newcomers) if address in places]
 
 
 def _places() -> dict[str, Place]:

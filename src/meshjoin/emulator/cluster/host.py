@@ -2,28 +2,35 @@
 
 It never waits, except to start and to close. At most one call is out at a time, and when there is
 nothing to say an empty exchange serves as a heartbeat. A command is kept until it is confirmed, and
-an audit until it is answered, so what a lost actor left undone is done by the next.
+an audit until it is answered, so what a lost actor left undone is done by the next. Whatever
+goes wrong on the machine, once the run has started, is an outage of its nodes and no more.
 """
 
+import logging
 import os
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import ray
 from ray.exceptions import ActorUnavailableError, GetTimeoutError, RayError, RayTaskError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from meshjoin.emulator.cluster.actor import HostActor
+from meshjoin.emulator import disk
+from meshjoin.emulator.cluster.actor import STATE_VARIABLE, HostActor
 from meshjoin.emulator.cluster.session import ClusterError
 from meshjoin.emulator.processes.host import Audit, Command, Health, Notice, Saved, Share, Trouble
+from meshjoin.emulator.processes.whereabouts import SUFFIX, note_away
 
 HEARTBEAT_S = 0.2
 LOOK_FOR_A_MACHINE_EVERY_S = 1.0
 START_WITHIN_S = CLOSE_WITHIN_S = 120
+
+log = logging.getLogger(__name__)
 
 _RemoteActor: Any = ray.remote(num_cpus=0)(HostActor)  # type: ignore[arg-type]
 
@@ -35,6 +42,14 @@ class Place(NamedTuple):
     ray_node: str
 
 
+class Cluster(Protocol):
+    def addresses(self) -> frozenset[str]:
+        """Of all the machines that have been seen so far."""
+
+    def places_for(self, host: "RayHost") -> list[Place]:
+        """Where a share that has lost its machine may go now, the best first."""
+
+
 class RayHost:
     _actor: Any  # None while the share has no machine
     _call: Any  # None while no call is out
@@ -44,12 +59,18 @@ class RayHost:
         share: Share,
         folder: Path,
         place: Place,
-        find_place: Callable[[str], Place | None],
+        cluster: Cluster,
         patience_s: float,
     ) -> None:
-        """`folder` is relative to each machine's state folder. `find_place` is given the last address."""
+        """`folder` is relative to each machine's state folder."""
         self.nodes = list(share.stations)
-        self._share, self._folder, self._find_place, self._patience_s = share, folder, find_place, patience_s
+        self._share, self._folder, self._cluster, self._patience_s = share, folder, cluster, patience_s
+        self.home = place.address
+        """Where its logs are. `address` differs while another machine is being tried."""
+        self.bystanders = self._seen_before_call = cluster.addresses()
+        """The machines that were there before its own last answered, and so are no replacements for it."""
+        self._note = share.node_folder / f"{folder}{SUFFIX}"
+        self._failures = Counter[str]()  # by address, since the share last had a working machine
         self._disk: str | None = None
         self._trouble: Trouble | None = None
         self._unconfirmed: list[Command] = []
@@ -62,8 +83,8 @@ class RayHost:
         try:
             self._disk = ray.get(self._call, timeout=START_WITHIN_S)
         except RayError as error:
-            reason = str(error).strip().splitlines()[-1]
-            raise ClusterError(f"machine {self.address} cannot host nodes: {reason}") from None
+            raise ClusterError(f"machine {self.address} cannot host nodes: {_reason(error)}") from None
+        self._note_whereabouts()
         self._call, self._heard_s = None, time.monotonic()
 
     def post(self, *commands: Command) -> None:
@@ -78,18 +99,35 @@ class RayHost:
         return notices
 
     def close(self) -> list[Notice]:
-        """Brings the flash files home. Those of a machine that is out of reach stay on it."""
-        if self._actor is None:
-            return []
+        """Brings the logs home. The machine keeps its own until they are safely here."""
         notices: list[Notice] = []
-        with suppress(RayError):
-            call = self._actor.close.remote(*self._numbered_commands())
-            notices, flashes = ray.get(call, timeout=self._patience_s if self._trouble else CLOSE_WITHIN_S)
-            for name, data in flashes.items():
-                (path := self._share.node_folder / name).write_bytes(data)
-                os.truncate(path, self._share.firmware.settings.hardware.flash_bytes)
-        ray.kill(self._actor)
+        wait_s = self._patience_s if self._trouble else CLOSE_WITHIN_S
+        with suppress(RayError, OSError):
+            if self._trouble is not Trouble.LOST:
+                notices, files = ray.get(self._actor.close.remote(*self._numbered_commands()), timeout=wait_s)
+                self._keep(files)
+                ray.get(self._actor.discard.remote(), timeout=wait_s)
+        if self._actor is not None:
+            ray.kill(self._actor)
+        if self._note.exists():
+            log.warning("The logs of %d nodes could not be fetched from %s.", len(self.nodes), self._where)
         return notices
+
+    @property
+    def _where(self) -> str:
+        return f"${STATE_VARIABLE}/{self._folder} on {self.home}"
+
+    def _note_whereabouts(self) -> None:
+        note_away(self._note, self._where, self.nodes)
+
+    def _keep(self, files: Mapping[str, bytes]) -> None:
+        for name, data in files.items():
+            (path := self._share.node_folder / name).parent.mkdir(exist_ok=True)
+            disk.put(path, data, mode=0o600, durably=path.suffix == ".flash")
+            if path.suffix == ".flash":
+                os.truncate(path, self._share.firmware.settings.hardware.flash_bytes)
+        self._note.unlink(missing_ok=True)
+        disk.sync(self._share.node_folder)
 
     def _open(self, place: Place) -> None:
         self.address = place.address
@@ -108,7 +146,10 @@ class RayHost:
         except ActorUnavailableError:  # the connection broke, but the actor may well be alive
             self._note_silence()
         except RayTaskError as error:
-            raise ClusterError(f"the host on machine {self.address} failed: {error}") from None
+            if not self._failures[self.address]:
+                log.warning("Machine %s cannot host nodes: %s", self.address, _reason(error))
+            self._failures[self.address] += 1
+            self._lose()
         except RayError:
             self._lose()
         else:
@@ -119,8 +160,11 @@ class RayHost:
         if isinstance(reply, str):
             if reply != self._disk:
                 self._report(Trouble.EMPTY_DISK)
-            self._disk = reply
+                self._disk, self.home = reply, self.address
+                disk.if_there_is_room(self._note_whereabouts)
         else:
+            self.bystanders = self._seen_before_call
+            self._failures.clear()
             self._audits += (c for c in self._unconfirmed[: self._in_call] if isinstance(c, Audit))
             audited = {notice.node for notice in reply if isinstance(notice, Saved)}
             self._audits = [audit for audit in self._audits if audit.node not in audited]
@@ -145,12 +189,13 @@ class RayHost:
         if self._actor is None:
             if now_s >= self._next_call_s:
                 self._next_call_s = now_s + LOOK_FOR_A_MACHINE_EVERY_S
-                if place := self._find_place(self.address):
-                    self._open(place)
+                if places := self._cluster.places_for(self):
+                    self._open(min(places, key=lambda place: self._failures[place.address]))
         elif self._trouble is Trouble.LOST:  # the call that should have opened this actor broke off
             self._lose()
         elif now_s >= self._next_call_s or (self._unconfirmed and self._trouble is None):
             self._next_call_s, self._in_call = now_s + HEARTBEAT_S, len(self._unconfirmed)
+            self._seen_before_call = self._cluster.addresses()
             self._call = self._actor.exchange.remote(*self._numbered_commands())
 
     def _numbered_commands(self) -> tuple[int, list[Command], int]:
@@ -160,3 +205,7 @@ class RayHost:
         if trouble != self._trouble:
             self._trouble = trouble
             self._notices.append(Health(self.address, trouble))
+
+
+def _reason(error: RayError) -> str:
+    return str(error).strip().splitlines()[-1]

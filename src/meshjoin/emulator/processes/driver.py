@@ -42,7 +42,8 @@ from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, Remo
 from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
-from meshjoin.emulator.run_folder import RunFolder, Summary, stopped_run
+from meshjoin.emulator.processes.whereabouts import require_home
+from meshjoin.emulator.run_folder import NODES_NAME, RunFolder, Summary, stopped_run
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.scenario.model import Fault, Scenario
 
@@ -80,7 +81,9 @@ def _take_over(out: Path, scenario: Scenario) -> tuple[FolderLock, RunLog]:
     """Whatever forbids resuming is found before anything is changed."""
     lock = FolderLock(out)
     try:
-        return lock, RunLog(out, scenario)
+        run_log = RunLog(out, scenario)
+        require_home(out / NODES_NAME, scenario.deployment.settings.hardware.flash_bytes)
+        return lock, run_log
     except OSError:
         lock.close()
         raise
@@ -188,7 +191,7 @@ class LiveRun:
         firmware = Firmware(
             options.software, self.world.settings, folder.kept_key(), options.seed, history_ms
         )
-        node_folder = folder.path / "nodes"
+        node_folder = folder.path / NODES_NAME
         node_folder.mkdir(exist_ok=True)
         disk.sync(folder.path)
         for stale in node_folder.glob("*.pid"):
@@ -243,7 +246,7 @@ class LiveRun:
         world, now_ms = self.world, self.world.agenda.now_ms
         nodes = [node for node in world.motes if node != BASE]
         if lost := tuple(
-            n for n in nodes if now_ms and not (world.folder.path / f"nodes/{n}.flash").exists()
+            n for n in nodes if now_ms and not (world.folder.path / NODES_NAME / f"{n}.flash").exists()
         ):
             log.warning(
                 "The run folder lacks the logs of %d nodes: they will boot with empty flash.", len(lost)

@@ -1,0 +1,15 @@
+# A broken disk on one machine of a cluster ended the whole run
+
+**How it showed.** A machine came back from a power cut unable to write `MESHJOIN_STATE`. The medium ended, with the base and
+all the other nodes.
+
+**Cause.** Any exception in a machine's actor was fatal. A disk that broke under running nodes would have counted against
+their programs.
+
+**Fix.** After the start, such a machine is lost like any other, and the reason is shown once. It is tried again each second,
+in turn with any replacement. The actor checks its disk at every exchange, and a node waits when it cannot write.
+
+**Test.** `tests/emulator/cluster/test_host.py::test_a_broken_disk_is_an_outage_until_another_machine_takes_over` and the one
+after it
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# Another user of a cluster's machine could make the nodes write into any file of Ray's user
+
+**How it showed.** Whoever made `/var/tmp/meshjoin` first could swap a run's folder for one of symbolic links, which the
+nodes followed.
+
+**Cause.** Nothing checked whose the state folder was, and it was made with the default mode.
+
+**Fix.** It is made with mode 0700. It is refused if another user owns it or can write to it, or owns a link or a folder that
+leads to it, or if such a folder is open to all and not sticky.
+
+**Test.** `tests/emulator/cluster/test_actor.py::test_a_state_folder_that_others_can_change_is_refused` and the two after it
+
+**Cost.** Users who share a machine each need their own `MESHJOIN_STATE`.

@@ -1,0 +1,138 @@
+"""A machine fails at the worst moment. Gauge 1 is on machine "a", and gauge 2 on "b"."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.emulator.cluster.fleet import Fleet
+from meshjoin.emulator.processes.driver import LiveRun
+from tests.base.disk import files_limited_to
+from tests.emulator.cluster.stand_in import StandIn
+from tests.emulator.meshes import line, saved_s, table
+from tests.emulator.processes.test_driver import FAST, script
+from tests.emulator.processes.test_run_log import RESUME
+from tests.emulator.programs import RECORD
+
+TURNS = 20  # more calls than any news takes to get from a machine to the medium
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    cluster = StandIn(tmp_path, monkeypatch, "a", "b")
+    yield cluster
+    for machine in list(cluster.up):
+        cluster.cut_power(machine)
+
+
+@pytest.fixture
+def run(tmp_path):
+    return tmp_path / "run"
+
+
+@pytest.fixture
+def live(cluster, run):
+    return LiveRun(line(), run, replace(FAST, machines=Fleet()))
+
+
+def then_heard(live, action, *args):
+    """A step of a script: the clock stands until the medium has had every chance to learn of it."""
+
+    def step():
+        live._wait_until(live._all_settled)
+        action(*args)
+        for _ in range(TURNS):
+            for host, machine in live._hosts.items():
+                live._heed(machine, host.notices())
+
+    return step
+
+
+def outages(run):
+    return [(row["kind"], row["nodes"]) for row in table(run / "outages.csv")]
+
+
+def logged_s(folder, node):
+    (path,) = folder.rglob(f"{node}.flash")
+    return [ts // 1000 for ts, _ in RECORD.iter_unpack(path.read_bytes()) if ts]
+
+
+def test_a_machine_keeps_its_logs_if_the_medium_has_no_room_for_them(cluster, live, run):
+    def close_on_a_full_disk():
+        live._wait_until(live._all_settled)
+        with files_limited_to(0):
+            live._shut_down(list(live._hosts))
+        live.stop()
+
+    script(live, (35, close_on_a_full_disk))
+    assert logged_s(cluster.disk("a"), 1)[:4] == [1, 11, 21, 31]
+    assert logged_s(cluster.disk("b"), 2)[:4] == [2, 12, 22, 32]
+
+
+def stop_while_frozen(cluster, live):
+    script(live, (35, then_heard(live, lambda: (cluster.frozen.add("b"), live.stop()))))
+
+
+def test_a_machine_that_wakes_after_the_run_has_ended_keeps_its_logs(cluster, live, run):
+    stop_while_frozen(cluster, live)
+    cluster.wake("b")
+    assert logged_s(cluster.disk("b"), 2)[:4] == [2, 12, 22, 32]
+    assert logged_s(run, 1)[:4] == [1, 11, 21, 31]
+    assert not [*cluster.disk("a").iterdir()]
+
+
+@pytest.mark.parametrize("fetched", [True, False])
+def test_a_run_resumes_only_once_its_logs_are_fetched_or_given_up(cluster, live, run, fetched):
+    stop_while_frozen(cluster, live)
+    cluster.cut_power("b")
+    (left,) = cluster.disk("b").iterdir()
+    with pytest.raises(FileNotFoundError, match=f"{left.name} on b"):
+        LiveRun(line(), run, RESUME)
+    if fetched:
+        shutil.copytree(left, run / "nodes", dirs_exist_ok=True)
+    else:
+        (run / "nodes" / f"{left.name}.away").unlink()
+    LiveRun(line(), run, RESUME).run()
+    assert (("wipe", "2") in outages(run)) is not fetched
+    assert (logged_s(run, 2) == saved_s(run, 2)) is fetched
+
+
+def test_a_machine_that_stood_idle_does_not_replace_one_that_reboots(cluster, live, run):
+    script(
+        live,
+        (15, then_heard(live, cluster.up.add, "idle")),
+        (25, then_heard(live, cluster.cut_power, "b")),
+        (45, then_heard(live, cluster.up.add, "b")),
+    )
+    assert outages(run) == [("crash", "2")]
+    assert logged_s(run, 2) == [2, 12, 22, 52, 62, 72, 82, 92]
+
+
+def break_disk(cluster, machine):
+    cluster.disk(machine).rename(cluster.disk("unmounted"))
+    cluster.disk(machine).touch()
+
+
+@pytest.mark.parametrize("with_power_cut", [True, False])
+def test_a_broken_disk_is_an_outage_until_another_machine_takes_over(cluster, live, run, with_power_cut):
+    def fail():
+        if with_power_cut:
+            cluster.cut_power("b")
+            cluster.up.add("b")
+        break_disk(cluster, "b")
+
+    script(live, (25, then_heard(live, fail)), (45, then_heard(live, cluster.up.add, "new")))
+    assert (outages(run), live.failures) == ([("wipe", "2")], 0)
+    assert logged_s(run, 1) == list(range(1, 100, 10))
+    assert logged_s(run, 2) == [52, 62, 72, 82, 92]
+
+
+def test_a_replacement_whose_disk_is_broken_does_not_keep_a_share_from_its_own_machine(cluster, live, run):
+    cluster.disk("new").touch()
+    script(
+        live,
+        (25, then_heard(live, cluster.cut_power, "b")),
+        (35, then_heard(live, cluster.up.add, "new")),
+        (45, then_heard(live, cluster.up.add, "b")),
+    )
+    assert outages(run) == [("crash", "2")]
