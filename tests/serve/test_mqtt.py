@@ -6,14 +6,17 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 from contextlib import closing
 from itertools import islice
 
+import pyarrow.parquet as pq
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.mqtt import CURSOR_NAME
+from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
 from tests.serve.meshes import eventually, live_mesh
 from tests.serve.programs import program
@@ -98,3 +101,32 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
         published = [report.model_dump(mode="json") for report in client.reports()]
         assert consumer.reports()[:newest] == published[:newest]
         assert {message.topic for message in consumer.messages} == {"basin/reports/flood"}
+
+
+def test_a_run_that_ends_while_the_broker_is_away_fails_and_can_send_its_reports_later(tmp_path):
+    scenario, run = tmp_path / "scenario", tmp_path / "run"
+    meshjoin("scenario", "new", scenario, "--preset=small", "--nodes=6", "--duration-s=420")
+    impatient = (
+        "from meshjoin.serve import mqtt; mqtt.LAST_WAIT_S = 1; from meshjoin.cli.main import main; main()"
+    )
+    with closing(Mosquitto(tmp_path)) as broker, closing(Consumer(broker.port)) as consumer:
+        words = [
+            "run",
+            scenario,
+            "--out",
+            run,
+            "--speed=200",
+            f"--mqtt=mqtt://{LOOPBACK}:{broker.port}/basin",
+        ]
+        broker.stop()
+        ran = subprocess.run(
+            [sys.executable, "-c", impatient, *words], capture_output=True, text=True, check=False
+        )
+        numbers = pq.read_table(run / "reports.parquet")["report"].to_pylist()
+        assert (ran.returncode, f"{len(numbers)} reports have not reached" in ran.stderr) == (1, True)
+
+        (run / CURSOR_NAME).write_bytes(b"\0\0")  # as a power cut may leave it
+        broker.start()
+        assert meshjoin(*words, "--resume").returncode == 0
+        eventually(lambda: len(consumer.reports()) == len(numbers))
+        assert [report["report"] for report in consumer.reports()] == numbers

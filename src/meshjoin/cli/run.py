@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import signal
+import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -108,11 +110,14 @@ def run(
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
     from meshjoin.emulator.processes.service import Service
+    from meshjoin.emulator.run_folder import is_finished
 
     broker, access = _broker(mqtt), None
     if resume:
         if force or cluster:
             raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
+        if broker and is_finished(out):
+            raise typer.Exit(0 if _send_backlog(broker, _prepare(scenario, out, force=False), out) else 1)
         speed, strategy, seed = _as_before(out, speed, strategy, seed)
         if (out / ACCESS_NAME).exists():
             access = Access.load(out)
@@ -150,9 +155,35 @@ def run(
     if not shown:
         sum_up(summary)
     if summary.ended_ms < loaded.deployment.settings.finish_ms:
-        print(f"Carry on with: meshjoin run {scenario} --out {out} --resume")
+        print(f"Carry on with: meshjoin run {scenario} --out {out} --resume{' --mqtt URL' * bool(broker)}")
         raise typer.Exit(INTERRUPTED)
-    raise typer.Exit(1 if live.failures else 0)
+    is_all_sent = broker is None or _send_backlog(broker, loaded, out)
+    raise typer.Exit(0 if is_all_sent and not live.failures else 1)
+
+
+def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
+    """Of a run that has finished, so that its base no longer can. True if no report is left."""
+    from meshjoin.base.results.archive import Archive
+    from meshjoin.emulator.run_folder import STORE_NAME
+    from meshjoin.serve.logs import log_to
+    from meshjoin.serve.mqtt import Publisher
+    from meshjoin.serve.results import Results
+
+    deployment, stop = scenario.deployment, threading.Event()
+    archive, run_id = Archive(out / STORE_NAME, deployment), Access.load(out).run_id
+    publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)
+    if publisher.backlog:
+        log_to(out)
+        with _stopped_by_signals(stop.set):
+            print(f"Waiting for the MQTT broker to take {publisher.backlog:,} reports.", flush=True)
+            publisher.finish(stop)
+    if unsent := publisher.backlog:
+        how = f"meshjoin run {scenario.folder} --out {out} --resume --mqtt URL"
+        print(
+            f"meshjoin: {unsent:,} reports have not reached the MQTT broker. Send them with: {how}",
+            file=sys.stderr,
+        )
+    return not unsent
 
 
 def _as_before(

@@ -9,7 +9,7 @@ import csv
 import json
 import shutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from io import BytesIO
@@ -98,12 +98,24 @@ def _claim_vacant(path: Path) -> FolderLock:
 
 def stopped_run(path: Path) -> dict[str, Any]:
     """What run.json says of a run that can be resumed."""
-    facts = json.loads((path / "run.json").read_text()) if (path / "run.json").is_file() else {}
+    facts = _facts_of(path)
     if facts.get("finished"):
         raise FileExistsError(f"the run in {path} has finished, so there is nothing to resume")
     if not (facts and (path / LOG_NAME).exists()):
         raise FileNotFoundError(f"{path} holds no run of `meshjoin run` to resume")
     return facts
+
+
+def is_finished(path: Path) -> bool:
+    return bool(_facts_of(path).get("finished"))
+
+
+def _facts_of(path: Path) -> dict[str, Any]:
+    """Empty unless the folder has a run.json that can be read."""
+    with suppress(FileNotFoundError, ValueError):
+        if isinstance(facts := json.loads((path / "run.json").read_text()), dict):
+            return facts
+    return {}
 
 
 def _is_vacant(path: Path) -> bool:

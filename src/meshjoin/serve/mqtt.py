@@ -7,6 +7,7 @@ a crash of the base can repeat a few reports, which their ids give away, but can
 
 import logging
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -24,13 +25,16 @@ AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
 LONGEST_RECONNECT_S = 5
+LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
 
 
 class Publisher:
     def __init__(self, broker: Broker, results: Results, run_folder: Path) -> None:
         self._broker, self._results = broker, results
         self._cursor = run_folder / CURSOR_NAME
-        self.acknowledged = int(self._cursor.read_text() or 0) if self._cursor.exists() else 0
+        self.acknowledged = 0
+        with suppress(FileNotFoundError, ValueError):  # without a cursor, all is sent again
+            self.acknowledged = int(self._cursor.read_text())
         self._acknowledgements = threading.Semaphore(0)
         self._client = client = Client(CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}")
         client.username_pw_set(broker.user, broker.password)
@@ -43,6 +47,21 @@ class Publisher:
     @property
     def connected(self) -> bool:
         return self._client.is_connected()
+
+    @property
+    def backlog(self) -> int:
+        return self._results.archive.count_after(self.acknowledged)
+
+    def finish(self, stop: threading.Event) -> None:
+        """Runs until all is sent, `stop` is set, or the broker has taken nothing for LAST_WAIT_S."""
+        running = threading.Thread(target=self.run, args=[stop], daemon=True)
+        running.start()
+        acknowledged, moved_s = self.acknowledged, time.monotonic()
+        while self.backlog and time.monotonic() - moved_s < LAST_WAIT_S and not stop.wait(POLL_S):
+            if self.acknowledged != acknowledged:
+                acknowledged, moved_s = self.acknowledged, time.monotonic()
+        stop.set()
+        running.join()
 
     def run(self, stop: threading.Event) -> None:
         self._client.connect_async(self._broker.host, self._broker.port)
