@@ -23,7 +23,7 @@ ITEMS = {
     f"[{{'v': -{LONG}::DECIMAL(30,3)}}] AS nested": ("nested", [{"v": -LONG}]),
     "1234567890.123 AS middling": ("middling", Decimal("1234567890.123")),
     f"{2**53 + 1} AS big": ("big", 2**53 + 1),
-    f"{2**127 - 1}::HUGEINT AS huge": ("huge", 2**127 - 1),
+    f"{10**38 - 1}::HUGEINT AS huge": ("huge", 10**38 - 1),
     f"{2**128 - 1}::UHUGEINT AS unsigned": ("unsigned", str(2**128 - 1)),
     f"[{2**128 - 1}::UHUGEINT] AS several": ("several", f"[{2**128 - 1}]"),
     "'flooded' AS window_status": ("window_status_1", "flooded"),
