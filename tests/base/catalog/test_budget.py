@@ -91,3 +91,81 @@ def test_queries_share_the_time_of_the_base(submit):
     window = "HOPPING (SIZE 15 MINUTES, ADVANCE BY 3 SECONDS)"
     assert submit(EVERY_PAIR, window).admitted
     assert "29% of its time for all the queries, and has 25%" in submit(EVERY_PAIR, window, "second").reason
+
+
+COLUMNS = "r.node AS gauge, r.ts AS gauge_ts, r.mm, s.node AS probe, s.ts AS probe_ts, s.saturation"
+NEAR = "ON ST_DWithin(r.pos, s.pos, 200)"
+
+
+def with_burst(deployment, table, burst):
+    tables = dict(deployment.settings.tables)
+    tables[table] = replace(tables[table], burst=burst)
+    return replace(deployment, settings=replace(deployment.settings, tables=tables))
+
+
+def villages(count, pairs):
+    """Each has so many gauges and as many probes, and is out of the others' range."""
+    places = [(kind, 2_000 * at, 0) for at in range(count) for kind in ["rain", "soil"] * pairs]
+    stations = (Station(node, *place) for node, place in enumerate(places, start=1))
+    return replace(CREEK, stations=(STATIONS[0], *stations))
+
+
+@pytest.mark.parametrize("items", [COLUMNS, "r.ts", f"DISTINCT {COLUMNS}"])
+def test_a_join_whose_rows_would_overflow_in_the_declared_burst_is_refused(submit, items):
+    """8 gauges of 1,200 readings and 8 probes of 60 make 4.6 million rows."""
+    select, village = f"SELECT {items} FROM rain r JOIN soil s {NEAR}", villages(1, pairs=8)
+    stormy = with_burst(village, "rain", 20)
+    assert submit(select, "TUMBLING (SIZE 10 MINUTES)", deployment=stormy).reason.startswith("memory")
+    assert submit(select, "TUMBLING (SIZE 5 MINUTES)", "shorter", stormy).admitted
+    assert submit(select, "TUMBLING (SIZE 10 MINUTES)", "steady", village).admitted
+
+
+def test_only_one_cluster_is_taken_to_burst_at_a_time(submit):
+    select = f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}"
+    stormy = with_burst(villages(10, pairs=4), "rain", 20)
+    assert submit(select, "TUMBLING (SIZE 10 MINUTES)", deployment=stormy).admitted
+
+
+def test_a_burst_counts_twice_in_a_join_of_a_table_with_itself(submit):
+    select = "SELECT sum(sqrt(a.mm * b.mm)) FROM rain a JOIN rain b ON ST_DWithin(a.pos, b.pos, 200)"
+    stormy = with_burst(villages(1, pairs=10), "rain", 20)
+    assert "144,000,000" in submit(select, "TUMBLING (SIZE 10 MINUTES)", deployment=stormy).reason
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT {COLUMNS} FROM rain r LEFT JOIN soil s {NEAR}",
+        f"SELECT {COLUMNS} FROM rain r FULL JOIN soil s {NEAR}",
+        f"SELECT DISTINCT {COLUMNS} FROM rain r JOIN soil s {NEAR}",
+        f"SELECT {COLUMNS}, count(*) FROM rain r JOIN soil s {NEAR} GROUP BY ALL",
+        f"SELECT {COLUMNS}, max(mm) OVER (PARTITION BY r.node) FROM rain r JOIN soil s {NEAR}",
+        f"WITH r AS (FROM rain), s AS (FROM soil) SELECT {COLUMNS} FROM r JOIN s {NEAR}",
+        f"SELECT {COLUMNS} FROM (SELECT node, ts, mm, pos FROM rain WHERE mm > 0) r JOIN soil s {NEAR}",
+        f"WITH pairs AS (SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}) FROM pairs",
+        f"SELECT r.ts, s.ts FROM rain r JOIN soil s {NEAR} UNION ALL SELECT node, ts FROM rain",
+    ],
+)
+def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(submit, select):
+    village = villages(1, pairs=12)
+    assert submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=village).reason.startswith("memory")
+    assert submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=village).admitted
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT median(mm * saturation) FROM rain r JOIN soil s {NEAR}",
+        f"SELECT r.node, r.ts, median(saturation) FROM rain r LEFT JOIN soil s {NEAR} GROUP BY 1, 2",
+        f"SELECT r.ts // 60000, s.ts // 60000, median(mm) FROM rain r JOIN soil s {NEAR} GROUP BY ALL",
+        f"SELECT DISTINCT r.node, r.mm, s.node, s.saturation FROM rain r JOIN soil s {NEAR}",
+        f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} ORDER BY ALL LIMIT 10",
+        f"SELECT {COLUMNS} FROM rain r LEFT JOIN soil s {NEAR} AND r.ts // 10000 = s.ts // 10000",
+        f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY mm = max(mm) OVER (PARTITION BY r.node)",
+        "SELECT * FROM rain r WHERE NOT EXISTS (FROM soil s WHERE s.saturation > r.mm + 90)",
+        "WITH a AS (SELECT node AS id, * FROM soil) SELECT a.ts, b.ts FROM a JOIN soil b ON a.id = b.node",
+    ],
+)
+def test_a_summary_of_the_same_readings_with_few_rows_is_admitted(submit, select):
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, pairs=12))
+    assert decision.admitted, decision.reason

@@ -37,12 +37,11 @@ class Answerer:
         self.joins = tuple(Join(block, deployment) for block in query.blocks)
         self.sandbox = Sandbox(deployment)
         self._deployment = deployment
-        self._tree = read_statement(query.sql).tree
-        self.scopes = Scopes(self._tree, deployment)
+        self.tree = read_statement(query.sql).tree
+        self.scopes = Scopes(self.tree, deployment)
         self._prepared = self.sandbox.prepare(query.select)
         self.schema: pa.Schema = self._prepared.schema
         self.tables = self._prepared.tables  # that it reads, in lower case
-        self.is_distinct = bool(self._tree.args.get("distinct"))
         self.pair_listing = self._as_pair_listing()
         """If there is one, it gives the same rows as `answer`, faster."""
 
@@ -66,7 +65,7 @@ class Answerer:
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or its `ts`."""
-        items = [item.unalias() for item in getattr(self._tree, "selects", [])]
+        items = [item.unalias() for item in getattr(self.tree, "selects", [])]
         if any(item.is_star for item in items) or len(items) != len(self.schema):
             shown = [bool(re.fullmatch(rf"{name}(_\d+)?", column)) for column in self.schema.names]
         else:
@@ -75,7 +74,7 @@ class Answerer:
 
     @cached_property
     def _influence(self) -> Influence:
-        return Influence(self._tree, self.scopes, self.sandbox, self._prepared)
+        return Influence(self.tree, self.scopes, self.sandbox, self._prepared)
 
     @cached_property
     def _over_partials(self) -> Prepared:
@@ -92,6 +91,6 @@ class Answerer:
         query = self.query
         if query.is_summary or query.over_partials or len(self.joins) != 1 or query.fidelity < Fidelity.WHOLE:
             return None
-        scope = next((scope for scope in self.scopes if scope.select is self._tree), None)
+        scope = next((scope for scope in self.scopes if scope.select is self.tree), None)
         constants = Constants(self._deployment, self.sandbox)
         return PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None

@@ -1,33 +1,30 @@
 """What one window of a query would cost the base, in the worst weather of the past season.
 
-The cost is counted and not timed, so admission decides alike on any machine. Readings that can meet in a
-row are the stations that can, times the readings of each. Of those, the base pairs up only the ones that
-pass their own table's filters. With no history, all are taken to.
+The cost is counted and not timed, so admission decides alike on any machine. Of the combinations of readings
+that `counting` finds, the base pairs up only those that pass their own table's filters, and only those that
+match become rows. With no history, all are taken to.
 
-DuckDB's time goes on the combinations that it tries, not those that it keeps. For a distance it tries all
-that are near enough from west to east, which on a large map is fifteen times as many. For a comparison
-with ST_Distance it tries them all.
-
-It is an estimate: it knows nothing of bursts, or of joins between subqueries. The limits that hold
-regardless are the sandbox's, `Join`'s and `pair_listing`'s.
+It is an estimate: it knows nothing of two clusters that burst at once, or of joins between subqueries that
+themselves join or group. The limits that hold regardless are the sandbox's, `Join`'s and `pair_listing`'s.
 """
 
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from math import ceil, inf, prod
 
 import numpy as np
-from sqlglot import exp, parse_one
+from sqlglot import exp
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment, Table
+from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.station_joins import StationJoin
+from meshjoin.query.answers.counting import Count, Counter
+from meshjoin.query.answers.unnesting import unnested
 from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
 from meshjoin.query.model import QueryError
-from meshjoin.query.sandbox.process import QueryFailed
-from meshjoin.query.sql.dialect import DIALECT, call_name, printed
+from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.sql.dialect import call_name, printed
+from meshjoin.query.sql.scope import Scopes
 
 # Measured on one core: see journal/answers.md.
 KERNEL_PAIRS_PER_S = 30_000_000
@@ -35,6 +32,7 @@ SANDBOX_PAIRS_PER_S = 20_000_000
 SANDBOX_READINGS_PER_S = 1_500_000
 SANDBOX_CALL_S = 0.015
 VALUE_BYTES = 16
+LEAST_COLUMNS = 4  # that a row is priced at, because rows are limited in number too
 SANDBOX_COPIES = 4  # of an answer: DuckDB's, Arrow's, and one at each end of the pipe
 
 # These hold a value for each combination, where a sum or a count holds one for each group.
@@ -54,17 +52,20 @@ class Cost:
 
 
 def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
-    query, tables = answerer.query, deployment.settings.tables
-    share = max((_peak_share(join, deployment) for join in answerer.joins), default=1.0)
-    kept = _combinations(answerer, lambda select: [select]) * share if share else 0.0
-    has_row_each = not query.is_summary and not answerer.is_distinct
-    answer_bytes = kept * len(answerer.schema) * VALUE_BYTES if has_row_each else 0.0
+    query, tree = answerer.query, unnested(answerer.tree)
+    counter = Counter(Scopes(tree, deployment), answerer.sandbox, deployment, query.size_ms)
+    joins = answerer.joins if tree == answerer.tree else _joins_of(tree, deployment) or answerer.joins
+    passing, matching = np.max(
+        [_peak_shares(join, deployment) for join in joins] or [(1, 1)], axis=0
+    ).tolist()
+    kept = _most(counter.combinations(), passing)
+    rows = 0.0 if query.over_partials else _most(counter.rows(tree, query.is_summary), matching)
+    answer_bytes = rows * max(len(answerer.schema), LEAST_COLUMNS) * VALUE_BYTES
     if answerer.pair_listing or query.over_partials:
         call_s = SANDBOX_CALL_S if query.over_partials else 0.0
         return Cost(kept, kept / KERNEL_PAIRS_PER_S + call_s, answer_bytes)
-    tried = max(kept, _combinations(answerer, _with_one_strip) * share) if share else 0.0
-    read = {name for block in query.blocks for name in block.tables}
-    readings = sum(_readings(tables[s.kind], query.size_ms) for s in deployment.stations if s.kind in read)
+    tried = max(kept, _most(counter.combinations(are_tried=True), passing))
+    readings = _readings({name for block in query.blocks for name in block.tables}, counter, deployment)
     time_s = SANDBOX_CALL_S + readings / SANDBOX_READINGS_PER_S + tried / SANDBOX_PAIRS_PER_S
     reading_bytes = answerer.sandbox.nodes.nbytes / len(deployment.stations) + VALUE_BYTES * (
         1 + deployment.width
@@ -74,49 +75,38 @@ def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
     return Cost(tried, time_s, SANDBOX_COPIES * answer_bytes + held_bytes + readings * reading_bytes)
 
 
-def _combinations(answerer: Answerer, variants: Callable[[str], Iterable[str]]) -> float:
-    """The most of any variant of any join in the query, if every reading passed its filters."""
-    most, size_ms = 0.0, answerer.query.size_ms
-    for scope in answerer.scopes:
-        join = StationJoin(scope, answerer.scopes)
-        for clauses, source in {use.clauses: use.source for use in join.uses() if use.pairs_readings}.items():
-            each_has = prod(_readings(each.sensor, size_ms) for each in {*join.firm, source} if each.sensor)
-            for select in variants(f"SELECT count(*) {clauses}"):
-                most = max(most, _count(answerer, select) * each_has)
-    return most
+def _most(counts: Iterable[Count], share: float) -> float:
+    return max((count.passing(share) for count in counts), default=0.0) if share else 0.0
 
 
-def _count(answerer: Answerer, select: str) -> float:
-    sandbox = answerer.sandbox
+def _joins_of(tree: exp.Expr, deployment: Deployment) -> Sequence[Join]:
     try:
-        return float(sandbox.run(sandbox.prepare(select), sandbox.no_readings)[0][0].as_py())
-    except (QueryError, QueryFailed) as failure:
-        return inf if "processor time" in str(failure) else 0.0
+        query = plan_query(f"CREATE QUERY q AS {printed(tree)} WINDOW TUMBLING (SIZE 1 MINUTE)", deployment)
+        return [Join(block, deployment) for block in query.blocks]
+    except QueryError:
+        return ()
 
 
-def _with_one_strip(select: str) -> Iterator[str]:
-    """For each distance that it requires, the SELECT with only the part that DuckDB can join on."""
-    tree = parse_one(select, DIALECT)
-    for call in list(tree.find_all(exp.Anonymous)):
-        if call_name(call) == "st_dwithin" and len(call.expressions) == 3:
-            a, b, metres = (f"({printed(argument)})" for argument in call.expressions)
-            strip = parse_one(f"({b}.x BETWEEN {a}.x - {metres} AND {a}.x + {metres})", DIALECT)
-            call.replace(strip)
-            yield printed(tree)
-            strip.replace(call)
-        elif call_name(call) == "st_distance" and (test := call.find_ancestor(exp.Predicate)):
-            test.replace(always := exp.true())
-            yield printed(tree)
-            always.replace(test)
+def _readings(names: Collection[str], counter: Counter, deployment: Deployment) -> float:
+    """Of these tables in one window, with the largest cluster of one of them in a burst."""
+    usual, in_burst = 0, 0
+    for table in map(deployment.settings.tables.__getitem__, names):
+        nodes = {station.node: 1 for station in deployment.stations if station.kind == table.name}
+        usual += len(nodes) * counter.readings(table)
+        cluster = counter.cluster(table, nodes) if table.burst > 1 else ()
+        in_burst = max(in_burst, len(cluster) * (table.burst - 1) * counter.readings(table))
+    return usual + in_burst
 
 
-def _peak_share(join: Join, deployment: Deployment) -> float:
-    """Of a block's pairs of stations, the most that passed their own filters at one time."""
-    shares = []
+def _peak_shares(join: Join, deployment: Deployment) -> tuple[float, float]:
+    """Of a block's pairs of stations: the most that passed their own filters at once, and that matched."""
+    pairs = []
     for snapshot in _snapshots(deployment):
         left, right = (join.may_pass(side, snapshot) for side in (0, 1))
-        shares.append(np.count_nonzero(left[join.left] & right[join.right]) / max(len(join.left), 1))
-    return float(max(shares, default=1.0))
+        passing = np.flatnonzero(left[join.left] & right[join.right])
+        pairs.append((len(passing), np.count_nonzero(join.may_match(snapshot, snapshot, passing))))
+    passed, matched = np.array(pairs).max(axis=0) / max(len(join.left), 1) if pairs else (1, 1)
+    return float(passed), float(matched)
 
 
 def _snapshots(deployment: Deployment) -> list[Boxes]:
@@ -139,7 +129,3 @@ def _read_snapshots(deployment: Deployment) -> Iterator[Boxes]:
             where, values = nodes.searchsorted(taken[:, 1]), taken[:, 2:]
             lo[where, : values.shape[1]] = hi[where, : values.shape[1]] = values
         yield Boxes(lo, hi)
-
-
-def _readings(table: Table, size_ms: int) -> int:
-    return ceil(size_ms / table.period_ms)

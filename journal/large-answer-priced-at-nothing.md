@@ -1,0 +1,19 @@
+# Summaries and DISTINCT queries were admitted whose answers could never be reported
+
+**How it showed.** A `LEFT JOIN`, a `DISTINCT` of every column and a join through `WITH` each had 4.7 million rows in
+steady weather. All were admitted, and no window of theirs could be answered.
+
+**Cause.** Admission took the answer of any summary or `DISTINCT` query to be empty, and saw no join through `WITH`, a
+subquery or `FULL JOIN`.
+
+**Fix.** Every answer is priced by its rows: one for each combination, or for each group that its keys could tell apart,
+and no more than its `LIMIT`. For pricing, a subquery that only picks from one table is merged into its reader
+(`query/answers/unnesting.py`). Where the rows cannot be told from the text, as after a filter on a ranking, the query
+is admitted, and a window that overflows is reported as incomplete with the reason.
+
+**Test.**
+`tests/base/catalog/test_budget.py::test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows`, and
+`test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reverse.
+
+**Cost.** Up to one more call of the sandbox for each join when a query is submitted. `HAVING` is not counted, so a
+query with millions of groups is refused however few it keeps.

@@ -1,0 +1,216 @@
+"""How many combinations of readings a query's joins try in one window, and how many rows its answer has.
+
+Readings that can meet in a row are the stations that can, times the readings of each. Filters are not
+counted here. Everything is counted twice: at the usual rate, and with one cluster in its table's burst. A
+cluster is the sensors of one table within radio range of one of them, and the worst is taken.
+
+DuckDB's time goes on the combinations that it tries, not those that it keeps. For a distance it tries all
+that are near enough from west to east, which on a large map is fifteen times as many. For a comparison
+with ST_Distance it tries them all.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
+from math import ceil, inf, prod, sqrt
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from sqlglot import exp, parse_one
+
+from meshjoin.deployment import Deployment, Table
+from meshjoin.query.answers.station_joins import StationJoin, Use
+from meshjoin.query.answers.unnesting import query_behind
+from meshjoin.query.model import QueryError
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.session import Sandbox
+from meshjoin.query.sql.dialect import DIALECT, call_name, printed
+from meshjoin.query.sql.scalars import is_scalar_step
+from meshjoin.query.sql.scope import Reference, Scope, Scopes, Source
+
+
+class Count(NamedTuple):
+    usual: float = 0.0
+    in_cluster: float = 0.0  # the part of that in which the cluster has a reading
+    bursting: float = 0.0  # what that part becomes in a burst
+
+    def passing(self, share: float) -> float:
+        """If this share passes the filters. Sensors burst in a storm, so the cluster is the first to pass."""
+        if not share or not self.in_cluster:
+            return share and share * self.usual
+        in_storm = min(share * self.usual, self.in_cluster)
+        return share * self.usual + in_storm * (self.bursting / self.in_cluster - 1)
+
+
+class Counter:
+    def __init__(self, scopes: Scopes, sandbox: Sandbox, deployment: Deployment, size_ms: int) -> None:
+        self._scopes, self._sandbox, self._deployment, self._size_ms = scopes, sandbox, deployment, size_ms
+        self._answers: dict[str, pa.Table] = {}
+        self._rows: dict[int, set[Count]] = {}  # by the identity of a query, which many may name
+
+    def combinations(self, are_tried: bool = False) -> Iterator[Count]:
+        """For each join in the query: those that it keeps, or else those that DuckDB tries."""
+        for scope in self._scopes:
+            join = StationJoin(scope, self._scopes)
+            for use in (use for use in join.uses() if use.pairs_readings):
+                each_has = {each: self.readings(each.sensor) for each in _sensors(join, use)}
+                for clauses in _with_one_strip(use.clauses) if are_tried else [use.clauses]:
+                    yield from self._count(clauses, each_has)
+
+    def rows(self, query: exp.Expr | None, is_summary: bool) -> set[Count]:
+        """For each SELECT whose rows are the answer's. Nothing comes of one that is not understood."""
+        if query and id(query) not in self._rows:
+            most, inner = _limit(query), query.unnest()
+            counts = self.rows(inner, True) if inner is not query else self._unlimited_rows(query, is_summary)
+            self._rows[id(query)] = {count if count.passing(1) <= most else Count(most) for count in counts}
+        return self._rows.get(id(query), set())
+
+    def readings(self, table: Table | None) -> int:
+        assert table
+        return ceil(self._size_ms / table.period_ms)
+
+    def cluster(self, table: Table, weights: Mapping[int, float]) -> list[int]:
+        """The nodes of the one that weighs most."""
+        stations = [each for each in self._deployment.stations if each.kind == table.name]
+        if not stations:
+            return []
+        places = np.array([(each.x, each.y) for each in stations])
+        near = np.hypot(*(places[:, None] - places).T) <= self._deployment.settings.radio.range_m
+        centre = (near @ np.array([weights.get(each.node, 0) for each in stations])).argmax()
+        return [each.node for each, is_near in zip(stations, near[centre], strict=True) if is_near]
+
+    def _unlimited_rows(self, query: exp.Expr, is_summary: bool) -> list[Count]:
+        counts: list[Count] = []
+        if isinstance(query, exp.SetOperation):
+            counts = [count for side in (query.this, query.expression) for count in self.rows(side, True)]
+        elif scope := next((scope for scope in self._scopes if scope.select is query), None):
+            keys = _keys(scope, is_summary)
+            counts = list(self._own_rows(scope, keys, is_summary))
+            if keys is None and not scope.conjuncts:
+                counts += [c for each in scope.sources for c in self.rows(query_behind(each.node), True)]
+        return counts
+
+    def _own_rows(self, scope: Scope, keys: list[Reference] | None, is_summary: bool) -> Iterator[Count]:
+        join = StationJoin(scope, self._scopes)
+        for use in join.uses():
+            if use.source not in scope.sources or use.source.filters_only:
+                continue
+            each_has: dict[Source, float] = {s: self.readings(s.sensor) for s in _sensors(join, use)}
+            if is_summary and _ties_times(scope):
+                each_has = dict(list(each_has.items())[:1])
+            if keys is None:
+                yield from self._count(use.clauses, each_has)
+                continue
+            # A time tells readings apart. Measured values repeat, so that they tell only some apart.
+            timed = {key.source for key in keys if key.name == "ts"} & each_has.keys()
+            valued = ({key.source for key in keys if not key.is_static} & each_has.keys()) - timed
+            statics = [key for key in keys if key.is_static and key.source in (*join.firm, use.source)]
+            shown = [_column(key.source, key.name) for key in statics]
+            times = prod(sqrt(each_has[source]) for source in valued)
+            for count in self._count(use.clauses, {s: each_has[s] for s in each_has if s in timed}, shown):
+                yield Count(*(times * each for each in count))
+
+    def _count(
+        self, clauses: str, each_has: Mapping[Source, float], distinct: Sequence[str] | None = None
+    ) -> Iterator[Count]:
+        """Once for each table that can burst. With `distinct`, rows alike in those and the nodes are one."""
+        nodes = [f"{_column(source, 'node')} AS n{at}" for at, source in enumerate(each_has)]
+        items = [*nodes, *(f"{each} AS k{at}" for at, each in enumerate(distinct or ())), "1 AS one"]
+        rows = f"(SELECT {'DISTINCT' * (distinct is not None)} {', '.join(items)} {clauses})"
+        readings = prod(each_has.values())
+        try:
+            yield Count(usual := readings * self._run(f"SELECT count(*) FROM {rows}")[0][0].as_py())
+            tables = {each.sensor: None for each in each_has if each.sensor and each.sensor.burst > 1}
+            for table in tables if usual else ():
+                sides = [f"n{at}" for at, source in enumerate(each_has) if source.sensor == table]
+                by_node = self._run(f"SELECT {sides[0]}, count(*) FROM {rows} GROUP BY 1")
+                weights = dict(zip(by_node[0].to_pylist(), by_node[1].to_pylist(), strict=True))
+                cluster = ", ".join(map(str, self.cluster(table, weights)))
+                times = " * ".join(f"if({side} IN ({cluster}), {table.burst}::DOUBLE, 1)" for side in sides)
+                part = self._run(f"SELECT count(*), sum({times}) FROM {rows} WHERE {times} > 1")
+                yield Count(usual, readings * part[0][0].as_py(), readings * part[1][0].as_py())
+        except (QueryError, QueryFailed) as failure:
+            yield Count(inf if "processor time" in str(failure) else 0.0)
+
+    def _run(self, select: str) -> pa.Table:
+        if select not in self._answers:
+            sandbox = self._sandbox
+            self._answers[select] = sandbox.run(sandbox.prepare(select), sandbox.no_readings)
+        return self._answers[select]
+
+
+def _sensors(join: StationJoin, use: Use) -> list[Source]:
+    return [source for source in dict.fromkeys([*join.firm, use.source]) if source.sensor]
+
+
+def _column(source: Source, name: str) -> str:
+    return printed(exp.column(name, source.alias, quoted=True))
+
+
+def _limit(query: exp.Expr) -> float:
+    limit = query.args.get("limit")
+    with suppress(ValueError):
+        if isinstance(limit, exp.Limit) and not limit.args.get("limit_options"):
+            return int(limit.expression.name)
+    return inf
+
+
+def _keys(scope: Scope, is_summary: bool) -> list[Reference] | None:
+    """The columns in which the SELECT's rows differ, or None if each combination may have a row."""
+    select = scope.select
+    distinct, group, qualify = map(select.args.get, ("distinct", "group", "qualify"))
+    has_star = any(item.is_star for item in select.expressions)
+    shown = [column for item in select.expressions for column in _outside_aggregates(item.unalias())]
+    if group:
+        return _references(scope, [*shown, *group.find_all(exp.Column)])
+    if distinct and (on := distinct.args.get("on")):
+        return _references(scope, list(on.find_all(exp.Column)))
+    if qualify:
+        parts = (
+            part for window in select.find_all(exp.Window) for part in window.args.get("partition_by") or ()
+        )
+        return _references(scope, [column for part in parts for column in part.find_all(exp.Column)])
+    is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
+    return _references(scope, shown) if (distinct or is_one_row) and not has_star else None
+
+
+def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:
+    parts = item.walk(prune=lambda part: not is_scalar_step(part))
+    return (part for part in parts if isinstance(part, exp.Column))
+
+
+def _references(scope: Scope, columns: Collection[exp.Column]) -> list[Reference]:
+    """A time that is only part of an expression, such as its minute, counts as a measured value does."""
+    found = []
+    for column in columns:
+        if reference := scope.resolve(column):
+            is_whole = isinstance(column.parent, exp.Select | exp.Alias | exp.Group | exp.Tuple | exp.Window)
+            if reference.name == "ts" and not is_whole and (sensor := reference.source.sensor):
+                reference = Reference(reference.source, sensor.columns[0].name.lower())
+            found.append(reference)
+    return found
+
+
+def _ties_times(scope: Scope) -> bool:
+    """Whether a condition compares two tables' times, which leaves each reading only a few partners."""
+    for condition in [*scope.conjuncts, *(each for source in scope.sources for each in source.on)]:
+        references = filter(None, map(scope.resolve, condition.find_all(exp.Column)))
+        if len({reference.source for reference in references if reference.name == "ts"}) > 1:
+            return True
+    return False
+
+
+def _with_one_strip(clauses: str) -> Iterator[str]:
+    """For each distance that they require, the clauses with only the part that DuckDB can join on."""
+    tree = parse_one(f"SELECT 1 {clauses}", DIALECT)
+    for call in list(tree.find_all(exp.Anonymous)):
+        if call_name(call) == "st_dwithin" and len(call.expressions) == 3:
+            a, b, metres = (f"({printed(argument)})" for argument in call.expressions)
+            strip = parse_one(f"({b}.x BETWEEN {a}.x - {metres} AND {a}.x + {metres})", DIALECT)
+            call.replace(strip)
+            yield printed(tree).removeprefix("SELECT 1")
+            strip.replace(call)
+        elif call_name(call) == "st_distance" and (test := call.find_ancestor(exp.Predicate)):
+            test.replace(always := exp.true())
+            yield printed(tree).removeprefix("SELECT 1")
+            always.replace(test)
