@@ -100,6 +100,13 @@ class Mesh:
             )
         return self
 
+    def sampling_every(self, period_ms: int, kind: str) -> "Mesh":
+        settings = self.deployment.settings
+        tables = {**settings.tables, kind: replace(settings.tables[kind], period_ms=period_ms)}
+        self.deployment = replace(self.deployment, settings=replace(settings, tables=tables))
+        self._times |= {node: np.arange(node, settings.finish_ms, period_ms) for node in self.nodes_of(kind)}
+        return self
+
     def sampling_late(self, most_ms: int) -> "Mesh":
         """Each sample comes up to this much more than a period after the one before."""
         for node, times in self._times.items():

@@ -19,10 +19,11 @@ from meshjoin.node.log import horizon_ms, most_records_per_period, record_bytes
 from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import plan_bytes
-from meshjoin.planner.forecast import Traffic, mixtures, season_days, traffic_of
+from meshjoin.planner.forecast import Traffic, mixtures, season_days, senders_of
 from meshjoin.planner.load import VALUE_BITS
 from meshjoin.planner.mesh import Mesh, depths, positions, route
 from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, place
+from meshjoin.planner.sizes import Sizer
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -55,15 +56,20 @@ def objections(
     numbered, settings = dict(enumerate(queries)), workload.deployment.settings
     round_ms = rounds.round_ms(settings, queries)
     placed = place(workload, numbered, strategy, round_ms)
-    season = traffic_of(workload, numbered, placed, round_ms)
-    clusters = list(_worst_clusters(mesh, season, placed))
+    senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
+    sizer = Sizer(workload, numbered, placed, round_ms)
+    due = senders.traffic(sizer.cautious(is_due=True))
+    clusters = list(_worst_clusters(mesh, due, placed))
+    bursting = [station for cluster in clusters for station in cluster.members.tolist()]
+    season = senders.traffic(sizer.cautious(is_due=False, bursting=bursting))
     left_ms = rounds.time_left_ms(settings, queries, round_ms)
+    is_blind = not all(workload.season.shows(workload.join(each.block)) for each in placed.values())
     found = (
         _log(workload, queries[-1]),
         _query_plan(workload, placed, round_ms),
         _ram(mesh, queries[-1], clusters),
-        _energy(mesh, season.usual()),
-        _air(mesh, season.worst(), clusters, min(round_ms, left_ms)),
+        _energy(mesh, season.usual(), is_blind),
+        _air(mesh, due.worst(), clusters, min(round_ms, left_ms)),
     )
     return [objection for objection in found if objection]
 
@@ -146,7 +152,7 @@ def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster]) -> Objection | 
     return None
 
 
-def _energy(mesh: Mesh, traffic: Traffic) -> Objection | None:
+def _energy(mesh: Mesh, traffic: Traffic, is_blind: bool) -> Objection | None:
     settings, days = mesh.deployment.settings, np.zeros(mesh.size)
     for cost in mixtures(mesh, traffic):
         days = max(days, season_days(mesh, ENERGY_MARGIN * cost.energy_mj, traffic.round_ms), key=np.min)
@@ -157,7 +163,9 @@ def _energy(mesh: Mesh, traffic: Traffic) -> Objection | None:
     needed_j = available_j * settings.season_days / days.min()
     idle_j = settings.hardware.idle_mw * settings.season_days * 86.4
     change = f"A season of {int(days.min())} days would fit"
-    if idle_j < available_j:
+    if is_blind:
+        change += ". With no history/, every reading is taken to pass its filters and to match"
+    elif idle_j < available_j:
         cut = 1 - (available_j - idle_j) / (needed_j - idle_j)
         change += f", and so would predicates or sources that send {math.ceil(100 * cut)}% less"
     return Objection(
@@ -173,7 +181,8 @@ def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[_Cluster], available_ms:
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()
     for _, _, members, bits in clusters:
         is_asked_for = bits > PIECE_VALUES * VALUE_BITS  # no batch holds so many of one source's readings
-        shipped_bits[members], speaks[members] = (BURST_CROSSINGS + is_asked_for) * bits, True
+        shipped_bits[members] = np.maximum(shipped_bits[members], (BURST_CROSSINGS + is_asked_for) * bits)
+        speaks[members] = True
     worst = replace(worst, shipped_bits=shipped_bits, speaks=speaks)
 
     def quickest(share: float) -> tuple[float, int]:

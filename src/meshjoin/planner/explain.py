@@ -14,10 +14,11 @@ import numpy as np
 
 from meshjoin.deployment import BASE
 from meshjoin.planner import shapes
-from meshjoin.planner.forecast import Traffic, cost_on, season_days, spread_mj, traffic_of
+from meshjoin.planner.forecast import Traffic, cost_on, season_days, senders_of, spread_mj
 from meshjoin.planner.load import Load, Observed, load_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
 from meshjoin.planner.placement import Placement, place
+from meshjoin.planner.sizes import Sizer
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import Tree
 from meshjoin.planner.workload import Workload
@@ -122,7 +123,8 @@ def season_mj(
 ) -> np.ndarray:
     """By station, in the mean round."""
     placed = place(workload, queries, strategy, round_ms)
-    traffic = traffic_of(workload, queries, placed, round_ms).usual()
+    sizes = Sizer(workload, queries, placed, round_ms).expected()
+    traffic = senders_of(workload, placed, round_ms, workload.profile).traffic(sizes).usual()
     if strategy not in (Strategy.CENTROID, Strategy.REGION):
         return spread_mj(mesh, traffic)
     load = load_of(workload, placed, round_ms, Observed.nothing(workload))

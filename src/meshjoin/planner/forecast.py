@@ -7,7 +7,7 @@ trees do not pass through partners as laid ones do, so how far a tuple is held i
 distance to its partners.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -17,21 +17,19 @@ from scipy.sparse import csr_array
 from meshjoin.deployment import BASE
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
 from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost
-from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, Observed, full_bits, load_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
-from meshjoin.planner.placement import BlockKey, Placement, peaks
-from meshjoin.planner.season import in_any
+from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.season import Profile, in_any
+from meshjoin.planner.sizes import Sizes
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import Query
+from meshjoin.query.logical import Block
 from meshjoin.wire.plan import NO_LEAD, Mode
-from meshjoin.wire.sets import members
 
 SAMPLED_ROUNDS = 24  # that stand for the season
 WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
 STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
 MIXED_TREES = 12
 SPARING = 12.0  # how many times dearer the most strained node is made than an idle one, for the next tree
-UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
 HOP_RANGES = 0.7  # the ground that a hop covers, in radio ranges
 
 
@@ -73,17 +71,38 @@ class Cost(NamedTuple):
     wave_ms: float  # from the farthest source, as each node waits for its children
 
 
-def traffic_of(
-    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
-) -> Traffic:
-    """A round for each snapshot of history."""
+class Senders(NamedTuple):
+    """Who sends what, by [round, station]. There is a round for each snapshot of history."""
+
+    round_ms: int
+    speaks: np.ndarray
+    shipped: np.ndarray  # its readings go to the base
+    summarised: np.ndarray  # it has a part in flags or totals
+    held_hops: np.ndarray
+
+    def traffic(self, sizes: Sizes) -> Traffic:
+        round_ms, speaks, shipped, summarised, held_hops = self
+        series_bits, row_bits, groups, group_bits, unjoined_share = sizes
+        held_bits = ((held_hops > 0) & ~shipped) * series_bits
+        shipped_bits = shipped * series_bits + summarised * row_bits + unjoined_share * held_bits
+        group_bits = (groups.astype(np.float32) @ summarised.T > 0) * group_bits[:, None]
+        held_bits *= 1 - unjoined_share
+        return Traffic(round_ms, speaks.T, shipped_bits.T, held_bits.T, held_hops.T, groups, group_bits)
+
+
+def senders_of(
+    workload: Workload,
+    placed: Mapping[BlockKey, Placement],
+    round_ms: int,
+    profile_of: Callable[[Block], Profile],
+) -> Senders:
     deployment, placements = workload.deployment, list(dict.fromkeys(placed.values()))
     size, hop_m = len(deployment.stations), HOP_RANGES * deployment.settings.radio.range_m
-    length = max((len(workload.profile(each.block).sends) for each in placements), default=1)
+    length = max((len(profile_of(each.block).sends) for each in placements), default=1)
     speaks, shipped, summarised = np.zeros((3, length, size), bool)
     held_hops = np.zeros((length, size), np.uint8)
     for each in placements:
-        join, profile = workload.join(each.block), workload.profile(each.block)
+        join, profile = workload.join(each.block), profile_of(each.block)
         sides = profile.members
         awake = [sides[side] if each.lead in (NO_LEAD, side) else profile.woken[side] for side in (0, 1)]
         passes = (profile.passes[0] & awake[0]) | (profile.passes[1] & awake[1])
@@ -102,13 +121,7 @@ def traffic_of(
             for side in (join.left, join.right):
                 np.maximum.at(hops, side, np.clip(pair_hops, 1, 255))
             held_hops = np.maximum(held_hops, _stretched(passes, length) * hops.astype(np.uint8))
-    series_bits = _series_bits(workload, queries, placed, round_ms)
-    row_bits, groups, group_bits = _summaries(workload, placed, round_ms)
-    held_bits = ((held_hops > 0) & ~shipped) * series_bits
-    shipped_bits = shipped * series_bits + summarised * row_bits + UNJOINED_SHARE * held_bits
-    group_bits = (groups.astype(np.float32) @ summarised.T > 0) * group_bits[:, None]
-    held_bits *= 1 - UNJOINED_SHARE
-    return Traffic(round_ms, speaks.T, shipped_bits.T, held_bits.T, held_hops.T, groups, group_bits)
+    return Senders(round_ms, speaks, shipped, summarised, held_hops)
 
 
 def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
@@ -119,8 +132,10 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
         bits = children @ bits + traffic.held_bits * (traffic.held_hops > hop)
     speaks = subtrees @ traffic.speaks > 0
     bits += subtrees @ traffic.shipped_bits + (subtrees @ traffic.groups.T > 0) @ traffic.group_bits
-    bits = speaks * (bits + WAVE_BITS)
-    frames = (speaks * np.maximum(bits / frame_bits(radio) + 0.4, 1)).mean(axis=1)
+    bits += (
+        speaks * WAVE_BITS
+    )  # a long window's rows are spread over its rounds, and count in the silent ones
+    frames = np.maximum(bits / frame_bits(radio) + 0.4 * speaks, speaks).mean(axis=1)
     bits = bits.mean(axis=1)
     ways = np.column_stack([mesh.quality[nodes, parent[nodes]], mesh.quality[parent[nodes], nodes]])
     kinds, kind = np.unique(np.maximum(ways.round(2), 0.01), axis=0, return_inverse=True)
@@ -139,10 +154,11 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
     return Cost(energy_mj, air_ms, float(sums_to_root(parent, hop_ms).max()))
 
 
-def mixtures(mesh: Mesh, traffic: Traffic) -> Iterator[Cost]:
+def mixtures(mesh: Mesh, traffic: Traffic, used_j: np.ndarray | float = 0.0) -> Iterator[Cost]:
     """The cost on one tree, then on two in turn, and so on. Each is one that the planner could have."""
     deployment = mesh.deployment
     battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
+    battery_j = np.where(used_j < battery_j, battery_j - used_j, battery_j)
     idle_mj = deployment.settings.hardware.idle_mw * traffic.round_ms / 1000
     yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic))
     for trees in range(2, MIXED_TREES + 1):
@@ -167,33 +183,6 @@ def spread_mj(mesh: Mesh, traffic: Traffic) -> np.ndarray:
 
 def _stretched(mask: np.ndarray, length: int) -> np.ndarray:
     return mask if len(mask) == length else in_any([mask, np.zeros((length, mask.shape[1]), bool)])
-
-
-def _series_bits(
-    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
-) -> np.ndarray:
-    """By station, for a round. Where its peaks are enough, a source sends one value for each pane."""
-    bits = full_bits(workload.deployment, round_ms)
-    if any(each.mode >= Mode.FLAGS for each in placed.values()):
-        for peak in peaks(workload, queries, placed, round_ms):
-            bits[workload.directory[peak.table]] = SERIES_BITS + VALUE_BITS * round_ms / peak.pane_ms
-    return bits
-
-
-def _summaries(
-    workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """By station, the bits of its own flags and totals. Then the groups that share totals, and theirs."""
-    size = len(workload.deployment.stations)
-    summaries = {key: each for key, each in placed.items() if each.mode >= Mode.FLAGS}
-    if not summaries:
-        return np.zeros(size), np.zeros((0, size), bool), np.zeros(0)
-    everyone = replace(Observed.nothing(workload), spoke=np.ones(size, bool))
-    load = load_of(workload, summaries, round_ms, everyone)
-    groups = np.zeros((len(load.groups), size), bool)
-    for row, (group, _) in zip(groups, load.groups, strict=True):
-        row[list(members(group))] = True
-    return load.base_bits, groups, np.array([bits for _, bits in load.groups])
 
 
 def _subtrees(parent: np.ndarray) -> csr_array:

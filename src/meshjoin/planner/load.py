@@ -10,6 +10,7 @@ or spreading the children would part them from their partners.
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -56,6 +57,26 @@ class Load:
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
 
 
+class Rows(NamedTuple):
+    """What one window of flags or totals sends."""
+
+    bits: float  # of each row
+    apart: np.ndarray  # the stations that have a row each
+    groups: list[np.ndarray]  # and those that share one
+
+
+def rows_of(workload: Workload, placement: Placement) -> Rows:
+    join, result = workload.join(placement.block), placement.block.result
+    members = np.unique((join.left, join.right)[result.side])  # type: ignore[union-attr]
+    if not isinstance(result, Totals):
+        return Rows(FLAG_BITS, members, [])
+    bits = COUNT_BITS + TERM_BITS * len(result.terms)
+    if placement.by_source or "node" in result.keys:
+        return Rows(bits, members, [])
+    keys = np.column_stack([np.zeros(len(join.sources)), *map(join.static_array, result.keys)])[members]
+    return Rows(bits, members[:0], [members[(keys == key).all(axis=1)] for key in np.unique(keys, axis=0)])
+
+
 def full_bits(deployment: Deployment, span_ms: int) -> np.ndarray:
     """By station: the size of all its readings over a span, at its table's usual rate."""
     tables = deployment.settings.tables.values()
@@ -84,7 +105,8 @@ def load_of(
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
     speaking = is_active.copy()
-    for block, mode, _, window_ms, by_source, _ in placements:
+    for placement in placements:
+        block, mode = placement.block, placement.mode
         join, profile = workload.join(block), workload.profile(block)
         sources |= join.sources
         if mode <= Mode.MATCHES:
@@ -93,19 +115,10 @@ def load_of(
             )
             continue
         speaking |= join.sources
-        side = block.result.side  # type: ignore[union-attr]
-        members, windows = np.unique((join.left, join.right)[side]), round_ms / window_ms
-        row_bits = windows * (
-            COUNT_BITS + TERM_BITS * len(block.result.terms)
-            if isinstance(block.result, Totals)
-            else FLAG_BITS
-        )
-        if not isinstance(block.result, Totals) or by_source or "node" in block.result.keys:
-            base_bits[members] += row_bits * np.where(is_active[members], 1, IDLE_WEIGHT)
-            continue
-        keys = np.column_stack([np.zeros(size), *map(join.static_array, block.result.keys)])[members]
-        for key in np.unique(keys, axis=0):
-            group = _set_of(members[(keys == key).all(axis=1)])
+        rows = rows_of(workload, placement)
+        row_bits = round_ms / placement.window_ms * rows.bits
+        base_bits[rows.apart] += row_bits * np.where(is_active[rows.apart], 1, IDLE_WEIGHT)
+        for group in map(_set_of, rows.groups):
             groups[group] = groups.get(group, 0) + row_bits
     base_bits += expected * series_bits * (IDLE_WEIGHT if observed.spoke.any() else 1)
     partners, holding = _partners(workload, placements, observed, is_active)

@@ -1,7 +1,8 @@
 """Sizes and selectivities: first from a past season, later corrected by what the base measures.
 
 Each snapshot of history is joined as if it were one window. Without history the planner assumes
-the season described by the TYPICAL_ constants, and learns the truth within a few rounds.
+the season described by the TYPICAL_ constants, and learns the truth within a few rounds. Admission, which
+cannot take its word back, assumes the worst.
 """
 
 from collections.abc import Sequence
@@ -69,8 +70,11 @@ class Season:
         if self.has_typical.any():
             self.typical[self.has_typical] = np.nanmedian(self._values[:, self.has_typical], axis=0)
 
+    def shows(self, join: Join) -> bool:
+        return bool(len(self._values)) and set(join.block.tables) <= set(self._deployment.history)
+
     def profile(self, join: Join) -> Profile:
-        if not len(self._values) or not set(join.block.tables) <= set(self._deployment.history):
+        if not self.shows(join):
             return _typical_profile(join)
         size, anything = len(self.typical), box.unbounded(self.typical.shape)
         members, rows = (_mask(join.left, size), _mask(join.right, size)), []
@@ -118,6 +122,13 @@ def in_any(masks: Sequence[np.ndarray]) -> np.ndarray:
 
 def share_of_time(masks: Sequence[np.ndarray]) -> np.ndarray:
     return in_any(masks).mean(axis=0)
+
+
+def worst_profile(join: Join) -> Profile:
+    """Every source matches all the time."""
+    always = np.ones((TYPICAL_SNAPSHOTS, 1), bool)
+    left, right = (always & _mask(side, len(join.sources)) for side in (join.left, join.right))
+    return Profile(join, (left, right), left | right, left | right, (left, right))
 
 
 def _typical_profile(join: Join) -> Profile:

@@ -10,7 +10,7 @@ import numpy as np
 from meshjoin.deployment import Deployment
 from meshjoin.planner.bounds import Bounds, failing_bands
 from meshjoin.planner.mesh import positions
-from meshjoin.planner.season import Profile, Season
+from meshjoin.planner.season import Profile, Season, worst_profile
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Block
 from meshjoin.wire.band import Band
@@ -49,6 +49,10 @@ class Workload:
     def station_of(self) -> np.ndarray:
         """By a source's number in the directory."""
         return np.array([station for table in self.directory for station in table], int)
+
+    def cautious_profile(self, block: Block) -> Profile:
+        """The past season's, or with no history the worst."""
+        return self.profile(block) if self.season.shows(join := self.join(block)) else worst_profile(join)
 
     def _pair_lengths_m(self, block: Block) -> np.ndarray:
         join, places = self.join(block), positions(self.deployment)

@@ -1,0 +1,103 @@
+"""How many bits each source sends in a round in which it sends at all.
+
+`expected` is for forecasts. `cautious` is for admission, which must hold whatever history cannot show: a
+snapshot says nothing of when samples come, or of when a sensor bursts.
+"""
+
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.net.pools import Budget
+from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, full_bits, rows_of
+from meshjoin.planner.mesh import lengths_m
+from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, peaks
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
+from meshjoin.wire.plan import Mode
+
+# Off the sampling grid, a series takes about 16 more bits and each reading 9. Admission's margins are mostly
+# for noise, which does not add to these, so they count for a little less here.
+UNEVEN_SERIES_BITS, UNEVEN_READING_BITS = 13, 7
+UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
+# Where batches outgrow the nodes they go up in parts, each with its heading, and refer to no round before.
+ROOMY_RAM_BYTES = 8_192
+CRAMPED_SERIES_BITS, CRAMPED_ROW_TIMES = 64, 2
+SELDOM_ROW_TIMES = 1.5  # for energy: rows that are not sent every round go in full, and in acknowledged parts
+
+
+class Sizes(NamedTuple):
+    series_bits: np.ndarray  # by station
+    row_bits: np.ndarray  # by station: its own flags and totals
+    groups: np.ndarray  # by [group, station]: the sources of one partial aggregate
+    group_bits: np.ndarray  # by group
+    unjoined_share: float = UNJOINED_SHARE
+
+
+class Sizer:
+    def __init__(
+        self,
+        workload: Workload,
+        queries: Mapping[int, Query],
+        placed: Mapping[BlockKey, Placement],
+        round_ms: int,
+    ) -> None:
+        self._workload, self._placed, self._round_ms = workload, placed, round_ms
+        summaries = dict.fromkeys(each for each in placed.values() if each.mode >= Mode.FLAGS)
+        self._rows = [(each.window_ms, rows_of(workload, each)) for each in summaries]
+        self._peaks = peaks(workload, queries, placed, round_ms) if summaries else ()
+
+    def expected(self) -> Sizes:
+        """In the mean round, with every sample on time."""
+        return self._sizes(full_bits(self._workload.deployment, self._round_ms), is_due=False)
+
+    def cautious(self, is_due: bool, bursting: Sequence[int] = ()) -> Sizes:
+        """With uneven samples, and these stations in a burst. If `is_due`, every window ends in the round."""
+        deployment = self._workload.deployment
+        series_bits = np.zeros(len(deployment.stations))
+        for table, stations in zip(
+            deployment.settings.tables.values(), self._workload.directory, strict=True
+        ):
+            rates = np.where(np.isin(stations, bursting), table.burst, 1)
+            readings = rates * self._round_ms / table.period_ms
+            reading_bits = UNEVEN_READING_BITS + VALUE_BITS * len(table.columns)
+            series_bits[stations] = SERIES_BITS + UNEVEN_SERIES_BITS + readings * reading_bits
+        sizes = self._sizes(series_bits, is_due)
+        if not self._is_cramped:
+            return sizes
+        row_bits, group_bits = CRAMPED_ROW_TIMES * sizes.row_bits, CRAMPED_ROW_TIMES * sizes.group_bits
+        return Sizes(sizes.series_bits + CRAMPED_SERIES_BITS, row_bits, sizes.groups, group_bits, 1.0)
+
+    @cached_property
+    def _is_cramped(self) -> bool:
+        """Whether the nodes are small, or some node could not hold its neighbours' tuples to join them."""
+        workload, settings = self._workload, self._workload.deployment.settings
+        tuple_bytes = np.zeros(len(workload.deployment.stations))
+        for number, table in enumerate(settings.tables.values()):
+            step_ms = next((peak.pane_ms for peak in self._peaks if peak.table == number), table.period_ms)
+            readings = longest_tuple_ms(self._placed, table.name, self._round_ms) / step_ms
+            tuple_bytes[workload.directory[number]] = 2 + readings * (3 + 2 * len(table.columns))
+        is_held = np.zeros(len(tuple_bytes), bool)
+        for block, mode, *_ in self._placed.values():
+            is_held |= workload.join(block).sources & (mode >= Mode.MATCHES and len(block.tables) == 2)
+        near_bytes = (lengths_m(workload.deployment) <= settings.radio.range_m) @ (is_held * tuple_bytes)
+        ram_bytes = settings.hardware.ram_bytes
+        return ram_bytes < ROOMY_RAM_BYTES or near_bytes.max() > Budget.of(ram_bytes).tuples_bytes
+
+    def _sizes(self, series_bits: np.ndarray, is_due: bool) -> Sizes:
+        for peak in self._peaks:  # one value for each pane, however its samples came
+            panes = self._round_ms / peak.pane_ms
+            series_bits[self._workload.directory[peak.table]] = SERIES_BITS + VALUE_BITS * panes
+        row_bits, shared = np.zeros(len(series_bits)), dict[tuple[int, ...], float]()
+        for window_ms, rows in self._rows:
+            windows = -(-self._round_ms // window_ms) if is_due else self._round_ms / window_ms
+            is_seldom = not is_due and window_ms > self._round_ms
+            row_bits[rows.apart] += windows * rows.bits * (SELDOM_ROW_TIMES if is_seldom else 1)
+            for group in (tuple(each.tolist()) for each in rows.groups):
+                shared[group] = shared.get(group, 0) + windows * rows.bits
+        groups = np.zeros((len(shared), len(series_bits)), bool)
+        for row, group in zip(groups, shared, strict=True):
+            row[list(group)] = True
+        return Sizes(series_bits, row_bits, groups, np.array(list(shared.values())))

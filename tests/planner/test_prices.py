@@ -1,0 +1,109 @@
+"""Admission's prices beside what a mesh really spends. Each query runs with a warning that names its price."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.deployment import Hardware, Radio
+from tests.planner.test_admission import numbers, snapshots
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, query, summary
+
+WEAK_BATTERY_J = 1_000  # that lasts any story, and no season
+FIELD = ("base", "relay", *["rain rain " + "soil " * 6] * 4)
+PROBES = summary("probes", "SELECT node, ts, saturation FROM soil")
+
+
+def by_probe(count, minutes):
+    select = "SELECT node, count(*), avg(saturation), min(saturation), max(saturation) FROM soil"
+    window = f"TUMBLING (SIZE {minutes} MINUTES)"
+    return [
+        summary(f"over_{n}", f"{select} WHERE saturation > {n} GROUP BY node", window) for n in range(count)
+    ]
+
+
+def mesh_of(*columns, history=((9, 97),) * 20, ram_bytes=Hardware.ram_bytes, **options):
+    hardware = Hardware(ram_bytes=ram_bytes, battery_j=WEAK_BATTERY_J)
+    deployment = deployment_of(*columns, hardware=hardware, **options)
+    tables = deployment.settings.tables if history else {}
+    past = {name: snapshots(deployment, table, history) for name, table in tables.items()}
+    return Mesh(replace(deployment, history=past)).noisy(25)
+
+
+def assert_priced_in_full(mesh, *queries):
+    """In a storm of five minutes, the relay beside the base draws no more than the warning says."""
+    mesh.running(*queries).measure(**STORM)
+    before_mj = mesh.run_to(330).radio_mj(1)
+    drawn_mw = (mesh.run_to(630).radio_mj(1) - before_mj) / 300 + Hardware.idle_mw
+    needed_j, days = numbers("would need # J to last # days", mesh.archive.queries()[-1].warning)
+    assert drawn_mw * days * 86.4 <= needed_j
+
+
+def test_summaries_that_are_sent_only_every_few_rounds_are_priced_in_full():
+    assert_priced_in_full(mesh_of(*FIELD), *by_probe(6, minutes=5))
+
+
+@pytest.mark.parametrize("sql", [PROBES, FLASH_FLOOD], ids=["listing", "join"])
+def test_readings_that_are_off_the_sampling_grid_are_priced_in_full(sql):
+    assert_priced_in_full(mesh_of(*FIELD).sampling_late(2_000), sql)
+
+
+def test_a_cluster_that_bursts_whenever_it_rains_is_priced_in_full():
+    gauges = summary("gauges", "SELECT node, ts, mm FROM rain WHERE mm > 8")
+    assert_priced_in_full(mesh_of("base", "relay", "soil", "rain " * 12, burst=20).bursting(0, 800), gauges)
+
+
+def test_with_no_history_a_join_that_always_matches_is_priced_in_full():
+    assert_priced_in_full(mesh_of(*FIELD, history=()).sampling_late(2_000), FLASH_FLOOD)
+
+
+@pytest.mark.parametrize(
+    ("sql", "ram_bytes"),
+    [(FLASH_FLOOD, 1_536), (FLAGS, 1_536), (TOTAL, 2_048)],
+    ids=["join", "flags", "total"],
+)
+def test_nodes_too_small_to_join_or_to_remember_a_round_are_priced_in_full(sql, ram_bytes):
+    assert_priced_in_full(mesh_of(*FIELD, ram_bytes=ram_bytes).sampling_late(2_000), sql)
+
+
+def admitted_of(mesh, *queries):
+    """Runs those that fit the air. The batteries are no obstacle."""
+    settings = mesh.deployment.settings
+    hardware = replace(settings.hardware, battery_j=1e9)
+    mesh.deployment = replace(
+        mesh.deployment, settings=replace(settings, must_last_season=True, hardware=hardware)
+    )
+    mesh.running(*queries).measure(**STORM)
+    return [record.name for record in mesh.archive.queries() if record.admitted]
+
+
+def late_windows(mesh):
+    reports = mesh.run_to(mesh.deployment.settings.finish_ms / 1000).reports()
+    assert reports
+    return [report for report in reports if report.revision == 0 and report.missing]
+
+
+LATE_WAVE_IS_LOST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a round that nearly fills the air collapses"
+)
+
+
+@pytest.mark.parametrize("period_ms", [150, pytest.param(200, marks=LATE_WAVE_IS_LOST)])
+def test_readings_off_the_grid_that_the_air_could_not_carry_are_refused(period_ms):
+    mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
+    mesh.sampling_every(period_ms, "soil").sampling_late(period_ms // 4)
+    assert "dry" in admitted_of(mesh, summary("dry", "SELECT node, ts, mm FROM rain WHERE mm > 50"), PROBES)
+    assert not late_windows(mesh)
+
+
+def test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_are_refused():
+    mesh = mesh_of("base", "rain " + "soil " * 19, radio=Radio(bitrate=2_400), seconds=1_000)
+    assert "over_0" in admitted_of(mesh, *by_probe(24, minutes=10))
+    assert not late_windows(mesh)
+
+
+@LATE_WAVE_IS_LOST
+def test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_on_time():
+    road = ("base", *["relay relay"] * 3, *["rain " + "soil " * 14] * 5)
+    mesh = mesh_of(*road, history=[(0, 80)] * 20, seconds=1_000)
+    admitted_of(mesh, query(where="r.mm > 50 AND s.saturation >= 95"), *by_probe(12, minutes=10))
+    assert not late_windows(mesh)
