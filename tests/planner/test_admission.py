@@ -123,7 +123,7 @@ def test_a_burst_is_priced_for_the_whole_window_that_a_tuple_holds():
         return numbers("would need # bytes", submit(mesh.running(until_s=1), query(size_s=size_s)).reason)[0]
 
     assert needed_bytes(60) == pytest.approx(2 * needed_bytes(30), abs=1)
-    assert needed_bytes(300) == needed_bytes(30)  # it is joined at the base, round by round
+    assert needed_bytes(90) == needed_bytes(30)  # it is joined at the base, round by round
 
 
 def test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_time():

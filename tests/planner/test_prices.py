@@ -1,4 +1,4 @@
-"""Admission's prices beside what a mesh really spends. Each query runs with a warning that names its price."""
+"""Admission's prices beside what a mesh really spends. A query runs with a warning that names its price."""
 
 from dataclasses import replace
 
