@@ -50,7 +50,7 @@ class Desk(CatalogApi):
         """What `submit` would decide, and at what cost. Changes nothing."""
         record = self.record_of(sql, now_ms)
         try:
-            entry = self.catalog.draft(record)
+            entry = self.catalog.candidate(record)
             overruns = base_objections(entry, self.beside(record.name))
         except QueryError as error:
             mistake = {"problem": error.problem, "line": error.line, "column": error.column}

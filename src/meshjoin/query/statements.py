@@ -6,7 +6,7 @@ an ordinary character here, and is left for the parser to complain about.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
@@ -72,10 +72,10 @@ def _group(words: list[_Word]) -> Iterator[list[_Word]]:
 
 def _words(text: str) -> Iterator[_Word]:
     """Everything but white space and comments. Quoted text is one word."""
-    at = 0
+    at, comment_ends = 0, _comment_ends(text)
     while match := _PIECE.match(text, at):
         piece, start, at = match.group(), match.start(), match.end()
-        if piece == "/*" and (end := _comment_end(text, start)):
+        if piece == "/*" and (end := comment_ends(start)):
             at = end
         elif piece[0] in "'\"" and _NEXT_HEADER.search(piece):
             at = start + 1  # the closing quote belongs to a later statement
@@ -84,10 +84,21 @@ def _words(text: str) -> Iterator[_Word]:
             yield _Word(piece, start)
 
 
-def _comment_end(text: str, start: int) -> int | None:
-    depth = 0
-    for mark in _COMMENT_MARK.finditer(text, start):
-        depth += 1 if mark.group() == "/*" else -1
-        if depth == 0:
-            return mark.end()
-    return None
+def _comment_ends(text: str) -> Callable[[int], int | None]:
+    """Where the comment that opens at a place is closed. One that never is takes a search to the end of the
+    text, so each search also settles the comments within."""
+    ends: dict[int, int | None] = {}
+
+    def end_of(start: int) -> int | None:
+        opened: list[int] = []
+        for mark in _COMMENT_MARK.finditer(text, start) if start not in ends else ():
+            if mark.group() == "/*":
+                opened.append(mark.start())
+            else:
+                ends[opened.pop()] = mark.end()
+                if not opened:
+                    break
+        ends.update(dict.fromkeys(opened))
+        return ends[start]
+
+    return end_of

@@ -118,7 +118,7 @@ class CatalogApi:
         table: TableVersion | None = None,
     ) -> tuple[Entry | None, Decision]:
         try:
-            entry = self.catalog.draft(record, table)
+            entry = self.catalog.candidate(record, table)
             # What the base could not answer is not worth planning for the mesh.
             objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         except QueryError as error:

@@ -16,10 +16,18 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
-from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.driver import as_refusals, plan_query
+from meshjoin.query.sandbox.process import allowance
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""
+
+PLANNING_S = 8.0
+"""Of the sandbox's processor time, for planning and pricing one query. The base's loop waits for it."""
+
+MOST_FURTHER_PAIRS = 400_000
+"""Of stations, in a query's blocks other than its largest. Placing so many takes some three seconds."""
 
 
 @dataclass(eq=False)
@@ -99,6 +107,19 @@ class Catalog:
         start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
         start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
         return Entry(record, query, start_ms, deployment)
+
+    def candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
+        """A draft of a text that has yet to be admitted, with its cost known. Raises QueryError.
+
+        Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
+        with as_refusals(record.sql), allowance(PLANNING_S):
+            entry = self.draft(record, table)
+            if sum(sorted(len(join.left) for join in entry.joins)[:-1]) > MOST_FURTHER_PAIRS:
+                raise QueryError.at(
+                    record.sql, 0, "its joins pair too many stations to plan; join only nearby ones"
+                )
+            _ = entry.cost
+        return entry
 
     def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
         return (

@@ -103,7 +103,7 @@ class Questions:
         if problem := _problem_with_span(asked, now_ms):
             return Decision(NAME, False, problem), None
         try:
-            entry = self._entry(asked, self._catalog.tables_version)
+            entry = self._catalog.candidate(_as_query(asked, self._catalog.tables_version))
             objections = base_objections(entry, [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
@@ -213,12 +213,15 @@ class Questions:
         self._unfinished = [each for each in self._unfinished if each.id != question.id]
 
     def _entry(self, asked: Asked, tables_version: int) -> Entry:
-        """The question as a query with one window, which the catalog does not hold. Raises QueryError."""
-        window = f"WINDOW TUMBLING (SIZE {-(-(asked.to_ms - asked.from_ms) // 1000)} SECONDS)"
-        sql = f"CREATE QUERY {NAME} AS\n{asked.sql.rstrip().rstrip(';')}\n{window}"
-        return self._catalog.draft(
-            QueryRecord(0, NAME, sql, False, None, None, 0, tables_version=tables_version)
-        )
+        """One that the catalog does not hold. Raises QueryError."""
+        return self._catalog.draft(_as_query(asked, tables_version))
+
+
+def _as_query(asked: Asked, tables_version: int) -> QueryRecord:
+    """The question as a query with one window."""
+    window = f"WINDOW TUMBLING (SIZE {-(-(asked.to_ms - asked.from_ms) // 1000)} SECONDS)"
+    sql = f"CREATE QUERY {NAME} AS\n{asked.sql.rstrip().rstrip(';')}\n{window}"
+    return QueryRecord(0, NAME, sql, False, None, None, 0, tables_version=tables_version)
 
 
 def _problem_with_span(asked: Asked, now_ms: int) -> str | None:

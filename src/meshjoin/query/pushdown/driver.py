@@ -11,9 +11,11 @@ is true of the whole statement. A use of a sensor table that no rule covers need
 """
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 
 from sqlglot import exp
+from sqlglot.errors import SqlglotError
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.algebra import fields
@@ -30,9 +32,10 @@ from meshjoin.query.pushdown.outer_joins import outer_joins
 from meshjoin.query.pushdown.subqueries import subqueries
 from meshjoin.query.pushdown.totals import totals
 from meshjoin.query.sandbox.kinds import is_listing
+from meshjoin.query.sandbox.process import Overdrawn
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
-from meshjoin.query.sql.dialect import printed
+from meshjoin.query.sql.dialect import TOO_DEEP, TooIntricate, printed
 from meshjoin.query.sql.lower import NotANumber
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import Statement, read_statement
@@ -40,13 +43,24 @@ from meshjoin.query.sql.statement import Statement, read_statement
 
 def plan_query(sql: str, deployment: Deployment) -> Query:
     """Plans one CREATE QUERY statement. Raises QueryError, and nothing else, whatever the text."""
-    try:
+    with as_refusals(sql):
         return _plan(sql, deployment)
+
+
+@contextmanager
+def as_refusals(sql: str) -> Iterator[None]:
+    """Whatever else a statement's text can raise in a pass over it becomes a QueryError."""
+    try:
+        yield
     except NotANumber as word:
         offset = max(sql.find(f"'{word}'"), 0)
         raise QueryError.at(sql, offset, f"a number cannot be compared with the text '{word}'") from None
     except RecursionError:
-        raise QueryError.at(sql, 0, "the query is nested too deeply") from None
+        raise QueryError.at(sql, 0, TOO_DEEP) from None
+    except (TooIntricate, Overdrawn) as error:
+        raise QueryError.at(sql, 0, str(error)) from None
+    except SqlglotError:
+        raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
 def _plan(sql: str, deployment: Deployment) -> Query:

@@ -15,6 +15,8 @@ import threading
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +38,10 @@ class QueryFailed(Exception):
     def __init__(self, reason: str, details: dict[str, Any] | None = None) -> None:
         super().__init__(reason)
         self.reason, self.details = reason, details or {}
+
+
+class Overdrawn(Exception):
+    """An `allowance` has run out. It is no QueryFailed, after which a planner would try something else."""
 
 
 class _Worker:
@@ -103,20 +109,41 @@ class _Worker:
 
 
 _idle: deque[_Worker] = deque()
+_allowance_s = ContextVar("allowance_s", default=inf)
+
+
+@contextmanager
+def allowance(total_s: float) -> Iterator[None]:
+    """Of processor time, for all that this thread asks meanwhile. The request that passes it is the last."""
+    before = _allowance_s.set(total_s)
+    try:
+        yield
+    finally:
+        _allowance_s.reset(before)
+
+
+def _charge(used_s: float) -> None:
+    _allowance_s.set(_allowance_s.get() - used_s)
 
 
 def ask(verb: str, *arguments: object, limit_s: float = TIME_LIMIT_S) -> Any:
     """Calls the method of that name of a worker's `Engine`. Raises QueryFailed or OSError."""
     tries = 0
     while tries < TRIES:
+        if _allowance_s.get() <= 0:
+            raise Overdrawn(
+                "the query takes too much processor time to plan; give it fewer or plainer conditions"
+            )
         worker = _Worker() if tries else _take()
         try:
-            result, failure = worker.exchange((limit_s, verb, arguments))
+            result, failure, used_s = worker.exchange((limit_s, verb, arguments))
         except (EOFError, OSError, pickle.UnpicklingError):
+            _charge(0.0 if worker.was_stopped else limit_s)
             if worker.stop() == -signal.SIGPROF:
                 raise QueryFailed(f"it needs more than {limit_s:g} s of processor time") from None
             tries += not worker.was_stopped
             continue
+        _charge(used_s)
         if (failure and failure["fatal"]) or len(_idle) >= MOST_IDLE_WORKERS:
             worker.stop()
         else:

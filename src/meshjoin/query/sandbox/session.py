@@ -25,6 +25,8 @@ from meshjoin.query.sandbox.tree import Node, Refusal
 
 RESERVED_COLUMNS = ("report", "provisional")  # exported rows carry these around the select list
 LONGEST_PROBLEM = 300
+MOST_COLUMNS = 1_000
+LARGEST_TREE_BYTES = 1 << 20  # DuckDB copies the x of CASE x for each WHEN, so nesting multiplies its tree
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,8 @@ class Sandbox:
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
             check_ordering(query, self._columns)
             empty = ask("run", select, self._tables(tables, self.no_readings, more))
+            if empty.num_columns > MOST_COLUMNS:
+                raise Refusal({}, f"an answer may have at most {MOST_COLUMNS:,} columns")
         except Refusal as refusal:
             raise _placed(select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
@@ -112,7 +116,9 @@ def parse(select: str) -> Node:
     """DuckDB's own tree. Raises Refusal or QueryFailed."""
     if odd := re.search("[\0\ud800-\udfff]", select):
         raise Refusal({"query_location": len(select[: odd.start()].encode())}, "this character is not text")
-    tree = json.loads(ask("parse", select))
+    if len(text := ask("parse", select)) > LARGEST_TREE_BYTES:
+        raise Refusal({}, "the query is too large once its CASEs and windows are written out")
+    tree = json.loads(text)
     if tree.get("error_type") == "parser":
         raise Refusal({"query_location": int(tree.get("position", 0))}, tree["error_message"])
     statements = tree.get("statements", [])

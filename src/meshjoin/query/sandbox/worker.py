@@ -12,6 +12,7 @@ import pickle
 import resource
 import signal
 import sys
+import time
 from typing import Any
 
 import duckdb
@@ -113,13 +114,14 @@ def serve() -> None:
             limit_s, verb, arguments = pickle.load(sys.stdin.buffer)
         except (EOFError, pickle.UnpicklingError):
             return
+        began_s = time.process_time()
         signal.setitimer(signal.ITIMER_PROF, limit_s)
         try:
             result, failure = getattr(engine, verb)(*arguments), None
         except Exception as error:
             result, failure = None, _describe(error)
         signal.setitimer(signal.ITIMER_PROF, 0)
-        _reply(result, failure)
+        _reply(result, failure, time.process_time() - began_s)
 
 
 def _is_plain(kind: pa.DataType) -> bool:
@@ -150,8 +152,8 @@ def _describe(error: Exception) -> dict[str, Any]:
         return {"exception_message": text, "fatal": fatal}
 
 
-def _reply(result: object, failure: dict[str, Any] | None) -> None:
-    pickle.dump((result, failure), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
+def _reply(result: object, failure: dict[str, Any] | None, used_s: float = 0.0) -> None:
+    pickle.dump((result, failure, used_s), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
     sys.stdout.buffer.flush()
 
 

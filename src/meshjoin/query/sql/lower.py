@@ -26,6 +26,7 @@ from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Reference, Source, has_only
 
 _MAX_DEPTH = MAX_DEPTH - 8  # leaves room to merge the predicates of many queries into one program
+_MAX_REPEATED = 3_000  # parts of the x in x IN (...), which is written out for each item
 _MAX_DIGITS = 38  # DuckDB reads a longer literal as a floating-point number
 # In units of its last digit. Up to this, a distance compares in doubles as it does exactly.
 _MAX_BESIDE_A_ROOT = 2**24
@@ -129,6 +130,8 @@ class Lowering:
                 above = self._compare(Op.LE, node.args["low"], node.this, wanted)
                 return all_of(above, self._compare(Op.LE, node.this, node.args["high"], wanted))
             case exp.In() if node.expressions and has_only(node, "this", "expressions"):
+                if len(list(node.this.walk())) * len(node.expressions) > _MAX_REPEATED:
+                    raise CannotLower
                 return any_of(*(self._compare(Op.EQ, node.this, item, wanted) for item in node.expressions))
             case exp.Is() if isinstance(node.expression, exp.Null) and has_only(node, "this", "expression"):
                 known = self._value(node.this).known

@@ -13,15 +13,17 @@ from sqlglot.errors import ParseError, SqlglotError, TokenError
 from sqlglot.tokens import Token, TokenType
 
 from meshjoin.query.model import QueryError
-from meshjoin.query.sql.dialect import DIALECT
+from meshjoin.query.sql.dialect import DIALECT, TOO_DEEP, TooIntricate
 from meshjoin.query.sql.intervals import UNITS_MS, in_milliseconds
 from meshjoin.query.statements import NAME
 
 MAX_WINDOW_MS = UNITS_MS["DAY"]  # the horizon of a node's log
 
-# Both are far beyond any query that a radio could carry, and keep the parser's time and stack small.
+# All are far beyond any query that a radio could carry, and keep the time and stack of every pass small.
 MAX_TOKENS = 2_000
 MAX_PARENTHESES = 20
+MAX_DEPTH = 64  # of the tree, in which a chain of AND, or of OR, is one level
+MAX_TABLES = 24
 
 _WINDOW_UNITS = ("SECOND", "MINUTE", "HOUR", "DAY")
 
@@ -78,6 +80,8 @@ def _parse(sql: str, tokens: list[Token]) -> exp.Query:
     _check_parentheses(sql, tokens)
     try:
         tree = DIALECT.parser().parse(tokens, sql)[0]
+    except TooIntricate as error:
+        raise QueryError.at(sql, tokens[0].start, str(error)) from None
     except (SqlglotError, ValueError, TypeError, IndexError, AttributeError) as error:
         # Given arguments that a function does not take, sqlglot may fail with any of these.
         places = [(e["line"], e["col"]) for e in error.errors] if isinstance(error, ParseError) else []
@@ -85,7 +89,19 @@ def _parse(sql: str, tokens: list[Token]) -> exp.Query:
         raise QueryError.at(sql, token.start, f"syntax error near {_written(sql, token)}") from None
     if not isinstance(tree, exp.Query):
         raise QueryError.at(sql, tokens[0].start, "a query must be a single SELECT")
+    if _depth(tree) > MAX_DEPTH:
+        raise QueryError.at(sql, tokens[0].start, TOO_DEEP)
+    if len(list(tree.find_all(exp.From, exp.Join))) > MAX_TABLES:
+        raise QueryError.at(sql, tokens[0].start, f"a query may read at most {MAX_TABLES} tables")
     return tree
+
+
+def _depth(tree: exp.Expr) -> int:
+    depths: dict[int, int] = {}
+    for node in tree.walk():
+        is_chained = isinstance(node, exp.Connector) and type(node.parent) is type(node)
+        depths[id(node)] = depths.get(id(node.parent), 0) + (not is_chained)
+    return max(depths.values())
 
 
 def _check_parentheses(sql: str, tokens: list[Token]) -> None:
