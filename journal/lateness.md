@@ -72,7 +72,7 @@ The test of a weak relay no longer demands that the two strong ones share its lo
 
 ## Noticed, and left
 
-- After a restart the API now waits for the lost changes to be repeated. That race has no test of its own, and remains if the store is full. See [the checks](../docs/checks.md).
+- After a restart the API now waits for the lost changes to be repeated. [So it does](full-store-forgets-confirmed-change.md) if the store is full.
 - The referee compares listings with `USING`, so it misjudges rows that hold a NULL. It also dates a reboot at a crash's end even if a pause outlasts that: pause a node from 340 to 700 s, and crash it from 345 to 350 s.
 - Beside a small partition, the hottest node was on its edge and far from the base. It is probably probing the cut-off nodes in every round.
 - With nodes failing, more windows wait for the deadline than before, because a verdict is withheld whenever some node has just come back.

@@ -1,5 +1,7 @@
 # A store that fills up, is wiped or is restored
 
+> Partly replaced: the emulator no longer repeats orders, but [puts back the records](refused-text-runs-after-lost-store.md).
+
 **Problem.** An independent check of `80551f9` found three faults that the swarm could not, since it never touched
 the base's disk or its API. A replacement that failed to commit was still in memory, so a query could be confirmed and not
 be on disk. Replacing a query and at once replacing it back reported windows twice. And after a wipe or a restore,

@@ -11,9 +11,9 @@ import time
 from collections import deque
 from contextlib import closing
 from pathlib import Path
-from types import SimpleNamespace
 from zlib import crc32
 
+from meshjoin.base.store import CatalogCopy, QueryRecord
 from meshjoin.emulator.board import Software
 from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST, Frame
@@ -108,6 +108,7 @@ class SlowRelay(Relay):
 class Sink:
     rejected_frames = 0
     wake_at_ms = NEVER
+    catalog_version = 0
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True):
         self.outbox = []
@@ -124,8 +125,12 @@ class Sink:
     def submit(self, now_ms, sql, submitted_ms=None):
         self._note("submit", now_ms, sql, submitted_ms)
 
-    def drop(self, now_ms, name, dropped_ms=None, *text):
+    def drop(self, now_ms, name, dropped_ms=None):
         self._note("drop", now_ms, name, dropped_ms)
+
+    def restore(self, now_ms, *fields):
+        copy = CatalogCopy(*fields)
+        self._note("restore", now_ms, copy.version, copy.queries, copy.wiped_ms)
 
     def close(self):
         self.store.close()
@@ -183,24 +188,21 @@ class Archive:
                 return ""
             return "".join(f"{line}\n" for (line,) in store.execute("SELECT line FROM notes"))
 
-    def queries(self):
-        """Here a query's text is its name in capitals."""
-        entries = [json.loads(line) for line in self.text().splitlines()]
-        dropped_ms = {entry[2]: entry[3] for entry in entries if entry[0] == "drop"}
-        return [
-            SimpleNamespace(
-                name=sql.lower(),
-                sql=sql,
-                submitted_ms=ms,
-                dropped_ms=dropped_ms.get(sql.lower()),
-                admitted=True,
-                paused=False,
-                overridden=None,
-            )
-            for _, _, sql, ms in (entry for entry in entries if entry[0] == "submit")
-        ]
+    def catalog(self, after_table):
+        """Here a query's text is its name in capitals, and its name is its id."""
+        records, version, wiped_ms = {}, 0, 0
+        for kind, _, *fields in map(json.loads, self.text().splitlines()):
+            match kind, *fields:
+                case "submit", sql, at_ms:
+                    records[sql.lower()] = QueryRecord(sql.lower(), sql.lower(), sql, True, None, None, at_ms)
+                case "drop", name, at_ms if name in records:
+                    records[name] = records[name]._replace(dropped_ms=at_ms)
+                case "restore", version, rows, wiped_ms:
+                    records |= {row[0]: QueryRecord(*row) for row in rows}
+            version += kind in ("submit", "drop")
+        return CatalogCopy(version, 0, [tuple(record) for record in records.values()], (), wiped_ms)
 
-    def table_versions(self):
+    def last_windows(self):
         return []
 
     def joined_in_mesh(self, saved, found):

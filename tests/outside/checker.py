@@ -5,6 +5,7 @@ it counts how often each promise was put to the test, so that a record in which 
 pass for a good one.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from enum import StrEnum
@@ -13,7 +14,7 @@ from itertools import pairwise, takewhile
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.question import Question
 from meshjoin.verify.values import beyond
-from tests.outside.outages import SLACK_MS, Outages
+from tests.outside.outages import SLACK_MS, Outage, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
 from tests.outside.truth import Answers, Fate, Match, Matches
@@ -46,7 +47,7 @@ class Check:
         self._record, self._outages = record, Outages(record)
         scenario = read_scenario(record.scenario)
         self._truth, self._answers = Matches(scenario, self._outages), Answers(scenario, record.saved)
-        self._terms, self._lost = Terms(record, scenario, self._outages.store_losses), record.lost_reports
+        self._terms, self._lost = Terms(record, scenario), record.lost_reports
         for breach in self._terms.breaches:
             self._demand(False, Promise.QUERIES_KEPT, breach)
         unsaved = self._truth.wrongly_saved(record.saved)
@@ -73,16 +74,16 @@ class Check:
             by_term[self._terms.of(report)].append(report)
         for query_id in {report["query_id"] for report in by_term[None]}:
             self._demand(False, Promise.IN_ORDER, f"query {query_id} reports, and nobody submitted it")
+        wipe = self._outages.last_wipe(math.inf if is_final else reports[-1]["reported_at_ms"])
         for term in self._terms.all:
-            self._check_term(term, by_term[term], is_final)
+            self._check_term(term, by_term[term], wipe, is_final)
 
-    def _check_term(self, term: Term, reports: list[Event], is_final: bool) -> None:
-        question, owed = term.question, term.owed_starts_ms
+    def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
+        question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
+        owed = term.owed_after(wipe, firsts, self._outages.due_ms) if wipe else term.owed_starts_ms
         if not is_final:
             owed = owed[: len(firsts)]
-        elif term.is_wiped:
-            owed = []
         unlike = sorted(set(firsts) ^ set(owed))
         self._demand(firsts == owed, Promise.IN_ORDER, f"{question.name}: not the owed windows: {unlike}")
         windows = defaultdict(list)
@@ -267,8 +268,7 @@ class Check:
         events = self._record.events
         for plan in events["plan"]:
             proper = plan["status"] == 409 if plan["path"] == f"/queries/{MISTAKEN}/plan" else plan["planned"]
-            struck = any(loss.touches(*plan["span_ms"]) for loss in self._outages.store_losses)
-            self._demand(proper or (struck and plan["status"] == 404), Promise.PLANS, str(plan))
+            self._demand(proper, Promise.PLANS, str(plan))
             self.counts["plans and previews"] += 1
         first, last = ({query["name"] for query in listing["queries"]} for listing in events["listing"])
         unasked = sorted(last - first - {MISTAKEN, *(order["name"] for order in events["order"])})

@@ -137,7 +137,6 @@ def watch_the_head(api: Api, pen: Pen, over: threading.Event) -> None:
 def ponder(api: Api, pen: Pen, texts: list[str], random: Random, over: threading.Event) -> None:
     """Asks for previews and plans, which the base works out while its loop goes on."""
     while not over.wait(PONDER_EVERY_S):
-        asked_ms = api.now_ms()
         if not (queries := api.get("/queries")):
             continue
         name = random.choice(queries)["name"]
@@ -154,7 +153,6 @@ def ponder(api: Api, pen: Pen, texts: list[str], random: Random, over: threading
                 planned=planned,
                 status=answer.status_code,
                 answer=answer.text[:300],
-                span_ms=[asked_ms, api.now_ms()],
             )
 
 

@@ -15,6 +15,7 @@ from tests.outside.record import Record
 
 BASE = 0
 SLACK_MS = 2_000
+INSTALL_MS = 120_000
 NOT_SAMPLING = ("crash", "pause", "wipe", "rollback")
 LOSES_LOG = ("wipe", "rollback")
 NOT_HEARD = (*NOT_SAMPLING, "sleep")
@@ -64,12 +65,19 @@ class Outages:
         self.cut_off = cache(self._cut_off)
 
     def due_ms(self, window_end_ms: int) -> int:
-        """The deadline runs from the window's end, or from the return of a base that was down."""
+        """The deadline runs from the window's end, or from the return of a base that was down. A wiped one
+        first has the time that any submission has."""
         due_ms = window_end_ms + self.deadline_ms
         for outage in sorted(self.all, key=lambda outage: outage.earliest_ms):
-            if BASE in outage.nodes and outage.kind in NOT_SAMPLING and outage.touches(window_end_ms, due_ms):
-                due_ms = max(due_ms, outage.latest_ms + self.deadline_ms)
+            away = outage._replace(latest_ms=outage.latest_ms + INSTALL_MS * (outage.kind == "wipe"))
+            if BASE in away.nodes and away.kind in NOT_SAMPLING and away.touches(window_end_ms, due_ms):
+                due_ms = max(due_ms, away.latest_ms + self.deadline_ms)
         return due_ms
+
+    def last_wipe(self, by_ms: float) -> Outage | None:
+        """Of the base, before a moment at which it was running."""
+        wipes = [o for o in self.store_losses if o.kind == "wipe" and o.earliest_ms + o.latest_ms < 2 * by_ms]
+        return max(wipes, key=lambda wipe: wipe.latest_ms, default=None)
 
     def holed(self, start_ms: int, end_ms: int, as_of_ms: int) -> set[int]:
         """Those whose log may not cover this window."""

@@ -4,14 +4,15 @@ The base says when it took each change. That is believed only if it lies between
 request was sent and the moment when it was answered.
 """
 
-from dataclasses import dataclass, replace
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
 from meshjoin.verify.question import Question, understand
-from tests.outside.outages import SLACK_MS, Outage
+from tests.outside.outages import INSTALL_MS, Outage
 from tests.outside.record import Event, Record
 
-INSTALL_MS = 120_000
 STATE_AFTER = {
     "add": "running",
     "replace": "running",
@@ -29,12 +30,21 @@ class Term:
     question: Question
     from_ms: int
     until_ms: int
-    submitted_ms: int
-    is_wiped: bool = False  # so the store at the end holds none of its reports
+    stopped_ms: float = math.inf  # when its query was first paused or dropped
+    is_dropped: bool = False
 
     @property
     def owed_starts_ms(self) -> list[int]:
         return list(range(self.from_ms, self.until_ms - self.question.size_ms + 1, self.question.advance_ms))
+
+    def owed_after(self, wipe: Outage, firsts_ms: list[int], due_ms: Callable[[int], int]) -> list[int]:
+        """Of the store that followed the wipe, which has reported `firsts_ms`. It goes on from the first
+        window that had no report: one that was not yet due, and at the latest one that had not ended.
+        A query that was dropped by the end of the wipe need not go on."""
+        size_ms, from_ms = self.question.size_ms, min(firsts_ms, default=math.inf)
+        open_ms = [ms for ms in self.owed_starts_ms if due_ms(ms + size_ms) >= wipe.earliest_ms]
+        owed = [ms for ms in open_ms if ms >= from_ms or ms + size_ms > wipe.surely_from_ms]
+        return owed[: len(firsts_ms)] if self.is_dropped and self.stopped_ms <= wipe.latest_ms else owed
 
     def give_way_to(self, successor: "Term") -> None:
         """It still owes the windows that start before its successor's first, so no moment is left out."""
@@ -43,58 +53,24 @@ class Term:
 
 
 class Terms:
-    def __init__(self, record: Record, scenario: Scenario, store_losses: list[Outage]) -> None:
+    def __init__(self, record: Record, scenario: Scenario) -> None:
         self.all: list[Term] = []
         self._by_id: dict[int, Term] = {}
-        self._store_losses = store_losses
         self.breaches: list[str] = []
         self._settings = scenario.deployment.settings
         first, last = ({query["name"]: query for query in e["queries"]} for e in record.events["listing"])
         for query in scenario.queries:
             self._begin(query.name, query.sql, first[query.name], 0, 0)
-        orders = [self._as_repeated(order) for order in record.events["order"]]
+        orders = record.events["order"]
         for order in orders:
             self._follow(order)
         expected = first | {o["name"]: o["after"] for o in orders if o["status"] < 300}
         for name, query in expected.items():
-            if not self._is_kept(query, ended := last.get(name, {})):
+            if _gist(query) != _gist(ended := last.get(name, {})):
                 self.breaches.append(f"{name} was confirmed as {_gist(query)}, and ended as {_gist(ended)}")
-        for wipe in (loss for loss in store_losses if loss.kind == "wipe"):
-            self._begin_anew(wipe)
 
     def of(self, report: Event) -> Term | None:
-        """A text that is repeated to a store that has lost it has a new id, which no client was told."""
-        if report["query_id"] not in self._by_id and self._store_losses:
-            for term in (term for term in self.all if term.question.name == report["query"]):
-                if report["window_start_ms"] in term.owed_starts_ms:
-                    self._by_id[report["query_id"]] = term
         return self._by_id.get(report["query_id"])
-
-    def _as_repeated(self, order: Event) -> Event:
-        """A change shows at once, unless the store is lost before the client can look. It looks twice.
-        An empty store never hears of a query that was seen to be dropped."""
-        losses = [loss for loss in self._store_losses if loss.touches(order["sent_ms"], order["answered_ms"])]
-        is_gone = order["verb"] == "drop" and order["after"].get("state") == "dropped"
-        is_gone &= any(loss.kind == "wipe" for loss in losses) and "state" not in order["again"]
-        return order | {"after": order["again"]} if losses and not is_gone else order
-
-    def _is_kept(self, query: Event, ended: Event) -> bool:
-        losses = [
-            loss
-            for loss in self._store_losses
-            if loss.lost_from_ms <= query["submitted_ms"] <= loss.surely_from_ms
-        ]
-        if not any(loss.kind == "wipe" for loss in losses):
-            return _gist(query)[bool(losses) :] == _gist(ended)[bool(losses) :]
-        is_left_out = query["state"] == "dropped" and not ended
-        return is_left_out or all(query[key] == ended.get(key) for key in ("state", "sql"))
-
-    def _begin_anew(self, wipe: Outage) -> None:
-        """Whatever was running is submitted again as the wipe ends."""
-        at_ms = wipe.latest_ms - SLACK_MS
-        for term in [term for term in self.all if term.submitted_ms < at_ms]:
-            self.all.append(replace(term, from_ms=self._first_ms(term.question, at_ms), submitted_ms=at_ms))
-            term.is_wiped, term.until_ms = True, min(term.until_ms, at_ms)
 
     def _first_ms(self, question: Question, submitted_ms: int) -> int:
         ready_ms = max(self._settings.warmup_ms, submitted_ms + INSTALL_MS)
@@ -108,6 +84,8 @@ class Terms:
         if after.get("state") != STATE_AFTER[verb]:
             self.breaches.append(f"after a confirmed {verb}, {name} is {after.get('state')}")
             return
+        if _gist(order["again"]) != _gist(after):
+            self.breaches.append(f"{name} was confirmed as {_gist(after)}, and then {_gist(order['again'])}")
         earlier = [term for term in self.all if term.question.name == name]
         if STATE_AFTER[verb] == "running":
             successor = self._begin(
@@ -119,6 +97,8 @@ class Terms:
             self._in_time(name, after["dropped_ms"], order["sent_ms"], order["answered_ms"])
             for term in earlier:
                 term.until_ms = min(term.until_ms, after["dropped_ms"])
+                term.stopped_ms = min(term.stopped_ms, after["dropped_ms"])
+                term.is_dropped |= verb == "drop"
 
     def _begin(self, name: str, sql: str, query: Event, sent_ms: int, answered_ms: int) -> Term:
         question = understand(ScheduledQuery(name, sql), self._settings)
@@ -126,7 +106,7 @@ class Terms:
             self.breaches.append(f"{question.name} is not running the text that was sent")
         self._in_time(question.name, query["submitted_ms"], sent_ms, answered_ms)
         from_ms = self._first_ms(question, query["submitted_ms"])
-        term = Term(sql, question, from_ms, self._settings.duration_ms, query["submitted_ms"])
+        term = Term(sql, question, from_ms, self._settings.duration_ms)
         self._by_id[query["query_id"]] = term
         self.all.append(term)
         return term

@@ -144,7 +144,7 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
     assert len(kept) < len(before) and new and kept + new == list(client.reports())
     assert next(client.watch(after=before[-1].report)) == new[0]
     assert new[0].follows == (kept[-1].report if kept else 0)
-    assert (new[0].query_id == before[0].query_id) == (kind == "rollback")
+    assert new[0].query_id == before[0].query_id
 
     notice, *others = client.status().notices
     assert ["plan that this store does not know" in other.text for other in others] in ([], [True])

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from meshjoin.serve.errors import ApiError, Unreachable
+from meshjoin.serve.errors import Unreachable
 from tests.serve.meshes import eventually
 
 OVER = """CREATE QUERY over AS SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm AND l.place = 0
@@ -24,14 +24,17 @@ def test_a_table_its_query_and_a_pause_are_repeated(live, kind):
         version = client.load_table("limits", limits(100.5)).version
         client.pause("flood")
         before = client.table("limits")
+        queries = [(query.query_id, query.name, query.state) for query in client.queries()]
+        assert [each[1:] for each in queries] == [("flood", "paused"), ("over", "running")]
         with suppress(Unreachable):  # the base may be gone before it answers
             client.inject(kind, [0], 10)
 
-        def is_restored():
-            with suppress(ApiError, Unreachable):
-                table = client.table("limits")
-                states = {query.name: query.state for query in client.queries()}
-                is_newest = table.version > version and table.rows == before.rows
-                return is_newest and states == {"flood": "paused", "over": "running"}
+        def has_returned():
+            """No answer, not even the first, may show the store as the fault left it."""
+            with suppress(Unreachable):
+                notices, table = client.status().notices, client.table("limits")
+                assert (table.version, table.rows) == (version, before.rows)
+                assert [(query.query_id, query.name, query.state) for query in client.queries()] == queries
+                return notices
 
-        eventually(is_restored)
+        eventually(has_returned)

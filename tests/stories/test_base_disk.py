@@ -3,6 +3,7 @@
 import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.verify.verdict import verify
 from tests.stories.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query
 
 FIELD = "base", "relay relay relay", "rain soil soil rain", "soil rain soil soil", "rain soil rain soil"
@@ -13,9 +14,10 @@ def test_an_empty_base_never_publishes_one_nodes_readings_as_anothers(asleep):
     mesh = columns_of(*FIELD, seconds=1200).noisy(tenths=20).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(380).fault("sleep", *asleep, for_s=200)
-    mesh.run_to(400).fault("wipe", 0, for_s=10)
+    first_unreported_ms = mesh.run_to(400).reports()[-1].window_start + 30_000
+    mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
-    assert mesh.reports()[0].window_start == 540_000
+    assert mesh.reports()[0].window_start == first_unreported_ms
     assert mesh.reports(900)[0].status == "complete"
 
 
@@ -53,3 +55,65 @@ def test_a_query_that_came_and_went_since_the_backup_is_reported_again():
     assert {r.window_start for r in mesh.reports()} == {540_000, 570_000, 600_000, 630_000}
     assert all(r.reported_at >= 910_000 for r in mesh.reports())
     assert mesh.story_of(630) == [complete(rows=9)]
+
+
+def wiped_at(mesh, at_s, for_s):
+    """Returns the reports that are lost with the store."""
+    lost = mesh.run_to(at_s).reports()
+    mesh.fault("wipe", 0, for_s=for_s)
+    return lost
+
+
+def first_reports_s(reports):
+    return [report.window_start // 1000 for report in reports if report.revision == 0]
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        [("wipe", 400, 10)],
+        [("wipe", 400, 900)],
+        [("wipe", 200, 100)],
+        [("crash", 330, 100), ("wipe", 420, 20)],
+        [("wipe", 400, 10), ("wipe", 415, 10)],
+        [("wipe", 400, 10), ("wipe", 600, 10)],
+        [("wipe", 400, 10), ("crash", 415, 10)],
+    ],
+    ids=str,
+)
+def test_after_a_wipe_every_window_is_reported_once_with_all_its_rows(harm):
+    mesh = line_of("base", "relay", "soil", "rain", seconds=1200).running(FLASH_FLOOD, until_s=0)
+    mesh.measure(**STORM)
+    published = {}
+    for kind, at_s, for_s in harm:
+        published |= {report.report: report for report in mesh.run_to(at_s).reports()}
+        mesh.fault(kind, 0, for_s=for_s)
+    mesh.keeps_every_promise()
+    reports = (published | {report.report: report for report in mesh.reports()}).values()
+    assert first_reports_s(reports) == list(range(240, 1440, 30))
+    assert {r.window_start // 1000: r.total_rows for r in reports} == dict.fromkeys(range(240, 1440, 30), 9)
+
+
+@pytest.mark.parametrize("wiped_for_s", [10, 400])
+def test_a_text_that_was_replaced_before_a_wipe_still_reports_until_its_successor_begins(wiped_for_s):
+    mesh = line_of("base", "relay", "soil", "rain", seconds=960).running(FLASH_FLOOD)
+    assert mesh.run_to(320).base.desk.replace(320_000, query(size_s=300)).admitted
+    lost = wiped_at(mesh, 400, wiped_for_s)
+    mesh.run_to(mesh.deployment.settings.finish_ms / 1000).simulation.finish()
+    assert first_reports_s(lost + mesh.reports()) == [*range(240, 600, 30), 600, 900]
+    assert verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages, operated=True).violations == ()
+
+
+@pytest.mark.parametrize(("drop_s", "owed_s"), [(450, []), (500, []), (501, [390, 420, 450])])
+def test_a_query_that_is_dropped_by_the_end_of_a_wipe_owes_nothing_more(drop_s, owed_s):
+    mesh = line_of("base", "relay", "soil", "rain")
+    wiped_at(mesh.running(ScheduledQuery("flash_flood", FLASH_FLOOD, 0, 1000 * drop_s)), 410, for_s=90)
+    mesh.keeps_every_promise()
+    assert first_reports_s(mesh.reports()) == owed_s
+
+
+def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_had_ended():
+    mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD)
+    mesh.run_to(420).base.desk.pause(420_000, "flash_flood")
+    wiped_at(mesh, 420, for_s=10)
+    assert first_reports_s(mesh.run_to(700).reports()) == [390]

@@ -2,11 +2,13 @@
 
 from dataclasses import replace
 from decimal import Decimal
+from itertools import takewhile
 
 import pytest
 
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import Fault, ScheduledQuery
+from tests.base.disk import Disk
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
@@ -173,3 +175,59 @@ def test_a_paused_query_outlives_a_wipe_that_strikes_during_a_rollback():
     mesh.simulation.inject(Fault(640_000, 650_000, "rollback", (0,), 20_000))
     mesh.simulation.inject(Fault(645_000, 655_000, "wipe", (0,)))
     assert state_of(mesh.run_to(700), "flash_flood") == "paused"
+
+
+def hungry(name):
+    """The base has the time for only so many of these."""
+    return summary(name, "SELECT node, ts FROM rain", "HOPPING (SIZE 10 SECONDS, ADVANCE BY 1 SECOND)")
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_text_that_was_refused_stays_refused_though_there_is_now_room_for_it(kind):
+    mesh = line_of(*LINE).running(FLASH_FLOOD)
+    desk = mesh.base.desk
+    others = list(takewhile(lambda n: desk.submit(240_000, hungry(n)).admitted, map("q{}".format, range(99))))
+    assert not desk.submit(240_000, hungry("alarm")).admitted
+    assert desk.submit(240_000, query("alarm", size_s=60)).admitted
+    for name in others:
+        desk.drop(240_000, name)
+    confirmed = mesh.archive.queries()
+    mesh.run_to(250).fault(kind, 0, for_s=10)
+    assert mesh.run_to(270).base.catalog.latest("alarm").sql == query("alarm", size_s=60)
+    assert mesh.archive.queries() == confirmed
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_query_that_was_admitted_is_not_judged_again(kind, monkeypatch):
+    mesh = line_of(*LINE).running(FLASH_FLOOD)
+    monkeypatch.setattr("meshjoin.base.catalog.budget.BUSY_SHARE", -1)
+    mesh.fault(kind, 0, for_s=10)
+    assert state_of(mesh.run_to(260), "flash_flood") == "running"
+
+
+@pytest.mark.parametrize("again", ["crash", *LOSSES])
+@pytest.mark.parametrize("kind", LOSSES)
+def test_changes_that_wait_for_room_on_the_disk_outlive_the_base(kind, again):
+    with Disk().mounted() as disk:
+        mesh = line_of(*LINE).running(FLASH_FLOOD, ScheduledQuery("third", query("third"), 305_000))
+        assert mesh.base.desk.submit(240_000, query("second")).admitted
+        mesh.run_to(300).fault(kind, 0, for_s=10)
+        mesh.run_to(309)
+        disk.fill(after_commits=1)  # there is room to start
+        mesh.run_to(315).fault(again, 0, for_s=5)
+        assert disk.refusals
+        disk.make_room()
+        assert [r.name for r in mesh.run_to(330).archive.queries()] == ["flash_flood", "second", "third"]
+
+
+def test_scheduled_orders_that_wait_for_room_are_carried_out_once_after_a_pause_and_a_crash():
+    brief, last = ScheduledQuery("brief", query("brief"), 250_000, 260_000), query("last")
+    with Disk().mounted() as disk:
+        mesh = line_of(*LINE).running(FLASH_FLOOD, brief, ScheduledQuery("last", last, 290_000))
+        for kind, from_s in (("pause", 245), ("crash", 285)):
+            mesh.run_to(from_s)
+            disk.fill()
+            mesh.run_to(from_s + 20).fault(kind, 0, for_s=5)
+            disk.make_room()
+        times = [(r.name, r.submitted_ms, r.dropped_ms) for r in mesh.run_to(330).archive.queries()]
+    assert times == [("flash_flood", 0, None), ("brief", 250_000, 260_000), ("last", 290_000, None)]

@@ -2,15 +2,19 @@
 
 from dataclasses import replace
 
+import pytest
+
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import PROBE
+from tests.verify.handmade import PROBE, word_at
 
 
 def wiped(run):
-    """The base is back at 310 s, so the first window that is owed starts at 450 s."""
+    """The base is back at 310 s, and goes on from the window that ended as it was wiped."""
     run.suffer("wipe", 0, 300_000, 310_000)
-    run.entries = [entry for entry in run.entries if entry.start_ms >= 450_000]
+    run.entries = [entry for entry in run.entries if entry.start_ms >= 270_000]
+    run.entries[0].at_ms = 315_000
+    run.frames += word_at(312_000)
     return run
 
 
@@ -23,10 +27,36 @@ def rolled_back(run):
     return run
 
 
-def test_after_a_wipe_only_the_new_submission_owes_windows(run):
+def test_after_a_wipe_every_window_is_owed_that_can_have_had_no_report(run):
     assert wiped(run).holds()
+    run.entries.pop(0)  # it may have had one, at the last moment
+    assert run.holds()
     run.entries.pop(0)
-    assert run.breaks(Promise.IN_ORDER, "window to 480 s: never reported")
+    assert run.breaks(Promise.IN_ORDER, "window to 330 s: never reported")
+
+
+def test_so_is_a_window_that_ended_while_the_base_was_down_before_the_wipe(run):
+    run.suffer("crash", 0, 235_000, 305_000)
+    assert wiped(run).breaks(Promise.IN_ORDER, "window to 240 s: never reported")
+
+
+@pytest.mark.parametrize(
+    ("starts_s", "complaint"),
+    [([240], None), ([210], "window to 270 s: never reported"), ([180, 210, 240], "is not owed")],
+)
+def test_a_wiped_base_goes_back_without_a_gap_and_to_no_window_that_was_due(run, starts_s, complaint):
+    earlier = [replace(run.window(1000 * start_s), at_ms=314_000) for start_s in starts_s]
+    wiped(run).entries[:0] = earlier
+    assert complaint in run.verdict().broken()[Promise.IN_ORDER][0] if complaint else run.holds()
+
+
+def test_a_wiped_base_has_two_minutes_before_its_deadlines_run(run):
+    for entry in wiped(run).entries:
+        entry.at_ms = max(entry.at_ms, 490_000)
+    assert run.holds()
+    for entry in run.entries:
+        entry.at_ms = max(entry.at_ms, 493_000)
+    assert run.breaks(Promise.ON_TIME, "late")
 
 
 def test_a_wipe_that_left_the_store_as_it_was_is_no_wipe(run):

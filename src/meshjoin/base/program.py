@@ -4,9 +4,9 @@ It owns the parts, and passes values between them. `Round` has the phases of eac
 decides what may be asked of the mesh in each.
 """
 
-import json
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -35,8 +35,8 @@ from meshjoin.base.results.windows import Standing, Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import HUSH_MS, Event, Phase, Round
 from meshjoin.base.scheduler import Scheduler
-from meshjoin.base.store import Store, StoreError
-from meshjoin.deployment import BASE, Deployment, Lookup
+from meshjoin.base.store import CatalogCopy, Store, StoreError
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.mesh import Mesh
@@ -76,7 +76,7 @@ class Base:
         self.catalog = Catalog(deployment, store)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer)
-        self._orders = Orders(self.desk)
+        self.orders = Orders(self.desk)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         publisher = Publisher(store, self.catalog, self._workers)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
@@ -125,26 +125,20 @@ class Base:
     def repeated_frames(self) -> int:
         return self._radio.repeated_frames
 
+    @property
+    def catalog_version(self) -> int | None:
+        """None while the catalog lacks changes that have been confirmed."""
+        return None if self.orders.is_restoring else self.store.catalog_version
+
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
-        return self._orders.submit(now_ms, sql, submitted_ms)
+        return self.orders.submit(now_ms, sql, submitted_ms)
 
-    def submit_with_override(self, now_ms: int, sql: str, submitted_ms: int) -> None:
-        self._orders.submit(now_ms, sql, submitted_ms, override_energy=True)
+    def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
+        self.orders.drop(now_ms, name, dropped_ms)
 
-    def drop(
-        self, now_ms: int, name: str, dropped_ms: int | None = None, sql: str = "", submitted_ms: int = 0
-    ) -> None:
-        """Of the one text that is given, or else of all that have the name."""
-        if sql and dropped_ms is not None:
-            self._orders.end_text(now_ms, name, (sql, submitted_ms), dropped_ms, paused=False)
-        else:
-            self._orders.drop(now_ms, name, dropped_ms)
-
-    def pause(self, now_ms: int, name: str, paused_ms: int, sql: str, submitted_ms: int) -> None:
-        self._orders.end_text(now_ms, name, (sql, submitted_ms), paused_ms, paused=True)
-
-    def load_table(self, now_ms: int, name: str, as_json: str, loaded_ms: int) -> None:
-        self._orders.load_table(now_ms, name, Lookup.of_json(json.loads(as_json)), loaded_ms)
+    def restore(self, now_ms: int, *copy: Any) -> None:
+        """Takes the fields of a `CatalogCopy`."""
+        self.orders.restore(now_ms, CatalogCopy(*copy))
 
     def close(self) -> None:
         self.desk.close()
@@ -155,7 +149,7 @@ class Base:
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
         self._radio.on_timer(now_ms)
         if self._step_at_ms <= now_ms:
-            if not (is_free := self._orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
+            if not (is_free := self.orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
                 self.windows.back_ms = now_ms
             step_ms = BUSY_STEP_MS if is_free and self._step(now_ms) else IDLE_STEP_MS
             self._step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))

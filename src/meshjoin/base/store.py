@@ -58,6 +58,9 @@ ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
 RECENT_NOTICES = 10
 RECENT_QUESTIONS = 100
+CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
+
+Row = tuple[Any, ...]
 
 
 class QueryRecord(NamedTuple):
@@ -143,6 +146,17 @@ class TableVersion(NamedTuple):
     lookup: Lookup
 
 
+class CatalogCopy(NamedTuple):
+    """All or part of the queries and lookup tables, in plain values, as an operator keeps them elsewhere."""
+
+    version: int = 0  # rises with every change
+    tables_version: int = 0
+    queries: Sequence[Row] = ()
+    tables: Sequence[Row] = ()
+    wiped_ms: int = 0  # when the base last came back from a wipe
+    reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
+
+
 class Notice(NamedTuple):
     """Tells the operator what the store has lost, or may have."""
 
@@ -178,6 +192,17 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
         TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
         for version, name, at_ms, data in rows
     ]
+
+
+def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
+    [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
+    return CatalogCopy(
+        _state(db, CATALOG_VERSION) or 0,
+        tables_version,
+        [tuple(record) for record in query_records(db)],
+        db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
+        *(_state(db, WIPE) or ()),
+    )
 
 
 def recent_notices(db: sqlite3.Connection) -> list[Notice]:
@@ -268,6 +293,31 @@ class Store:
 
     def add_table(self, table: TableVersion) -> None:
         self._put("INSERT INTO lookups", (*table[:3], json.dumps(table.lookup.as_json())))
+
+    def raise_catalog_version(self) -> None:
+        self.put_state(CATALOG_VERSION, max(self.catalog_version + 1, self.first_number))
+
+    @property
+    def catalog_version(self) -> int:
+        return self.state(CATALOG_VERSION) or 0
+
+    @property
+    def wipe(self) -> tuple[int, dict[int, int]]:
+        """`wiped_ms` and `reported_ms` of the latest `CatalogCopy`."""
+        wiped_ms, reported_ms = self.state(WIPE) or (0, ())
+        return wiped_ms, dict(reported_ms)
+
+    def restore(self, now_ms: int, copy: CatalogCopy) -> None:
+        """Takes only what is newer than its own."""
+        with self.transaction(now_ms):
+            if copy.version > self.catalog_version:
+                self.put_state(CATALOG_VERSION, copy.version)
+                for row in copy.queries:
+                    self.put_query(QueryRecord._make(row))
+                for row in copy.tables:
+                    self._put("INSERT OR REPLACE INTO lookups", row)
+            if copy.wiped_ms > self.wipe[0]:
+                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms))
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
@@ -370,8 +420,7 @@ class Store:
         self._put("INSERT OR REPLACE INTO state", (key, data))
 
     def state(self, key: str) -> Any:
-        [data] = self._db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone() or [None]
-        return json.loads(data) if isinstance(data, str) else data
+        return _state(self._db, key)
 
     def note_lost(self, text: str) -> None:
         """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""
@@ -393,18 +442,23 @@ class Store:
         return self._db.execute(f"SELECT coalesce(max({column}), 0) FROM {table}").fetchone()[0]
 
 
+def _state(db: sqlite3.Connection, key: str) -> Any:
+    [data] = db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone() or [None]
+    return json.loads(data) if isinstance(data, str) else data
+
+
 def _start_notice(now_ms: int, written_ms: int | None) -> str:
     """A restored backup looks just like a long outage, so this says only what is true of both."""
     if written_ms is None:
         return (
             f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
-            "If it has run before, they are all lost, and so are its questions about the past: "
-            "load the lookup tables again, and then submit the queries"
+            "If it has run before, its reports are lost, and so are its questions about the past. "
+            "Its lookup tables and queries are put back from the run folder"
         )
     return (
         f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
         f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
-        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: repeat the changes to lookup tables "
-        "and queries in their order, and any questions about the past. Those windows are reported again, "
-        "by the tables and queries that the store then holds for them"
+        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: the changes to lookup tables and "
+        "queries are put back from the run folder, and those windows are reported again, but any "
+        "questions about the past must be asked again"
     )

@@ -1,17 +1,22 @@
 """The base as the world sees it: a mote with a disk instead of flash, and an operator who gives it orders.
 
-An order is kept until the base has answered it, and before a wipe or a rollback all the orders behind
-the store's queries and lookup tables are taken up again, those that came through the API too. Whenever the
-base returns, it is given the ones that its store does not show.
+An order is kept until the store shows it. The operator also keeps a copy of the catalog, which takes in each
+change before that is confirmed. Whenever the base starts, it is first given what its store lacks of that
+copy, however that was lost, and then the orders.
 """
 
+import sqlite3
+from contextlib import suppress
+from itertools import dropwhile
+
+from meshjoin.base.store import CatalogCopy
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
-from meshjoin.emulator.orders import Order, as_new, orders_behind, without
+from meshjoin.emulator.orders import Confirmed, Order
 from meshjoin.emulator.run_folder import RunFolder
 from meshjoin.scenario.model import Fault
 
@@ -30,7 +35,9 @@ class BaseMote(Mote):
     ) -> None:
         super().__init__(station, None, agenda, medium, batteries, [])
         self.orders: list[Order] = []
-        """Those that the base may not have carried out, or may have lost."""
+        """Those that no store has been seen to hold."""
+        self.confirmed = Confirmed()
+        self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
         self._backups = Backups(folder.store_path, history_ms)
 
@@ -40,19 +47,31 @@ class BaseMote(Mote):
 
     def order(self, order: Order) -> None:
         self.orders.append(order)
+        self._ungiven.append(order)
         if self.running:
-            self._give(order)
+            self._give_orders()
+
+    def note_changes(self) -> CatalogCopy:
+        """Returns what the store holds, but for the tables that were known. Without room on the disk it may
+        not open even for reading. It then counts as empty, which at worst repeats something."""
+        stored = CatalogCopy()
+        with suppress(sqlite3.OperationalError):
+            stored = self._folder.archive().catalog(self.confirmed.tables_version)
+        self.confirmed.note(stored)
+        records = self.confirmed.records
+        self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))
+        return stored
 
     def release(self, kind: str) -> None:
         if kind == "wipe":
-            self.orders = list(as_new(self.orders, self._agenda.now_ms))
-        if self.orders and not self.running:
-            self.orders = list(without(self.orders, self._stored_orders()))
+            self.confirmed.add(CatalogCopy(wiped_ms=self._agenda.now_ms))
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:
-        stored = self._stored_orders()
-        self.orders = [*stored, *without(self.orders, stored)]
+        self.note_changes()
+        if fault.kind == "wipe":
+            with suppress(sqlite3.OperationalError):
+                self.confirmed.add(CatalogCopy(reported_ms=self._folder.archive().last_windows()))
         self._folder.write_ahead()
         self._folder.insist(self._backups.update, fault.start_ms)
         if fault.kind == "wipe":
@@ -60,21 +79,25 @@ class BaseMote(Mote):
         else:
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
 
+    def _boot(self) -> None:
+        lacking = self.confirmed.lacking_in(self.note_changes())
+        self._ungiven = list(self.orders)
+        super()._boot()
+        if lacking:
+            self.device.call("restore", self._agenda.now_ms, *lacking)
+
     def _catch_up(self) -> None:
-        for order in self.orders:
-            self._give(order)
+        self._give_orders()
         super()._catch_up()
 
-    def _give(self, order: Order) -> None:
-        self.device.call(order.action, self._agenda.now_ms, *order.arguments)
-
-    def _stored_orders(self) -> list[Order]:
-        archive = self._folder.archive()
-        return list(orders_behind(archive.queries(), archive.table_versions()))
+    def _give_orders(self) -> None:
+        orders, self._ungiven = self._ungiven, []
+        for order in orders:
+            self.device.call(order.action, self._agenda.now_ms, *order.arguments)
 
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
             self._folder.insist(self._backups.update, self._agenda.now_ms)
-            if self.running:
-                self.orders = []
+            if self.running and self.orders:
+                self.note_changes()
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)

@@ -120,12 +120,15 @@ class Mote:
         if self.powered and not has_power:
             self._cut_power(self._reading_at_risk(until_ms) if was_running else None)
         elif self.running and not self.powered:
-            self.powered = True
-            self.device.boot(self._agenda.now_ms)
+            self._boot()
         elif self.powered and self.running != was_running:
             self.device.freeze(not self.running)
         if self.running and not was_running:
             self._catch_up()
+
+    def _boot(self) -> None:
+        self.powered = True
+        self.device.boot(self._agenda.now_ms)
 
     def _cut_power(self, while_writing: Reading | None) -> None:
         self.device.cut_power(while_writing)

@@ -1,99 +1,83 @@
-"""What an operator has told the base, worked out from its store, so that it can be told again.
+"""What the emulator knows as the base's operator: the scenario's orders, and a copy of the catalog.
 
-Given to an empty store in the same order, these orders lead to the same queries and lookup tables. Each text
-is followed at once by its end, if it has one, and a table comes just before the first text that saw it. So a
-replacement or a change of a table needs no order of its own: the old text ends, and the new one begins.
-
-An end names its own text, because an old store may already hold later ones. Equal orders are counted, and
-never merged: a table may be changed and changed back.
+A store that has lost changes is given them back as they were decided, under the same ids and in one commit.
+Nothing is judged again, so no refusal can turn into an admission, nor the other way round.
 """
 
-import json
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Literal, NamedTuple
+from collections.abc import Sequence
+from typing import Any, Literal, NamedTuple
 
-from meshjoin.base.store import QueryRecord, TableVersion
+from meshjoin.base.store import CatalogCopy, QueryRecord, Row
 
 
 class Order(NamedTuple):
-    """Made of plain values, so that it can be logged, and sent to another process."""
+    """One of the scenario's. Made of plain values, so that it can be logged."""
 
-    action: Literal["submit", "submit_with_override", "drop", "pause", "load_table"]  # a method of the base
-    name: str  # of the query or the table
-    first_tried_ms: int
-    text: str | None = None  # the query's SQL, or the table as JSON
-    submitted_ms: int | None = None  # with the SQL, it says which text of a query a repeated end belongs to
-
-    @property
-    def is_submission(self) -> bool:
-        return self.action in ("submit", "submit_with_override")
-
-    def is_about(self, name: str) -> bool:
-        return self.name.lower() == name.lower()
+    action: Literal["submit", "drop"]  # a method of the base
+    name: str
+    given_ms: int
+    sql: str | None = None
 
     @property
-    def arguments(self) -> tuple[str | int | None, ...]:
-        match self.action:
-            case "drop" | "pause" if self.text:
-                return self.name, self.first_tried_ms, self.text, self.submitted_ms
-            case "drop" | "pause":
-                return self.name, self.first_tried_ms
-            case "load_table":
-                return self.name, self.text, self.first_tried_ms
-            case _:
-                return self.text, self.first_tried_ms
+    def arguments(self) -> tuple[str, int]:
+        return self.sql or self.name, self.given_ms
+
+    def is_done(self, records: Sequence[QueryRecord]) -> bool:
+        """Whether these show it, or it had nothing to change. Every earlier order must be done."""
+        at_ms = self.given_ms
+        texts = [r for r in records if r.admitted and r.name.lower() == self.name.lower()]
+        if self.action == "drop":
+            return all(_has_ended(r, at_ms) and not r.paused for r in texts if r.submitted_ms < at_ms)
+        latest = [r for r in texts if r.submitted_ms <= at_ms][-1:]
+        is_stored = any((r.sql, r.submitted_ms) == (self.sql, at_ms) for r in records)
+        return is_stored or any(not _has_ended(r, at_ms) for r in latest)
 
 
-def orders_behind(queries: Sequence[QueryRecord], tables: Sequence[TableVersion]) -> Iterator[Order]:
-    """Both come oldest first."""
-    unloaded = deque(tables)
-    newest = {query.name.lower(): query for query in queries if query.admitted}
-    for query in queries:
-        while unloaded and unloaded[0].version <= query.tables_version:
-            yield _loading(unloaded.popleft())
-        yield Order(
-            "submit_with_override" if query.overridden else "submit",
-            query.name,
-            query.submitted_ms,
-            query.sql,
+class Confirmed:
+    """The newest that any store of this run has held."""
+
+    def __init__(self) -> None:
+        self.news: list[tuple[Any, ...]] = []
+        """All that has been added, in plain values. A resumed run adds it again."""
+        self._version = self._wiped_ms = 0
+        self._queries: dict[int, Row] = {}  # by id
+        self._tables: dict[int, Row] = {}  # by version
+        self._reported_ms: dict[int, int] = {}
+
+    @property
+    def records(self) -> list[QueryRecord]:
+        return [QueryRecord._make(self._queries[query_id]) for query_id in sorted(self._queries)]
+
+    @property
+    def tables_version(self) -> int:
+        return max(self._tables, default=0)
+
+    def add(self, news: CatalogCopy) -> None:
+        self.news.append(tuple(news))
+        self._version, self._wiped_ms = max(self._version, news.version), max(self._wiped_ms, news.wiped_ms)
+        self._queries |= {row[0]: row for row in news.queries}
+        self._tables |= {row[0]: row for row in news.tables}
+        self._reported_ms |= news.reported_ms
+
+    def note(self, stored: CatalogCopy) -> None:
+        """An old store has nothing to tell."""
+        if stored.version > self._version:
+            changed = [row for row in stored.queries if row != self._queries.get(row[0])]
+            self.add(CatalogCopy(stored.version, stored.tables_version, changed, stored.tables))
+
+    def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
+        if stored.version >= self._version and stored.wiped_ms >= self._wiped_ms:
+            return None
+        held = set(stored.queries)
+        return CatalogCopy(
+            self._version,
+            self.tables_version,
+            [row for row in self._queries.values() if row not in held],
+            [row for version, row in self._tables.items() if version > stored.tables_version],
+            self._wiped_ms,
+            tuple(self._reported_ms.items()),
         )
-        if query.dropped_ms is not None:
-            is_paused = query.paused and query is newest.get(query.name.lower())
-            yield Order(
-                "pause" if is_paused else "drop", query.name, query.dropped_ms, query.sql, query.submitted_ms
-            )
-    yield from map(_loading, unloaded)
 
 
-def without(orders: Iterable[Order], done: Sequence[Order]) -> Iterator[Order]:
-    """Each that is done cancels the first that equals it. A scheduled drop is of no text in particular, and
-    is done if a text ended at that moment, and no other had been submitted to follow it."""
-    left = Counter(done)
-    for place, end in enumerate(done):
-        successors = (each for each in done[place:] if each.is_submission and each.is_about(end.name))
-        if end.action == "drop" and all(each.first_tried_ms >= end.first_tried_ms for each in successors):
-            left[Order("drop", end.name, end.first_tried_ms)] += bool(end.text)
-    for order in orders:
-        left[order] -= 1
-        if left[order] < 0:
-            yield order
-
-
-def as_new(orders: Sequence[Order], now_ms: int) -> Iterator[Order]:
-    """An empty store owes nothing of the past, so it never hears of a text that has been dropped."""
-    for place, order in enumerate(orders):
-        text = order.text, order.first_tried_ms if order.is_submission else order.submitted_ms
-        drops = (
-            later
-            for later in orders[place:]
-            if later.action == "drop" and later.is_about(order.name)
-            if not later.text or (later.text, later.submitted_ms) == text
-        )
-        if order.action == "load_table" or not any(drop.first_tried_ms <= now_ms for drop in drops):
-            submitted_ms = None if order.submitted_ms is None else max(order.submitted_ms, now_ms)
-            yield order._replace(first_tried_ms=max(order.first_tried_ms, now_ms), submitted_ms=submitted_ms)
-
-
-def _loading(table: TableVersion) -> Order:
-    return Order("load_table", table.name, table.loaded_ms, json.dumps(table.lookup.as_json()))
+def _has_ended(record: QueryRecord, by_ms: int) -> bool:
+    return record.dropped_ms is not None and record.dropped_ms <= by_ms

@@ -116,8 +116,13 @@ class Backend:
 
     def change(self, function: Callable[[Base, int], T]) -> T:
         """Changes queries on the base's loop. Whoever reads them next sees the change."""
+
+        def in_its_turn(base: Base, now_ms: int) -> T:
+            base.orders.carry_out(now_ms)
+            return function(base, now_ms)
+
         try:
-            return self.host.call(function)
+            return self.host.call(in_its_turn)
         finally:
             self._queries.forget()
 

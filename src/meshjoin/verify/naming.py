@@ -27,7 +27,7 @@ def check_naming(
         if strangers := set(report.missing) - missing:
             yield Violation(promise, f"{report.title}: names {listed(strangers)}, not among its sources")
         if newly := missing - named.get(report.window_start, set()):
-            from_ms, to_ms = _excusable_span(report, first, deployment.settings.deadline_ms)
+            from_ms, to_ms = _excusable_span(report, first, deployment.settings.deadline_ms, outages)
             if innocent := _unexcused(newly, report, from_ms, to_ms, deployment, outages):
                 yield Violation(promise, f"{report.title}: names {listed(innocent)}, reachable and whole")
         if missing:
@@ -35,10 +35,10 @@ def check_naming(
         named[report.window_start] = missing
 
 
-def _excusable_span(report: Report, first: bool, deadline_ms: int) -> tuple[int, int]:
+def _excusable_span(report: Report, first: bool, deadline_ms: int, outages: Outages) -> tuple[int, int]:
     long_window = report.window_end - report.window_start > deadline_ms
     from_ms = report.window_start if long_window else report.window_end
-    return from_ms, report.window_end + deadline_ms if first else report.reported_at
+    return from_ms, outages.deadline_from_ms(report.window_end) + deadline_ms if first else report.reported_at
 
 
 def _check_still_named(

@@ -16,6 +16,7 @@ import numpy as np
 from meshjoin.deployment import BASE
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.scenario.topology import delivery_ratios, reaches_base, working_links
+from meshjoin.verify.question import SETTLING_MS
 from meshjoin.verify.record import Integers, Mask
 
 FOREVER_MS = 1 << 50
@@ -52,7 +53,7 @@ class Outages:
             else:
                 for node in fault.nodes:
                     self._spells[node].append(spell)
-        stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING]
+        self._base_stops = stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING]
         self._base_absences = sorted(_as_remembered(spell, deployment.settings.finish_ms) for spell in stops)
         spells = [spell for spell, _ in self._partitions] + self._base_absences
         spells += [spell for mine in self._spells.values() for spell in mine]
@@ -165,10 +166,7 @@ class Outages:
 
     def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
         """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""
-        for spell in self._base_absences:
-            if spell.start_ms - self.slack_ms <= from_ms + needed_ms:
-                from_ms = max(from_ms, spell.end_ms + self.slack_ms)
-        return from_ms + needed_ms
+        return self._has_had_ms(self._base_absences, from_ms, needed_ms)
 
     def base_surely_absent(self, at_ms: int) -> bool:
         """Whether the base was down then, or has since forgotten that moment."""
@@ -178,6 +176,35 @@ class Outages:
     def base_remembers_from_ms(self) -> int:
         """When the base last came back with an empty store."""
         return max((spell.end_ms for spell in self._base_absences if spell.kind == "wipe"), default=0)
+
+    def deadline_from_ms(self, end_ms: int) -> int:
+        """For a window that ends then. A wiped base first has the time that any submission has."""
+        wiped_ms = self.base_remembers_from_ms
+        return max(end_ms, wiped_ms and wiped_ms + SETTLING_MS)
+
+    def surely_unreported_at_wipe(self, end_ms: int) -> bool:
+        """Whether the base never ran between the end of a window and the end of its last wipe."""
+        at_ms = end_ms - self.slack_ms
+        for spell in self._base_stops:  # in the order of their starts
+            if spell.start_ms <= at_ms:
+                at_ms = max(at_ms, spell.end_ms)
+        return at_ms >= self.base_remembers_from_ms
+
+    def maybe_unreported_at_wipe(self, end_ms: int, deadline_ms: int) -> bool:
+        """Whether the window had not fallen due when the base was last wiped, or a rollback had undone it."""
+        absences = [
+            spell._replace(end_ms=spell.end_ms + SETTLING_MS)
+            if spell.kind == "wipe"
+            else spell._replace(start_ms=spell.gap_from_ms)
+            for spell in self._base_stops
+        ]
+        return self._has_had_ms(sorted(absences), end_ms, deadline_ms) >= self.base_remembers_from_ms
+
+    def _has_had_ms(self, absences: Iterable[Spell], from_ms: int, needed_ms: int) -> int:
+        for spell in absences:
+            if spell.start_ms - self.slack_ms <= from_ms + needed_ms:
+                from_ms = max(from_ms, spell.end_ms + self.slack_ms)
+        return from_ms + needed_ms
 
 
 def _spell_of(fault: Fault) -> Spell:

@@ -63,6 +63,7 @@ class Submission(NamedTuple):
     dropped_ms: int | None
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest entry of tables.json that it sees
+    paused: bool = False
 
 
 @dataclass(frozen=True, eq=False)

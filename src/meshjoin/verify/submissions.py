@@ -6,13 +6,15 @@ to the scenario's own text and times. Only where an operator could reach the bas
 about anything else, and even then a replacement must leave no moment unanswered, nor answer one twice.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise, takewhile
 from string import whitespace
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
+from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion, Question, understand
 from meshjoin.verify.record import Record, Report, Submission
 from meshjoin.verify.violation import Promise, Violation, seconds
@@ -35,11 +37,11 @@ class Version:
 
 
 class History:
-    def __init__(self, scenario: Scenario, record: Record, operated: bool) -> None:
+    def __init__(self, scenario: Scenario, record: Record, operated: bool, outages: Outages) -> None:
         self.violations: list[Violation] = []
         self.versions: list[Version] = []
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
-        self._scenario, self._operated = scenario, operated
+        self._scenario, self._operated, self._outages = scenario, operated, outages
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         by_name = defaultdict(list)
@@ -105,12 +107,36 @@ class History:
             firsts_ms = [self._asked(each, None).owed_starts_ms.start for each in later]
             owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
+        if self._outages.base_remembers_from_ms:
+            owed, allowed = self._after_the_wipe(question, owed, allowed, [submission, *later][-1], reports)
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
         is_scheduled = any(_same_text(query.sql, submission.sql) for query in self._scenario.queries)
         must_fit = is_scheduled and submission.name not in self._scenario.may_refuse
         question = replace(question, owed_starts_ms=owed)
         return Version(question, allowed, reports, until_ms, tables_version, must_fit)
+
+    def _after_the_wipe(
+        self, question: Question, owed: range, allowed: range, last: Submission, reports: list[Report]
+    ) -> tuple[range, range]:
+        """A query goes on from its first window that had no report. The run folder cannot show which that
+        was, so it must be among those that may have had none, and no window after it may be left out.
+        `last` is the text that its replacements end with."""
+        outages, size_ms = self._outages, question.size_ms
+        deadline_ms = self._scenario.deployment.settings.deadline_ms
+        allowed = _from(allowed, lambda ms: outages.maybe_unreported_at_wipe(ms + size_ms, deadline_ms))
+        if (
+            last.dropped_ms is not None
+            and last.dropped_ms <= outages.base_remembers_from_ms
+            and not last.paused
+        ):
+            return owed[:0], allowed if self._operated else allowed[
+                :0
+            ]  # an operator may have paused it first
+        reported_ms = min((report.window_start for report in reports), default=owed.stop)
+        return _from(
+            owed, lambda ms: ms >= reported_ms or outages.surely_unreported_at_wipe(ms + size_ms)
+        ), allowed
 
     def _asked(self, submission: Submission, until_ms: int | None) -> Question:
         query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)
@@ -149,6 +175,10 @@ def _answers(report: Report, submission: Submission) -> bool:
 
 def _same_text(one: str, other: str) -> bool:
     return one.strip(whitespace + ";") == other.strip(whitespace + ";")
+
+
+def _from(starts_ms: range, has_come: Callable[[int], bool]) -> range:
+    return starts_ms[bisect_left(starts_ms, True, key=has_come) :]
 
 
 def _before(starts_ms: range, limit_ms: int) -> range:

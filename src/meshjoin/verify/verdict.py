@@ -82,8 +82,8 @@ def verify(
         outages = Outages(scenario, [*faults, *flat], slack_ms)
         charges = charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
-    scenario = _with_repeated_submissions(scenario, record, outages.base_remembers_from_ms)
-    history = History(scenario, record, operated or record.speed is not None)
+    scenario = _without_the_forgotten(scenario, record, outages.base_remembers_from_ms)
+    history = History(scenario, record, operated or record.speed is not None, outages)
     violations = (
         *ResultCheck(scenario, record, frames, outages, threads).check(history),
         *budgets.check_saved(scenario, record, outages),
@@ -120,11 +120,11 @@ def delivery_of(reports: Sequence[Report]) -> Delivery:
     )
 
 
-def _with_repeated_submissions(scenario: Scenario, record: Record, wiped_until_ms: int) -> Scenario:
-    """After a wipe, queries are submitted anew. One that had been dropped by then need not be."""
+def _without_the_forgotten(scenario: Scenario, record: Record, wiped_until_ms: int) -> Scenario:
+    """A wiped base need not hear of a query that had been dropped."""
     decided = {admission.query for admission in record.admissions}
     queries = tuple(
-        replace(query, submit_ms=max(query.submit_ms, wiped_until_ms))
+        query
         for query in scenario.queries
         if query.drop_ms is None or query.drop_ms > wiped_until_ms or query.name in decided
     )

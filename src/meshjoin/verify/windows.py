@@ -86,7 +86,7 @@ def check_deadlines(
     last_reported_ms = max(windows, default=-1)
     for start_ms in question.owed_starts_ms:
         end_ms = start_ms + question.size_ms
-        due_ms = outages.base_has_had_ms(end_ms, settings.deadline_ms)
+        due_ms = outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
         if start_ms in windows:
             if (first := windows[start_ms][0]).reported_at > due_ms:
                 yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")

@@ -10,6 +10,7 @@ from dataclasses import replace
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.base.store import QueryRecord
 from meshjoin.deployment import Column, History, Lookup, Radio
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.driver import LiveRun
@@ -98,16 +99,16 @@ def test_an_operators_faults_and_storms_go_on_and_other_outages_end(tmp_path):
     assert [row["ts"] // 1000 for row in measured if row["mm"] > 9] == [22, 32, 42, 52, 62]
 
 
-@pytest.mark.parametrize(
-    ("kind", "submitted_ms", "kept_s"), [("wipe", 720_000, 0), ("rollback", 300_000, 100)]
-)
+@pytest.mark.parametrize(("kind", "wiped_ms", "kept_s"), [("wipe", 720_000, 0), ("rollback", 0, 100)])
 def test_a_kill_while_a_disk_is_being_restored_loses_no_order_and_no_more_data(
-    tmp_path, kind, submitted_ms, kept_s
+    tmp_path, kind, wiped_ms, kept_s
 ):
     scenario = line(1, 750, [fault(kind, 700, 720, 0, 1)], [ScheduledQuery("a", "A", 300_000)])
     kill(scenario, tmp_path, 708.5)
     LiveRun(scenario, tmp_path, RESUME).run()
-    assert noted(tmp_path, "submit") == [(720_000, "A", submitted_ms)]
+    record = QueryRecord("a", "a", "A", True, None, None, 300_000)
+    assert noted(tmp_path, "restore") == [(720_000, 1, [list(record)], wiped_ms)]
+    assert noted(tmp_path, "submit") == []
     kept_ms = [*range(1_000, kept_s * 1000, 10_000), 721_000, 731_000, 741_000]
     assert [ts for _, _, ts, _ in noted(tmp_path, "reading")] == kept_ms
     with closing(Chip.in_file(tmp_path / "nodes" / "1.flash", 4096)) as chip:

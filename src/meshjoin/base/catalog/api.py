@@ -61,25 +61,20 @@ class CatalogApi:
         """Windows that have already ended are still reported and revised."""
         self._end(now_ms, self.admitted(name), now_ms if dropped_ms is None else dropped_ms, paused=False)
 
-    def pause(self, now_ms: int, name: str, paused_ms: int | None = None) -> None:
+    def pause(self, now_ms: int, name: str) -> None:
         """A drop that can be undone by `resume`."""
-        self._end(now_ms, self._not_dropped(name), now_ms if paused_ms is None else paused_ms, paused=True)
-
-    def end_text(self, now_ms: int, name: str, text: tuple[str, int], end_ms: int, paused: bool) -> None:
-        """For a store that has lost it: the end of the one text with this SQL and time of submission."""
-        records = [r for r in self.catalog.named(name) if r.admitted and (r.sql, r.submitted_ms) == text]
-        self.catalog.commit(now_ms, [ended_by(r, end_ms)._replace(paused=paused) for r in records[-1:]])
+        self._end(now_ms, self._not_dropped(name), now_ms, paused=True)
 
     def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
         """A paused query has freed its budget, so it must be admitted again. An earlier
         override was of an earlier objection, and does not carry over."""
         return self.submit(now_ms, self._not_dropped(name).sql, override_energy=override_energy)
 
-    def load_table(self, now_ms: int, name: str, lookup: Lookup, loaded_ms: int | None = None) -> TableChange:
+    def load_table(self, now_ms: int, name: str, lookup: Lookup) -> TableChange:
         """Adds a lookup table or a new version of one, and replaces each running query that reads it by the
         same text over the new version. If any of them is refused, so is the table. One that runs by an
         override keeps it: the operator has asked for nothing new of that query."""
-        table = self.catalog.next_version(now_ms if loaded_ms is None else loaded_ms, name, lookup)
+        table = self.catalog.next_version(now_ms, name, lookup)
         running, records, entries = self.catalog.running, [], list[Entry]()
         for old in [entry for entry in running if name.lower() in entry.answerer.tables]:
             record = self.record_of(old.record.sql, table.loaded_ms)

@@ -10,7 +10,7 @@ from functools import cached_property
 from weakref import WeakValueDictionary
 
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.base.store import QueryRecord, Store, TableVersion
+from meshjoin.base.store import CatalogCopy, QueryRecord, Store, TableVersion
 from meshjoin.deployment import Deployment, Lookup
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
@@ -50,13 +50,24 @@ class Catalog:
     def __init__(self, deployment: Deployment, store: Store) -> None:
         self._deployment = deployment
         self._store = store
-        self._records = {record.id: record for record in store.queries()}
-        self._tables = store.table_versions()
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
+        self._load()
+
+    def _load(self) -> None:
+        self._records = {record.id: record for record in self._store.queries()}
+        self._tables = self._store.table_versions()
+        self._wiped_ms, self._reported_before_wipe_ms = self._store.wipe
+        for query_id, entry in self._entries.items():
+            entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted)
         self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
         """The queries that have windows still to report, in the order of their admission."""
+
+    @property
+    def installed_ms(self) -> int:
+        """No deadline counts from before this: after a wipe, every query has to be installed anew."""
+        return self._wiped_ms and self._wiped_ms + INSTALL_MS
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -96,6 +107,8 @@ class Catalog:
             self._deployments[version] = deployment
         query = plan_query(record.sql, deployment)
         reported_ms = self._store.last_window_start(record.id)
+        if reported_ms is None:
+            reported_ms = self._reported_before_wipe_ms.get(record.id)
         start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
         start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
         return Entry(record, query, start_ms, deployment)
@@ -115,7 +128,9 @@ class Catalog:
 
     def owes(self, entry: Entry, start_ms: int) -> bool:
         record, end_ms = entry.record, start_ms + entry.query.size_ms
-        is_dropped = record.dropped_ms is not None and record.dropped_ms < end_ms
+        is_dropped = record.dropped_ms is not None and (
+            record.dropped_ms < end_ms or self._went_with_the_wipe(record)
+        )
         return end_ms <= self._deployment.settings.duration_ms and not is_dropped
 
     def retire(self, now_ms: int) -> None:
@@ -137,6 +152,7 @@ class Catalog:
                 self._store.put_query(record)
             if table:
                 self._store.add_table(table)
+            self._store.raise_catalog_version()
         if table:
             self._tables.append(table)
         if admitted:
@@ -146,6 +162,20 @@ class Catalog:
             self._records[record.id] = record
             if entry := self._entries.get(record.id):
                 entry.record = record
+
+    def restore(self, now_ms: int, copy: CatalogCopy) -> None:
+        """Puts back what the store has lost, as it was decided. Raises StoreError."""
+        self._store.restore(now_ms, copy)
+        self._load()
+
+    def _went_with_the_wipe(self, record: QueryRecord) -> bool:
+        """A query that was dropped before a wipe's end owes nothing more. One that was replaced goes on."""
+        if record.dropped_ms is None or record.dropped_ms > self._wiped_ms:
+            return False
+        for later in self.named(record.name):
+            if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
+                record = later
+        return record.state == "dropped" and (record.dropped_ms or 0) <= self._wiped_ms
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

@@ -10,6 +10,7 @@ import sqlite3
 import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import lru_cache
 from pathlib import Path
 from random import Random
@@ -23,11 +24,13 @@ from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
 from meshjoin.base.store import (
+    CatalogCopy,
     Notice,
     QueryRecord,
     Report,
     TableVersion,
     Total,
+    catalog_copy,
     has_schema,
     query_records,
     recent_notices,
@@ -90,6 +93,17 @@ class Archive:
         """Every lookup table that an operator has loaded, oldest first."""
         db = self._db()
         return table_versions(db) if db else []
+
+    def catalog(self, after_table: int) -> CatalogCopy:
+        """With only those lookup tables whose version is higher."""
+        with self._snapshot() as db:
+            return catalog_copy(db, after_table) if db else CatalogCopy()
+
+    def last_windows(self) -> list[tuple[int, int]]:
+        """For each query that has a report: its id, and the start of its last window that has one."""
+        with self._snapshot() as db:
+            sql = "SELECT query_id, max(window_start) FROM reports GROUP BY query_id"
+            return db.execute(sql).fetchall() if db else []
 
     def notices(self) -> list[Notice]:
         db = self._db()
@@ -256,6 +270,16 @@ class Archive:
     def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
         db = self._db()
         return db.execute(sql, parameters).fetchall() if db else []
+
+    @contextmanager
+    def _snapshot(self) -> Iterator[sqlite3.Connection | None]:
+        """The store at one moment. Nothing is left open on it, as it may be about to be replaced."""
+        if not self._path.exists():
+            yield None
+            return
+        with closing(sqlite3.connect(f"{self._path.resolve().as_uri()}?mode=ro", uri=True)) as db:
+            db.execute("BEGIN")
+            yield db if has_schema(db, self._path) else None
 
     def _db(self) -> sqlite3.Connection | None:
         """This thread's connection, once the base has made its store. Raises UnreadableStore.

@@ -233,7 +233,7 @@ class Windows:
             statement
             for statement, window in self._answering.items()
             if not window.latest
-            and self._deadline_ms(window) <= now_ms < max(window.end_ms, self.back_ms) + allowed_ms
+            and self._deadline_ms(window) <= now_ms < max(window.end_ms, self._ready_ms) + allowed_ms
         ]
         self._publisher.wait_for(due, at_most_ms)
 
@@ -374,10 +374,14 @@ class Windows:
 
     def _deadline_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
-        if lead_ms and window.end_ms <= self.back_ms:  # a whole backlog falls due at once, on cold sandboxes
+        if lead_ms and window.end_ms <= self._ready_ms:  # a backlog falls due at once, on cold sandboxes
             lead_ms = allowed_ms
         margin_ms = DEADLINE_MARGIN_MS + min(lead_ms, allowed_ms // 6)
-        return max(window.end_ms, self.back_ms) + allowed_ms - margin_ms
+        return max(window.end_ms, self._ready_ms) + allowed_ms - margin_ms
+
+    @property
+    def _ready_ms(self) -> int:
+        return max(self.back_ms, self._catalog.installed_ms)
 
     def _horizon_ms(self, tables: Iterable[str]) -> int:
         settings = self._deployment.settings

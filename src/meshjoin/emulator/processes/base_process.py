@@ -60,10 +60,11 @@ class BaseProcess:
             self._start_service()
 
     def _start_service(self) -> None:
-        """After a restart it waits for the first poll, which follows the orders that the store has lost."""
-        service, self._unstarted = self._unstarted, None
-        if service:
-            self._handle.start(service)
+        """After a restart it waits for the first poll, which follows the changes that the store has lost,
+        and then for as long as the store has no room for those."""
+        if self._unstarted and self._base.catalog_version is not None:
+            self._handle.start(self._unstarted)
+            self._unstarted = None
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 """The medium's write-ahead log, from which a run that was stopped or killed is resumed.
 
 The base's store and the nodes' flash are on disk already. This adds what only the medium knows: the time,
-the frames, the saved readings, the accounts, the outages, the storms and the operator's orders. An entry is
+the frames, the saved readings, the accounts, the outages, the storms and the operator's notes. An entry is
 written before each event that goes to the base, so no report can rest on anything that the log lacks. One
 is also written each second of mesh time, so no program has seen a time much later than the last entry's.
 
@@ -24,6 +24,7 @@ from zlib import crc32
 
 import numpy as np
 
+from meshjoin.base.store import CatalogCopy
 from meshjoin.emulator import disk
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
@@ -56,7 +57,7 @@ class RunLog:
         self._spool, self._mark_path = disk.Spool(self._path), self._path.with_suffix(".synced")
         self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
-        self._frames = self._saved = 0
+        self._frames = self._saved = self._confirmed = 0
         self._accounts_due_ms = 0
         self._claim(_fingerprint(scenario))
 
@@ -71,6 +72,9 @@ class RunLog:
             folder.spill()
             for node, ts in saved:
                 past.saved_ms[node].append(ts)
+            for news in entry.pop("confirmed", []):
+                world.base.confirmed.add(CatalogCopy(*news))
+                self._confirmed += 1
             if "accounts" in entry:
                 uncharged.clear()
             else:
@@ -114,6 +118,8 @@ class RunLog:
             changes["frames"], self._frames = frames, len(folder.frames)
         if saved := folder.saved.after(self._saved):
             changes["saved"], self._saved = saved, len(folder.saved)
+        if news := world.base.confirmed.news[self._confirmed :]:
+            changes["confirmed"], self._confirmed = news, self._confirmed + len(news)
         if with_accounts or now_ms >= self._accounts_due_ms:
             self._accounts_due_ms = now_ms + ACCOUNTS_EVERY_MS
             usage = {node: tuple(mote.device.usage()) for node, mote in world.motes.items()}

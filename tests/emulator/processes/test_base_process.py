@@ -1,0 +1,61 @@
+"""The base's process, given its events by hand: when its service may answer, and when it may confirm."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from meshjoin.base.program import Base
+from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.board import MESHJOIN, Firmware
+from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
+from meshjoin.emulator.processes.service import BaseHandle, Service
+from tests.base.disk import Disk
+from tests.serve.meshes import eventually
+from tests.stories.mesh import FLASH_FLOOD, deployment_of
+
+DEPLOYMENT = deployment_of("base", "soil", "rain")
+KEY = bytes(16)
+
+
+def base_at(path):
+    return closing(Base(DEPLOYMENT, KEY, path, "auto", 0, 1, durable=False))
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lost(
+    tmp_path, monkeypatch, is_full
+):
+    with base_at(tmp_path / "lost.sqlite") as base:
+        base.submit(0, FLASH_FLOOD)
+    copy = Archive(tmp_path / "lost.sqlite", DEPLOYMENT).catalog(0)
+    path, shown = tmp_path / "base.sqlite", []
+    monkeypatch.setattr(BaseHandle, "start", lambda *_: shown.append(Archive(path, DEPLOYMENT).catalog(0)))
+    firmware = Firmware(MESHJOIN, DEPLOYMENT.settings, KEY, 1, 0)
+    process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, Service("unused"), None))
+    with Disk().mounted() as disk:
+        process.respond("boot", 10_000)
+        if is_full:
+            disk.fill()
+        process.respond("restore", 10_000, *copy)
+        assert shown == []
+        process.respond("poll", 10_000)
+        assert shown == ([] if is_full else [copy])
+        disk.make_room()
+        process.respond("on_timer", 30_000, 0)
+        process.respond("poll", 30_000)
+        process.respond("close", 30_000)
+    assert shown == [copy]
+
+
+def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):
+    handle = BaseHandle(DEPLOYMENT, tmp_path / "base.sqlite", tmp_path)
+    with base_at(handle.store_path) as base, ThreadPoolExecutor() as service:
+        answer = service.submit(handle.call, lambda base, now_ms: base.desk.submit(now_ms, FLASH_FLOOD))
+        requests = eventually(
+            lambda: handle.run_calls(base) or handle.emulator.take_requests() or answer.done()
+        )
+        assert not answer.done()
+        [(ticket, what, _)] = requests
+        handle.emulator.resolve(ticket, None, None)
+        assert what == "note_changes" and answer.result().admitted

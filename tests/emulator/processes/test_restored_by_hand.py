@@ -1,0 +1,55 @@
+"""The real base is killed with its run, a backup is put in the place of its store, and the run is resumed."""
+
+import json
+import multiprocessing
+import os
+import signal
+import sqlite3
+from contextlib import closing
+
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.emulator.processes.service import Service
+from meshjoin.scenario.model import ScheduledQuery
+from tests.emulator.meshes import line
+from tests.emulator.processes.test_driver import eventually, pid_of, status_of
+
+
+def wet(mm):
+    return f"CREATE QUERY wet AS SELECT node, ts FROM rain WHERE mm > {mm} WINDOW TUMBLING (SIZE 30 SECONDS)"
+
+
+SCENARIO = line(1, 300, queries=[ScheduledQuery("wet", wet(500))])
+
+
+def operator(handle):
+    """A service. It takes a backup, replaces the query, and kills the run as soon as that is confirmed."""
+    eventually(lambda: handle.call(lambda base, _: bool(base.catalog.running)))
+    with closing(sqlite3.connect(handle.store_path)) as store:
+        store.execute("VACUUM INTO ?", [str(handle.store_path.with_name("backup.sqlite"))])
+    handle.call(lambda base, now_ms: base.desk.submit(now_ms, wet(-1), 1_000, replace=True))
+    os.kill(os.getppid(), signal.SIGKILL)
+
+
+def live_until_killed(run):
+    LiveRun(SCENARIO, run, Options(1, service=Service(f"{__name__}:operator"))).run()
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
+def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
+    medium = multiprocessing.get_context("spawn").Process(target=live_until_killed, args=[tmp_path])
+    medium.start()
+    medium.join()
+    assert medium.exitcode == -signal.SIGKILL
+    eventually(lambda: not any(status_of(pid_of(tmp_path, p.stem)) for p in tmp_path.glob("nodes/*.pid")))
+    for part in tmp_path.glob("base.sqlite*"):
+        part.unlink()
+    if is_restored:
+        (tmp_path / "backup.sqlite").rename(tmp_path / "base.sqlite")
+    LiveRun(SCENARIO, tmp_path, Options(100, resume=True)).run()
+    reports = pq.read_table(tmp_path / "reports.parquet").to_pylist()
+    texts = json.loads((tmp_path / "queries.json").read_text())
+    assert [(text["sql"], text["dropped_ms"]) for text in texts] == [(wet(500), 150_000), (wet(-1), None)]
+    assert all(r["query_id"] == texts[r["window_start"] >= 150_000]["id"] for r in reports)
