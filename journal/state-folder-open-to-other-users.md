@@ -5,9 +5,12 @@ nodes followed.
 
 **Cause.** Nothing checked whose the state folder was, and it was made with the default mode.
 
-**Fix.** It is made with mode 0700. It is refused if another user owns it or can write to it, or owns a link or a folder that
-leads to it, or if such a folder is open to all and not sticky.
+**Fix.** It is made with mode 0700, and refused if another user owns it, or a link to it, or can write to it. It is then used
+through the handle that was checked, so renaming it or a folder above it leads no write astray.
 
 **Test.** `tests/emulator/cluster/test_actor.py::test_a_state_folder_that_others_can_change_is_refused` and the two after it
 
 **Cost.** Users who share a machine each need their own `MESHJOIN_STATE`.
+
+**Tried and failed.** Refusing a folder below one that is open to all. Ray opens its own temporary folder in that way, and
+the handle makes the rule needless.

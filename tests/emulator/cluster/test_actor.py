@@ -50,16 +50,12 @@ def test_logs_are_kept_only_on_the_disk_that_the_medium_last_knew(folder, mark, 
     assert [path.read_bytes() for path in folder.parent.rglob("*.flash")] == ([] if kept else [b"log\0\0"])
 
 
-@pytest.mark.parametrize(
-    ("opened", "mode"), [("a/state", 0o777), ("a/state", 0o1777), ("a/state", 0o770), ("a", 0o777)]
-)
-def test_a_state_folder_that_others_can_change_is_refused(tmp_path, monkeypatch, opened, mode):
-    (state := tmp_path / "a/state").mkdir(mode=0o700, parents=True)
-    (tmp_path / opened).chmod(mode)
-    monkeypatch.setenv(STATE_VARIABLE, str(state))
-    with pytest.raises(PermissionError, match=f"other users can change {tmp_path / opened}:"):
+@pytest.mark.parametrize("mode", [0o777, 0o1777, 0o770])
+def test_a_state_folder_that_others_can_change_is_refused(tmp_path, mode):
+    tmp_path.chmod(mode)
+    with pytest.raises(PermissionError, match=f"other users can change {tmp_path}:"):
         HostActor().open(SHARE, None)
-    assert not [*state.iterdir()]
+    assert not [*tmp_path.iterdir()]
 
 
 def test_so_is_one_that_belongs_to_another_user(tmp_path, monkeypatch):
@@ -71,9 +67,12 @@ def test_so_is_one_that_belongs_to_another_user(tmp_path, monkeypatch):
         HostActor().open(SHARE, None)
 
 
-def test_one_that_is_made_for_the_run_is_private(tmp_path, monkeypatch):
+def test_one_that_is_made_for_the_run_is_private_and_cannot_be_swapped_for_another(tmp_path, monkeypatch):
     monkeypatch.setenv(STATE_VARIABLE, str(state := tmp_path / "state"))
     actor = HostActor()
     actor.open(SHARE, None)
-    actor.close(0, [], 0)
     assert state.stat().st_mode & 0o777 == 0o700
+    state.rename(tmp_path / "aside")
+    (decoy := state / SHARE.node_folder).mkdir(parents=True)
+    assert actor.close(0, [Audit(1, [])], 0) == ([Saved(1, [])], {"1.flash": b""})
+    assert not [*decoy.iterdir()]

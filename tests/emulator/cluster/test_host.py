@@ -109,7 +109,7 @@ def test_a_machine_that_stood_idle_does_not_replace_one_that_reboots(cluster, li
 
 
 def break_disk(cluster, machine):
-    cluster.disk(machine).rename(cluster.disk("unmounted"))
+    shutil.rmtree(cluster.disk(machine))
     cluster.disk(machine).touch()
 
 

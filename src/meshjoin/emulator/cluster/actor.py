@@ -88,15 +88,15 @@ class HostActor:
 
 
 def _private(state: Path) -> Path:
-    """Whoever else could change the folder could lead the nodes' writes, by links, into any file of ours."""
+    """Whoever else could change the folder could lead the nodes' writes, by links, into any file of ours.
+
+    Returns a path through a handle on the folder that was checked, so it holds whatever is renamed later.
+    """
     state.mkdir(mode=0o700, parents=True, exist_ok=True)
-    real, trusted = state.resolve(), {os.geteuid(), Path("/").stat().st_uid}
-    for path in (state, *state.absolute().parents, real, *real.parents):
-        status = path.lstat()
-        if path == real:
-            is_open = status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
-        else:  # in a sticky folder, such as /var/tmp, nobody can move what is another's
-            is_open = not path.is_symlink() and status.st_mode & (stat.S_IWOTH | stat.S_ISVTX) == stat.S_IWOTH
-        if is_open or status.st_uid not in trusted:
-            raise PermissionError(f"other users can change {path}: set {STATE_VARIABLE} to a private folder")
-    return real
+    descriptor = os.open(state, os.O_RDONLY | os.O_DIRECTORY)
+    status = os.fstat(descriptor)
+    is_ours = status.st_uid == os.geteuid() and state.lstat().st_uid in (0, status.st_uid)  # it may be a link
+    if not is_ours or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+        os.close(descriptor)
+        raise PermissionError(f"other users can change {state}: set {STATE_VARIABLE} to a private folder")
+    return Path(f"/proc/{os.getpid()}/fd/{descriptor}")
