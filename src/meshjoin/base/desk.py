@@ -51,7 +51,7 @@ class Desk(CatalogApi):
         record = self.record_of(sql, now_ms)
         try:
             self.check_spelling(record)
-            entry = self.catalog.draft(record)
+            entry = self.catalog.candidate(record)
             overruns = base_objections(entry, self.beside(record.name))
         except QueryError as error:
             mistake = {"problem": error.problem, "line": error.line, "column": error.column}
