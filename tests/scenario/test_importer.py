@@ -246,3 +246,16 @@ def test_a_flagged_gap_is_null_to_every_query(tmp_path):
 def test_a_stray_quote_stops_the_import_before_it_swallows_readings(tmp_path):
     with pytest.raises(ScenarioError, match=r"rain\.csv:4: a quote"):
         imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2", '"3', "4", "5"))
+
+
+@pytest.mark.parametrize("time", ["0001-01-01T00:00:00Z", "9999-12-31T23:59:59-01:00"])
+def test_a_date_that_stands_for_unknown_is_set_aside(tmp_path, time):
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
+    assert measured(scenario) == {"mm": ["1", "2"]}
+    assert ["rain.csv:4: time must be in the years" in line for line in remarks.unused] == [True]
+
+
+def test_readings_too_far_apart_for_the_clock_stop_the_import(tmp_path):
+    with pytest.raises(ScenarioError, match=r"rain\.csv:4: this reading is too long before"):
+        imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + "\nMill,1970-01-01T00:00:00Z,3")
+    assert not (tmp_path / "out").exists()

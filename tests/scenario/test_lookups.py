@@ -97,3 +97,25 @@ def test_a_note_may_hold_quotes_and_a_line_break(tables):
     (tables / "t.csv").write_text('a,b,note\n1,2,"the ""old""\nweir, left"\n3,4,5" pipe\n')
     rows = read_scenario(tables.parent).deployment.lookups["t"].rows
     assert rows == ((1, 2, 'the "old"\nweir, left'), (3, 4, '5" pipe'))
+
+
+def with_corner(*corner) -> str:
+    return collection((SQUARE | {"coordinates": [[[0, 0], corner, [9, 9], [0, 0]]]}, {}))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        with_corner(9, 0, 80, 0),
+        with_corner(9, True),
+        with_corner(10**400, 0),
+        collection((SQUARE, {"name": "\ud800"})),
+        "[" * 5_000,
+        "9" * 5_000,
+    ],
+    ids=range(6),
+)
+def test_polygons_that_no_query_could_read_are_refused(tables, text):
+    (tables / "t.geojson").write_text(text)
+    with pytest.raises(ScenarioError, match=r"t\.geojson: "):
+        read_scenario(tables.parent)

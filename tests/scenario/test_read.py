@@ -225,3 +225,58 @@ def test_so_are_more_tables_than_a_flooded_request_can_name(folder):
     tables = (f'[tables.t{n}]\nperiod_s = 10\ncolumns = {{ a = "DECIMAL(5,1)" }}\n' for n in range(64))
     (folder / "scenario.toml").write_text(FILES["scenario.toml"] + "".join(tables))
     assert "at most 64" in complaint(folder)
+
+
+RAIN = "[tables.rain]"
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "expected"),
+    [
+        (
+            "scenario.toml",
+            "loss = 0.2",
+            "payload_bytes = 3",
+            "6: radio.payload_bytes: input should be greater",
+        ),
+        (
+            "scenario.toml",
+            RAIN,
+            f"[node]\nram_bytes = 128\n{RAIN}",
+            "10: node.ram_bytes: input should be greater",
+        ),
+        ("scenario.toml", RAIN, f"[node]\nflash_bytes = 32\n{RAIN}", "10: node.flash_bytes: input should be"),
+        (
+            "scenario.toml",
+            RAIN,
+            f"[node]\nflash_bytes = {2**63}\n{RAIN}",
+            "10: node.flash_bytes: input should be",
+        ),
+        (
+            "scenario.toml",
+            "period_s = 10",
+            "period_s = 1e300",
+            "10: tables.rain.period_s: input should be less",
+        ),
+        ("scenario.toml", "600.5", "1e308", "2: duration_s: input should be less"),
+        ("scenario.toml", "600.5", "9" * 5_000, " is nested too deeply, or has a number"),
+        ("scenario.toml", "600.5", "[" * 5_000, " is nested too deeply, or has a number"),
+        ("scenario.toml", "(5,", f"({'9' * 5_000},", "11: tables.rain.columns.mm: the type must"),
+        ("scenario.toml", "mm =", 'MM = "DECIMAL(1)", mm =', "11: tables.rain.columns.mm: there is already"),
+        ("scenario.toml", RAIN, "[tables.Nodes]", "9: tables.Nodes: there is already"),
+        (
+            "scenario.toml",
+            RAIN,
+            f"[origin]\nlatitude = 0\nlongitude = 0\nstart = 9999-12-31T23:59:00Z\n{RAIN}",
+            "12: origin.start: must be in the years",
+        ),
+        ("nodes.csv", "height", "Owner", "1: the header names owner twice"),
+        ("nodes.csv", "bob", "b\0b", "4: holds a NUL"),
+        ("faults.csv", "20.25", "1e308", "4: end_s must be between"),
+        ("faults.csv", "9 40", "9" * 5_000, "2: nodes names 999"),
+    ],
+    ids=lambda value: value[:24],
+)
+def test_what_the_engine_could_not_run_with_is_a_mistake_too(folder, file, old, new, expected):
+    (folder / file).write_text(FILES[file].replace(old, new))
+    assert complaint(folder).startswith(f"{file}:{expected}")

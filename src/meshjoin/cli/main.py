@@ -60,13 +60,22 @@ def meshjoin() -> None:
     """Continuous SQL joins inside a mesh of battery-powered sensor nodes."""
 
 
+def _require_text(words: list[str]) -> None:
+    for word in words:
+        try:
+            word.encode()
+        except UnicodeEncodeError:
+            raise ScenarioError(f"{word!a} is not UTF-8 text") from None
+
+
 def main() -> None:
     use_one_thread_for_arrays()
     keep_working_folder_off_import_path()
     try:
+        _require_text(sys.argv[1:])
         app()
     except tuple(EXIT_CODES) as error:
-        print(f"meshjoin: {error}", file=sys.stderr)
+        print(f"meshjoin: {' '.join(str(error).splitlines())}", file=sys.stderr)
         sys.exit(next(code for kind, code in EXIT_CODES.items() if isinstance(error, kind)))
 
 

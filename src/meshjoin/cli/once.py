@@ -46,7 +46,9 @@ def once(
     with connect(run) as mesh:
         now_ms, began = mesh.status().now_ms, mesh.deployment().start
         from_ms, to_ms = time_ms(start, now_ms, began), time_ms(end, now_ms, began)
-        asking = Asking(sql=sql, from_ms=from_ms, to_ms=to_ms, patience_s=patience, override_energy=override)
+        asking = Asking.model_construct(  # the base will say what is wrong with it
+            sql=sql, from_ms=from_ms, to_ms=to_ms, patience_s=patience, override_energy=override
+        )
         preview = mesh.preview_question(asking)
         if preview.cost:
             _say(

@@ -15,6 +15,7 @@ from meshjoin.cli.once import once
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements
+from meshjoin.scenario.rows import read_text
 from meshjoin.serve.errors import Refused
 
 if TYPE_CHECKING:
@@ -118,11 +119,14 @@ def watch(
 
 def read_statements(source: str) -> list[Statement]:
     if source == "-":
-        text = sys.stdin.read()
+        try:
+            text = sys.stdin.buffer.read().decode("utf-8-sig")
+        except UnicodeDecodeError:
+            raise typer.BadParameter("it is not UTF-8 text", param_hint="SQL") from None
     elif "create query" in " ".join(source.lower().split()):
         text = source
     else:
-        text = Path(source).read_text(encoding="utf-8", errors="replace")
+        text = read_text(Path(source))
     if not (statements := split_statements(text)):
         raise typer.BadParameter("it holds no statement", param_hint="SQL")
     return statements

@@ -38,13 +38,14 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 ScenarioFolder = Annotated[Path, Argument(help="The scenario folder.")]
 Out = Annotated[Path, Option(help="The run folder to write.")]
 StrategyOption = Annotated[Strategy, Option(help="Force a join shape or a baseline.")]
-Seed = Annotated[int | None, Option(help="Seeds the radio's losses.", show_default="the scenario's")]
+Seed = Annotated[int | None, Option(min=0, help="Seeds the radio's losses.", show_default="the scenario's")]
 Force = Annotated[bool, Option("--force", help="Replace an earlier run in that folder.")]
 Resume = Annotated[
     bool, Option("--resume", help="Carry on with the run in that folder, which was stopped or killed.")
 ]
 Speed = Annotated[
-    float | None, Option(min=0.01, help="Times real time.", show_default="what suits this machine")
+    float | None,
+    Option(min=0.01, max=1e6, help="Times real time.", show_default="what suits this machine"),
 ]
 Mqtt = Annotated[
     str | None,

@@ -14,7 +14,7 @@ from meshjoin.cli.text import listed
 from meshjoin.deployment import Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
 from meshjoin.scenario.importer.sources import USUAL_MARKERS, Gaps, Sources
-from meshjoin.scenario.model import Scenario
+from meshjoin.scenario.model import LARGEST_SETTING, Scenario
 
 app = typer.Typer(no_args_is_help=True, help="Generate, import and check scenarios.")
 
@@ -105,8 +105,12 @@ def import_(
         Option(metavar="KIND=FILE", help="CSV of station,time, then the values. One for each kind."),
     ],
     queries: Annotated[Path | None, Option(help="CREATE QUERY statements.")] = None,
-    range_m: Annotated[float, Option(min=1, help="How far the radios reach.")] = Radio.range_m,
-    warmup_s: Annotated[int, Option(min=0, help="Time for the mesh to form before the first reading.")] = 900,
+    range_m: Annotated[
+        float, Option(min=1, max=LARGEST_SETTING, help="How far the radios reach.")
+    ] = Radio.range_m,
+    warmup_s: Annotated[
+        int, Option(min=0, max=86_400, help="Time for the mesh to form before the first reading.")
+    ] = 900,
     missing: Annotated[list[str] | None, Option(help="A further marker that stands for no value.")] = None,
     usual_markers: Annotated[
         bool, Option(help=f"These stand for no value: {' '.join(USUAL_MARKERS)}")

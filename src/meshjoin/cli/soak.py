@@ -17,7 +17,7 @@ HEADINGS = ("hours", "node RAM, B", "node objects, B", "base objects, B", "open 
 
 
 def soak(
-    hours: Annotated[float, Option(min=0.5, help="How long, in mesh time.")] = 72,
+    hours: Annotated[float, Option(min=0.5, max=1e5, help="How long, in mesh time.")] = 72,
     seed: Annotated[int, Option(min=0)] = 1,
     keep: Annotated[Path | None, Option(help="A new folder for the scenario and the run.")] = None,
 ) -> None:

@@ -1,17 +1,18 @@
 """The scenario of a run as it was really played, with the outages and storms that it did not plan."""
 
-import json
 from pathlib import Path
 
 from meshjoin.scenario.model import Scenario, ScenarioError
 from meshjoin.scenario.read import as_it_happened, read_scenario
+from meshjoin.scenario.rows import read_json
 
 
 def scenario_folder(run: Path, given: Path | None) -> Path:
     """The one that was given, or else the one that the run names."""
     if not (run / "outages.csv").exists():
         raise ScenarioError.at(run, None, "this is not the folder of a run that has ended")
-    folder = given or run / json.loads((run / "run.json").read_text()).get("scenario", "")
+    facts = read_json(run / "run.json")
+    folder = given or run / str(facts.get("scenario", "") if isinstance(facts, dict) else "")
     if not given and not (folder / "scenario.toml").exists():
         raise ScenarioError.at(run, None, "its scenario has moved: give it with --scenario")
     return folder

@@ -26,6 +26,8 @@ from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import usual_shape
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.rows import read_text
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed, unwrap
@@ -186,7 +188,9 @@ class BatchReader:
 
 class Wiretap:
     def __init__(self, run: Path, settings: Settings) -> None:
-        self._listener = Listener(bytes.fromhex((run / KEY_NAME).read_text()), settings)
+        if not re.fullmatch("[0-9a-f]{32}", key := read_text(run / KEY_NAME).strip()):
+            raise ScenarioError.at(run / KEY_NAME, None, "is not a key")
+        self._listener = Listener(bytes.fromhex(key), settings)
 
     def read(self, log: pa.Table) -> Iterator[Tapped]:
         """`log` must be in order of time. A packet that began before it is not decoded."""
@@ -202,7 +206,10 @@ class Wiretap:
 def frame_log(run: Path, to_us: int | None = None) -> pa.Table:
     """Always from the start, as a batch can be read only with the plan and the batch before."""
     span = None if to_us is None else [("start_us", "<", to_us)]
-    return pq.read_table(run / "frames.parquet", filters=span).sort_by("start_us")
+    try:
+        return pq.read_table(run / "frames.parquet", filters=span).sort_by("start_us")
+    except pa.ArrowException:
+        raise ScenarioError.at(run / "frames.parquet", None, "is not a readable log of frames") from None
 
 
 def kind_of(message: Message) -> str:

@@ -5,7 +5,6 @@ each feature: its properties, and then its geometry as GeoJSON text. Coordinates
 """
 
 import json
-import math
 from collections.abc import Collection, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -13,8 +12,8 @@ from typing import Any
 
 from meshjoin.deployment import GEOMETRY_COLUMN, Lookup
 from meshjoin.scenario.manifest import NAME
-from meshjoin.scenario.model import ScenarioError
-from meshjoin.scenario.rows import read_header, read_rows, read_text
+from meshjoin.scenario.model import LARGEST_SETTING, ScenarioError
+from meshjoin.scenario.rows import read_header, read_json, read_rows
 from meshjoin.scenario.static_columns import typed_column
 
 
@@ -41,10 +40,7 @@ def _csv_cells(path: Path) -> Mapping[str, Sequence[str]]:
 
 
 def _geojson_cells(path: Path) -> Mapping[str, Sequence[str]]:
-    try:
-        document = json.loads(read_text(path))
-    except json.JSONDecodeError as error:
-        raise ScenarioError.at(path, error.lineno, error.msg) from None
+    document = read_json(path)
     features = document.get("features") if isinstance(document, dict) else None
     if not isinstance(features, list):
         raise ScenarioError.at(path, None, "must be a GeoJSON FeatureCollection")
@@ -75,7 +71,7 @@ def _problem_with(feature: Any) -> str | None:
     if not isinstance(polygons, list) or not all(
         isinstance(rings, list) and rings and all(map(_is_ring, rings)) for rings in polygons
     ):
-        return "each ring must have at least four positions, and end where it starts"
+        return "each ring must have at least four positions, of two or three numbers, and end where it starts"
     properties = feature.get("properties") or {}
     if not isinstance(properties, dict) or GEOMETRY_COLUMN in properties:
         return f"the properties must be an object, and none may be called {GEOMETRY_COLUMN}"
@@ -89,6 +85,6 @@ def _is_ring(ring: object) -> bool:
 def _is_position(position: object) -> bool:
     return (
         isinstance(position, list)
-        and len(position) >= 2
-        and all(isinstance(number, int | float) and math.isfinite(number) for number in position)
+        and len(position) in (2, 3)
+        and all(type(number) in (int, float) and abs(number) <= LARGEST_SETTING for number in position)
     )

@@ -8,19 +8,27 @@ later addition to the format, so it gets a warning and stops nothing. Defaults c
 import json
 import re
 import tomllib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass
 from difflib import get_close_matches
 from pathlib import Path
 from typing import Annotated, Any
 
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError
-from pydantic import NonNegativeFloat as NonNegative
-from pydantic import PositiveFloat as Positive
 
 from meshjoin.deployment import Column, Hardware, Radio, Settings, Station, Table
-from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError
-from meshjoin.scenario.rows import read_text, warn
+from meshjoin.scenario.model import (
+    LARGEST_SETTING,
+    LEAST_FLASH_BYTES,
+    LEAST_PAYLOAD_BYTES,
+    LEAST_RAM_BYTES,
+    YEARS,
+    Air,
+    Origin,
+    Scenario,
+    ScenarioError,
+)
+from meshjoin.scenario.rows import TOO_LARGE, read_text, warn
 from meshjoin.scenario.static_columns import typed
 from meshjoin.wire.codec import MOST_TABLES
 from meshjoin.wire.series import MAX_COLUMNS
@@ -28,10 +36,13 @@ from meshjoin.wire.series import MAX_COLUMNS
 RESERVED_COLUMNS = frozenset({"node", "ts", "pos", "kind", "x", "y"})
 RESERVED_KINDS = frozenset({"base", "relay"})
 NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
-_DECIMAL = re.compile(r"DECIMAL\s*\(\s*(\d+)\s*(?:,\s*(\d+)\s*)?\)", re.IGNORECASE)
+_DECIMAL = re.compile(r"DECIMAL\s*\(\s*(\d{1,9})\s*(?:,\s*(\d{1,9})\s*)?\)", re.IGNORECASE)
 _MAX_PRECISION = 38
 
-Count = Annotated[int, Field(gt=0)]
+Whole = Annotated[int, Field(ge=0, le=LARGEST_SETTING)]
+Count = Annotated[int, Field(gt=0, le=LARGEST_SETTING)]
+NonNegative = Annotated[float, Field(ge=0, le=LARGEST_SETTING)]
+Positive = Annotated[float, Field(ge=0.001, le=LARGEST_SETTING)]
 
 
 class _Section(BaseModel):
@@ -42,8 +53,8 @@ class _Section(BaseModel):
 
 
 class _Node(_Section):
-    ram_bytes: Count = Hardware.ram_bytes
-    flash_bytes: Count = Hardware.flash_bytes
+    ram_bytes: Count = Field(default=Hardware.ram_bytes, ge=LEAST_RAM_BYTES)
+    flash_bytes: Count = Field(default=Hardware.flash_bytes, ge=LEAST_FLASH_BYTES)
     battery_j: Positive = Hardware.battery_j
     idle_mw: NonNegative = Hardware.idle_mw
 
@@ -52,9 +63,9 @@ class _Radio(_Section):
     range_m: Positive = Radio.range_m
     loss: float = Field(default=Radio.loss, ge=0, lt=1)
     bitrate: Count = Radio.bitrate
-    payload_bytes: Count = Radio.payload_bytes
-    overhead_bytes: int = Field(default=Radio.overhead_bytes, ge=0)
-    hop_latency_ms: int = Field(default=Radio.hop_latency_ms, ge=0)
+    payload_bytes: Count = Field(default=Radio.payload_bytes, ge=LEAST_PAYLOAD_BYTES)
+    overhead_bytes: Whole = Radio.overhead_bytes
+    hop_latency_ms: Whole = Radio.hop_latency_ms
     wake_ms: NonNegative = Radio.wake_ms
     tx_mw: NonNegative = Radio.tx_mw
     rx_mw: NonNegative = Radio.rx_mw
@@ -62,13 +73,13 @@ class _Radio(_Section):
 
 class _Air(_Section):
     loss: float | None = Field(default=None, ge=0, lt=1)
-    burst_ms: int = Field(default=0, ge=0)
+    burst_ms: Whole = 0
     burst_from_s: NonNegative = 0
     burst_until_s: NonNegative | None = None
 
 
 class _Table(_Section):
-    period_s: float = Field(ge=0.001)
+    period_s: Positive
     burst: Count = 1
     columns: dict[str, str] = Field(min_length=1, max_length=MAX_COLUMNS)
     nullable: list[str] = []
@@ -125,6 +136,8 @@ def read_manifest(path: Path) -> Manifest:
         place = re.search(r" \(at line (\d+), column \d+\)", str(error))
         line = int(place[1]) if place else len(text.splitlines())
         raise ScenarioError.at(path, line, str(error).partition(" (at ")[0]) from None
+    except (RecursionError, ValueError):
+        raise ScenarioError.at(path, None, TOO_LARGE) from None
     except _BadKey as error:
         raise ScenarioError.at(path, _line_of(text, error.keys), str(error)) from None
 
@@ -152,6 +165,10 @@ def _unknown_keys(section: object, above: list[str]) -> Iterator[tuple[list[str]
 def _manifest(file: _File, default_name: str) -> Manifest:
     if file.duration_s < file.warmup_s:
         raise _BadKey(["duration_s"], f"must not be less than warmup_s, {file.warmup_s:g}")
+    if file.origin and file.origin.start.year not in YEARS:
+        raise _BadKey(["origin", "start"], f"must be in the years {YEARS[0]} to {YEARS[-1]}")
+    if name := repeated_name(["nodes", *file.tables]):
+        raise _BadKey(["tables", name], "there is already a table of this name")
     settings = Settings(
         name=file.name or default_name,
         tables={name: _table(name, table) for name, table in file.tables.items()},
@@ -180,6 +197,8 @@ def _air(air: _Air) -> Air:
 def _table(name: str, table: _Table) -> Table:
     if name in RESERVED_KINDS or not NAME.fullmatch(name):
         raise _BadKey(["tables", name], "cannot be the name of a table")
+    if twin := repeated_name(table.columns):
+        raise _BadKey(["tables", name, "columns", twin], "there is already a column of this name")
     columns = []
     for column, declared in table.columns.items():
         keys = ["tables", name, "columns", column]
@@ -193,6 +212,12 @@ def _table(name: str, table: _Table) -> Table:
     if unknown := set(table.nullable) - table.columns.keys():
         raise _BadKey(["tables", name, "nullable"], f"the table has no column {min(unknown)}")
     return Table(name, round(table.period_s * 1000), table.burst, tuple(columns))
+
+
+def repeated_name(names: Iterable[str]) -> str | None:
+    """The first that SQL, which ignores case, cannot tell from an earlier one."""
+    first: dict[str, int] = {}
+    return next((name for at, name in enumerate(names) if first.setdefault(name.lower(), at) != at), None)
 
 
 def _line_of(text: str, keys: list[str]) -> int:

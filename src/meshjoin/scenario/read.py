@@ -13,9 +13,17 @@ from pathlib import Path
 from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, StaticValue, Station
 from meshjoin.query.statements import split_statements
 from meshjoin.scenario.lookups import read_lookups
-from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest
+from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest, repeated_name
 from meshjoin.scenario.measurements import Measurements, read_measurements
-from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario, ScenarioError, ScheduledQuery, Trace
+from meshjoin.scenario.model import (
+    FAULT_KINDS,
+    LARGEST_SETTING,
+    Fault,
+    Scenario,
+    ScenarioError,
+    ScheduledQuery,
+    Trace,
+)
 from meshjoin.scenario.rows import read_rows, read_text
 from meshjoin.scenario.static_columns import typed_column
 
@@ -82,6 +90,8 @@ def _read_stations(path: Path, settings: Settings, text_columns: Container[str])
     measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
     if taken := [name for name in names if name.lower() in measured | RESERVED_COLUMNS]:
         raise ScenarioError.at(path, 1, f"{taken[0]} is already the name of a table's column")
+    if twin := repeated_name(names):
+        raise ScenarioError.at(path, 1, f"the header names {twin} twice, since SQL ignores case")
     static: dict[str, Sequence[StaticValue]] = {}
     for name in names:
         cells = [row.cells[name] for row in rows]
@@ -97,7 +107,7 @@ def _read_stations(path: Path, settings: Settings, text_columns: Container[str])
             raise row.error(f"kind must be base, relay or a table in scenario.toml, not {kind!r}")
         if (kind == "base") != (node == BASE):
             raise row.error(f"node {BASE}, and no other, must be the base")
-        if row.cells.get("battery_j") and row.number("battery_j") <= 0 and node != BASE:
+        if row.cells.get("battery_j") and row.number("battery_j", most=LARGEST_SETTING) <= 0 and node != BASE:
             raise row.error("battery_j must be more than 0")
         x, y = (row.integer(axis, -MAX_COORDINATE_M, MAX_COORDINATE_M) for axis in "xy")
         stations[node] = Station(node, kind, x, y, {name: static[name][index] for name in names})

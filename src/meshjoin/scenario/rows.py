@@ -2,15 +2,19 @@
 
 import csv
 import io
+import json
 import logging
 import math
+import re
 from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.model import LARGEST_SETTING, ScenarioError
 
 csv.field_size_limit(2**31 - 1)  # one cell may hold a polygon of many thousand corners
+TOO_LARGE = "is nested too deeply, or has a number of too many digits"
 
 
 def warn(path: Path, line: int | None, problem: str) -> None:
@@ -26,6 +30,19 @@ def read_text(path: Path) -> str:
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise ScenarioError.at(path, line, "is not UTF-8 text") from None
+
+
+def read_json(path: Path) -> Any:
+    try:
+        document = json.loads(read_text(path))
+        json.dumps(document, ensure_ascii=False).encode()
+    except json.JSONDecodeError as error:
+        raise ScenarioError.at(path, error.lineno, error.msg) from None
+    except UnicodeEncodeError:
+        raise ScenarioError.at(path, None, "has an escape that stands for no character") from None
+    except (RecursionError, ValueError):
+        raise ScenarioError.at(path, None, TOO_LARGE) from None
+    return document
 
 
 @dataclass(frozen=True)
@@ -59,14 +76,14 @@ class Row:
 
     def time_ms(self, column: str) -> int | None:
         """A cell in seconds from the start, or None if it is empty."""
-        return round(self.number(column, least=0) * 1000) if self.cells[column] else None
+        return round(self.number(column, 0, LARGEST_SETTING) * 1000) if self.cells[column] else None
 
     def nodes(self, column: str, known: Container[int] | None) -> tuple[int, ...]:
         words = self.cells[column].split()
         if not words:
             raise self.error(f"{column} names no node")
         for word in words:
-            if not word.isdecimal() or (known is not None and int(word) not in known):
+            if not re.fullmatch("[0-9]{1,9}", word) or (known is not None and int(word) not in known):
                 raise self.error(f"{column} names {word}, which is not a node in nodes.csv")
         return tuple(dict.fromkeys(int(word) for word in words))
 
@@ -96,6 +113,8 @@ def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
     Two of them, such as ditto marks, make a well-formed cell. So a cell may hold a line break only if the
     lines could not as well be rows of their own."""
     lines = io.StringIO(read_text(path)).readlines()
+    if damaged := [number for number, line in enumerate(lines, start=1) if "\0" in line]:
+        raise ScenarioError.at(path, damaged[0], "holds a NUL, so it is damaged or is not UTF-8 text")
     reader, before = csv.reader(lines, strict=True), 0
     try:
         for record in reader:

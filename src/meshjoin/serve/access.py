@@ -9,6 +9,7 @@ import os
 import secrets
 import socket
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -39,7 +40,11 @@ class Access:
     def load(cls, run_folder: Path) -> Self:
         if not (path := run_folder / ACCESS_NAME).exists():
             raise FileNotFoundError(f"{run_folder} has no {ACCESS_NAME}: is it the --out of `meshjoin run`?")
-        return cls(**json.loads(path.read_text()))
+        with suppress(ValueError, TypeError):
+            access = cls(**json.loads(path.read_text()))
+            if all(type(value) is cls.__annotations__[name] for name, value in vars(access).items()):
+                return access
+        raise OSError(f"{path} is damaged: it should hold the run's address and tokens")
 
     def save(self, run_folder: Path) -> None:
         draft = run_folder / f"{ACCESS_NAME}.new"

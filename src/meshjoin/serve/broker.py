@@ -21,6 +21,7 @@ class Broker(NamedTuple):
         parts = urlsplit(url)
         if parts.scheme not in PORTS or not parts.hostname or "+" in parts.path or "#" in url:
             raise ValueError("must look like mqtt[s]://[user:password@]host[:port][/topic/prefix]")
+        parts.hostname.encode("idna")  # or the publisher's thread would die of it
         user, password = (unquote(text) if text else None for text in (parts.username, parts.password))
         port, prefix = parts.port or PORTS[parts.scheme], parts.path.strip("/") or DEFAULT_PREFIX
         return cls(parts.hostname, port, parts.scheme == "mqtts", user, password, prefix)

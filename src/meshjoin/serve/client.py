@@ -6,15 +6,16 @@ with Client.for_run("runs/tonight") as mesh:
         print(report.status, list(mesh.rows(report.report, scope="report")))
 """
 
+import json
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
-from urllib.parse import quote
 
 import httpx
 from pydantic import TypeAdapter
 
+from meshjoin.query.statements import NAME
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access
 from meshjoin.serve.errors import ApiError, Refused, Unreachable
@@ -34,10 +35,13 @@ class Client:
 
     def __init__(self, url: str, token: str) -> None:
         self._url = url.rstrip("/")
-        headers = {"Authorization": f"Bearer {token}"}
-        self._http = httpx.Client(
-            base_url=f"{self._url}/api/v1", headers=headers, timeout=ANSWER_S, trust_env=False
-        )
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        try:
+            self._http = httpx.Client(
+                base_url=f"{self._url}/api/v1", headers=headers, timeout=ANSWER_S, trust_env=False
+            )
+        except (httpx.InvalidURL, UnicodeError):
+            raise ApiError(f"{url} is not an address, or the token is not one") from None
 
     @classmethod
     def for_run(cls, run_folder: Path | str) -> Self:
@@ -89,12 +93,10 @@ class Client:
         return self._get(list[schemas.LookupTable], "/tables")
 
     def table(self, name: str) -> schemas.LookupTable:
-        return self._get(schemas.LookupTable, f"/tables/{quote(name, safe='')}")
+        return self._get(schemas.LookupTable, f"/tables/{_named(name)}")
 
     def load_table(self, name: str, text: str, format: schemas.TableFormat = "csv") -> schemas.TableChange:
-        return self._send(
-            schemas.TableChange, "PUT", f"/tables/{quote(name, safe='')}", text=text, format=format
-        )
+        return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", text=text, format=format)
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""
@@ -184,15 +186,22 @@ class Client:
         return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
 
     def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
-        return TypeAdapter(kind).validate_python(from_json(self._request("GET", path, params=parameters)))
+        return self._parsed(kind, self._request("GET", path, params=parameters))
 
     def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T:
-        return TypeAdapter(kind).validate_json(self._request(method, path, json=body or None))
+        """Whatever the body holds, it is for the base to say what is wrong with it."""
+        return self._parsed(kind, self._request(method, path, content=json.dumps(body) if body else None))
+
+    def _parsed(self, kind: type[T], answer: bytes) -> T:
+        try:
+            return TypeAdapter(kind).validate_python(from_json(answer))
+        except ValueError:
+            raise ApiError(f"what answers at {self._url} is not a base station of this version") from None
 
     def _request(self, method: str, path: str, **options: Any) -> bytes:
         try:
             return _checked(self._http.request(method, path, **options)).content
-        except httpx.TransportError as error:
+        except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
             raise Unreachable(self._url) from error
 
     def _stream(self, query: str, after: int) -> Iterator[str]:
@@ -207,7 +216,14 @@ def _override(is_asked: bool) -> dict[str, bool]:
 
 
 def _query_path(name: str) -> str:
-    return f"/queries/{quote(name, safe='')}"
+    return f"/queries/{_named(name)}"
+
+
+def _named(name: str) -> str:
+    """Any other text could lead to another endpoint, as `..` would."""
+    if not NAME.fullmatch(name):
+        raise ApiError(f"{name!r} is not a name: it may hold only letters, digits and underscores")
+    return name
 
 
 def _checked(response: httpx.Response) -> httpx.Response:

@@ -3,12 +3,11 @@
 Frames refer to nodes by their position in `Deployment.stations`; everything else keeps node ids.
 """
 
-import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +17,7 @@ from numpy.typing import NDArray
 
 from meshjoin.deployment import Deployment, Lookup
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.scenario.rows import read_rows, read_text
+from meshjoin.scenario.rows import read_json, read_rows
 from meshjoin.verify.violation import seconds
 
 Integers = NDArray[np.int64]
@@ -96,7 +95,7 @@ class Record:
 
     def lookups(self, version: int) -> dict[str, Lookup]:
         """The tables that operators had loaded by then, by their names in lower case."""
-        loaded = (entry for entry in _read_json(self.folder / "tables.json") if entry["version"] <= version)
+        loaded = (entry for entry in read_json(self.folder / "tables.json") if entry["version"] <= version)
         return {entry["name"].lower(): Lookup.of_json(entry["lookup"]) for entry in loaded}
 
     def rows(self, query: str) -> list[pa.Table]:
@@ -128,11 +127,11 @@ def read_record(folder: Path) -> Record:
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such run folder")
     try:
-        run = _read_json(folder / "run.json")
+        run = read_json(folder / "run.json")
         strategy, speed = run["strategy"], run["speed"]
         admissions = [
             Admission(entry["query"], entry["admitted"], entry.get("reason"))
-            for entry in _read_json(folder / "admission.json")
+            for entry in read_json(folder / "admission.json")
         ]
         history = _read_history(folder / "queries.json")
     except (KeyError, TypeError) as error:
@@ -158,7 +157,7 @@ def read_record(folder: Path) -> Record:
 def _read_history(path: Path) -> list[Submission] | None:
     if not path.exists():
         return None
-    entries = _read_json(path)
+    entries = read_json(path)
     return [
         Submission(**{key: entry[key] for key in Submission._fields if key in entry}) for entry in entries
     ]
@@ -201,13 +200,6 @@ def read_frames(folder: Path, deployment: Deployment) -> Frames:
 
 def integers(column: pa.ChunkedArray) -> Integers:
     return column.to_numpy().astype(np.int64)
-
-
-def _read_json(path: Path) -> Any:
-    try:
-        return json.loads(read_text(path))
-    except json.JSONDecodeError as error:
-        raise ScenarioError.at(path, error.lineno, error.msg) from None
 
 
 def _read_parquet(path: Path, required: Sequence[str], only: bool = False) -> pa.Table:

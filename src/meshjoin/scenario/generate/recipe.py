@@ -6,7 +6,7 @@ from enum import StrEnum
 from itertools import chain
 
 from meshjoin.deployment import Hardware, Radio, Settings
-from meshjoin.scenario.model import Air, ScenarioError
+from meshjoin.scenario.model import LARGEST_SETTING, LEAST_RAM_BYTES, Air, ScenarioError
 
 MIN_NODES, MAX_NODES = 5, 10_000
 
@@ -87,19 +87,20 @@ class Recipe:
     def __post_init__(self) -> None:
         limits = {
             "nodes": (MIN_NODES, MAX_NODES),
-            "duration_s": (self.warmup_s + 1, math.inf),
+            "duration_s": (self.warmup_s + 1, LARGEST_SETTING),
             "jitter_ms": (0, 4000),
             "burst": (1, 100),
-            "deadline_s": (1, math.inf),
+            "deadline_s": (1, LARGEST_SETTING),
             "battery_spread": (0, 0.99),
             "loss": (0, 0.99),
-            "ram_bytes": (1, math.inf),
-            "battery_j": (0.001, math.inf),
+            "ram_bytes": (LEAST_RAM_BYTES, LARGEST_SETTING),
+            "battery_j": (0.001, LARGEST_SETTING),
+            "seed": (0, math.inf),
         }
         for name, value in chain(
             *(vars(part).items() for part in (self, self.radio, self.air, self.hardware))
         ):
-            least, most = limits.get(name, (0, 1 if name.endswith("_share") else math.inf))
+            least, most = limits.get(name, (0, 1 if name.endswith("_share") else LARGEST_SETTING))
             if isinstance(value, int | float) and not least <= value <= most:
                 raise ScenarioError(f"{name} must be between {least} and {most}, not {value}")
 

@@ -12,7 +12,7 @@ from meshjoin.deployment import Deployment, Radio, Settings
 from meshjoin.scenario.importer.readings import as_table, as_traces, usable_readings
 from meshjoin.scenario.importer.sources import Remarks, Sources
 from meshjoin.scenario.importer.stations import as_stations, usable_stations
-from meshjoin.scenario.model import Origin, Scenario
+from meshjoin.scenario.model import LARGEST_SETTING, Origin, Scenario
 from meshjoin.scenario.read import read_queries
 
 ALIGNMENT = timedelta(hours=1)  # windows count from the start, so this makes them fall on the clock's minutes
@@ -25,8 +25,11 @@ def import_scenario(sources: Sources, folder: Path) -> tuple[Scenario, Remarks]:
     rows = usable_stations(sources, remarks)
     kinds = {row.cells["station"]: row.cells["kind"] for row in rows}
     measured = [usable_readings(table, kinds, sources, remarks) for table in sources.readings]
-    times = [reading.time for each in measured for reading in each.readings]
-    start = min(times) - timedelta(seconds=sources.warmup_s)
+    readings_by_time = sorted((r for each in measured for r in each.readings), key=lambda r: r.time)
+    first, last = readings_by_time[0], readings_by_time[-1]
+    if (last.time - first.time + 2 * ALIGNMENT).total_seconds() + sources.warmup_s > LARGEST_SETTING:
+        raise first.row.error(f"this reading is too long before that of {last.row.path}:{last.row.line}")
+    start = first.time - timedelta(seconds=sources.warmup_s)
     start -= (start - _EPOCH) % ALIGNMENT
     origin = Origin(rows[0].number("latitude"), rows[0].number("longitude"), start)
     names = [column.name for each in measured for column in each.columns]
@@ -40,8 +43,8 @@ def import_scenario(sources: Sources, folder: Path) -> tuple[Scenario, Remarks]:
     settings = Settings(
         name=folder.name,
         tables=tables,
-        warmup_ms=origin.ts_ms_of(min(times)) // 60_000 * 60_000,
-        duration_ms=(origin.ts_ms_of(max(times)) // 60_000 + 1) * 60_000,
+        warmup_ms=origin.ts_ms_of(first.time) // 60_000 * 60_000,
+        duration_ms=(origin.ts_ms_of(last.time) // 60_000 + 1) * 60_000,
         radio=Radio(range_m=sources.range_m),
     )
     queries = read_queries(sources.queries) if sources.queries else ()

@@ -15,7 +15,7 @@ import numpy as np
 from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN, Column, Table
 from meshjoin.scenario.importer.sources import Gaps, Remarks, Sources, number_in, read_field_rows
 from meshjoin.scenario.manifest import NAME, RESERVED_COLUMNS, RESERVED_KINDS
-from meshjoin.scenario.model import Origin, ScenarioError, Trace
+from meshjoin.scenario.model import YEARS, Origin, ScenarioError, Trace
 from meshjoin.scenario.rows import Row
 
 READING_COLUMNS = ("station", "time")
@@ -100,6 +100,8 @@ def _time(row: Row) -> datetime:
         time = datetime.fromisoformat(row.cells["time"])
     except ValueError:
         raise row.error(f"time must look like 2026-03-01T14:05:00Z, not {row.cells['time']!r}") from None
+    if time.year not in YEARS:
+        raise row.error(f"time must be in the years {YEARS[0]} to {YEARS[-1]}, not {row.cells['time']!r}")
     return time.replace(microsecond=time.microsecond // 1000 * 1000, tzinfo=time.tzinfo or UTC)
 
 

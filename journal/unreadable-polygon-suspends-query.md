@@ -1,0 +1,13 @@
+# A table of polygons that no query could read was confirmed
+
+**How it showed.** With positions of four numbers, or `true` for a number, every window of the queries that read the
+table failed. Deep nesting and very long numbers gave a traceback, or a 500.
+
+**Cause.** The check of a position was looser than the library that later parses it.
+
+**Fix.** A position is two or three finite numbers. One reader of JSON turns every failure into a line that names the
+file.
+
+**Test.** `tests/scenario/test_lookups.py::test_polygons_that_no_query_could_read_are_refused`
+
+**Cost.** A file with measures (XYZM) must be exported without them.
