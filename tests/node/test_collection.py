@@ -113,3 +113,12 @@ def test_facts_that_are_too_long_for_one_packet_to_the_parent_take_a_detour(is_g
     air.programs[RELAY].collection.note(air.now_ms, facts)
     air.run_for(25_000)
     assert [fact for fact in facts if fact not in air.root.facts] == [] and at_base(air) == SOURCES
+
+
+def test_an_old_order_that_is_replayed_while_its_frame_is_fresh_is_not_taken_for_a_new_one():
+    """It has stood in two queues for as long as it may. Its time of issue is sent modulo 82 s."""
+    air = running((5, 1)).run_for(1)
+    air.lose = lambda sent: isinstance(sent.message, m.Dispatch)
+    air.order([1], m.Order(parent=5), air.now_ms - 59_500).run_for(20_900)
+    air.programs[1].on_frame(air.now_ms, air.said(m.Dispatch)[0].frame)
+    assert air.programs[1].collection.parent == 0 and not air.programs[1].rejected_frames

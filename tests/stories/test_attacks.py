@@ -3,6 +3,7 @@
 import zlib
 from collections import Counter
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -122,6 +123,17 @@ class Insider:
         data = codec.encode(random.choice(self.kinds)(now_ms), now_ms)
         flipped = (int.from_bytes(data) ^ 1 << random.randrange(8 * len(data))).to_bytes(len(data))
         return random.choice([data, data, flipped, random.randbytes(random.randint(1, 60))])
+
+    def absurdity(self):
+        """A message in which a number or two, whichever they are, may be of any size."""
+        random, now_ms, golomb = self.random, self.mesh.simulation.now_ms, BitWriter.golomb
+
+        def write(out, number, order=0):
+            bits = random.choice([15, 16, 24, 31, 32, 33, 53, 63, 64, 128])
+            golomb(out, (1 << bits) - random.randrange(4) if random.random() < 0.08 else number, order)
+
+        with patch.object(BitWriter, "golomb", write):
+            return codec.encode(random.choice([*self.kinds, self.word])(now_ms), now_ms)
 
     def spread_plan(self, src, dst):
         """One that passes its checksum."""
@@ -276,3 +288,29 @@ def test_nonsense_under_the_right_key_crashes_neither_node_nor_base(seed):
     mesh.run_to(660)
     assert [found for node in nodes[1:] if (found := overdrafts(mesh.node(node)))] == []
     assert mesh.reports(540), "the base has stopped reporting"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_number_is_so_large_that_it_crashes_a_node_or_the_base(seed):
+    mesh = stormy_mesh(("auto", "path", "region")[seed % 3], queries=(FLASH_FLOOD, WETNESS)[: 1 + seed % 2])
+    insider, nodes = Insider(mesh, seed), range(len(mesh.deployment.stations))
+    while mesh.now_s < 480:
+        mesh.run_to(mesh.now_s + insider.random.random() / 5)
+        insider.say(insider.random.choice(nodes[1:]), insider.random.choice([0, *nodes]), insider.absurdity())
+    assert mesh.run_to(660).reports(540), "the base has stopped reporting"
+
+
+@pytest.mark.parametrize(
+    ("dst", "message"),
+    [
+        (0, m.Upward(0, [m.Status(3, (2**63,))])),
+        (0, m.Upward(0, [m.Hole(3, 0, 1000 * 2**54, True)])),
+        (1, m.Beacon(8, m.Flood(0), m.Version(2**32 - 1, 100, 1))),
+    ],
+    ids=["status", "hole", "beacon"],
+)
+def test_a_number_that_nothing_could_hold_is_rejected_and_changes_nothing(dst, message):
+    mesh = stormy_mesh().run_to(310)
+    Insider(mesh, 1).say(2, dst, codec.encode(message, 310_000))
+    assert counted(mesh)[0] == 1
+    mesh.keeps_every_promise()

@@ -9,10 +9,12 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Mac
 from meshjoin.net.timing import Timing, usual_shape
 from meshjoin.wire import codec
+from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Enrol, Message
+from meshjoin.wire.messages import Beacon, Enrol, Message
 from meshjoin.wire.seal import COUNT_BITS, Seal, sealed_ms
 
+MOST_AHEAD_S = 1 << 30  # that a plan's stamp may be of a clock that was set back. It must fit 32 bits
 FRESH_TRIES = 240  # a slow radio's frames wait longer, and so must stay good for longer
 
 
@@ -50,7 +52,10 @@ class Transport(Link):
 
     def decode(self, now_ms: int, frame: Frame, data: bytes) -> Message:
         """The packet that this frame has completed. Raises Malformed."""
-        return codec.decode(data, sealed_ms(now_ms, frame), self.shape)
+        message = codec.decode(data, sealed_ms(now_ms, frame), self.shape)
+        if isinstance(message, Beacon) and message.version.stamp_s > now_ms // 1000 + MOST_AHEAD_S:
+            raise Malformed("a version that no later one could replace")
+        return message
 
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
         return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Values
-from meshjoin.wire.bits import BitReader, BitWriter
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.series import MAX_COLUMNS
 
 Band = tuple[tuple[int, int], ...]
@@ -56,5 +56,7 @@ def read_band(source: BitReader) -> Band:
         low, high = source.signed(9) if closed_below else VALUE_MIN, VALUE_MAX
         if source.flag():
             high = low + source.golomb(6) if closed_below else source.signed(9)
+        if not VALUE_MIN <= min(low, high) <= max(low, high) <= VALUE_MAX:
+            raise Malformed("a bound that no reading could have")
         band.append((low, high))
     return tuple(band)

@@ -98,7 +98,7 @@ class BitReader:
         return self.take(2 * zeros + 1 + order) - (1 << order)
 
     def count(self, order: int, most: int) -> int:
-        """A number that sizes a loop, so that a short message cannot ask for unbounded work."""
+        """With a bound, so that a message can neither ask for unbounded work nor overflow what holds it."""
         number = self.golomb(order)
         if number > most:
             raise Malformed("count too large")
@@ -106,6 +106,12 @@ class BitReader:
 
     def signed(self, order: int = 0) -> int:
         return unzigzag(self.golomb(order))
+
+    def within(self, order: int, least: int, most: int) -> int:
+        """A signed number, with bounds."""
+        if not least <= (number := self.signed(order)) <= most:
+            raise Malformed("number out of range")
+        return number
 
     def blob(self) -> bytes:
         size = self.golomb(4)

@@ -15,6 +15,7 @@ from meshjoin.wire.facts import (
     SECONDS_BITS,
     read_facts,
     read_heard,
+    read_node,
     read_span,
     write_facts,
     write_heard,
@@ -34,6 +35,7 @@ MOST_CHUNKS_FETCHED = 256
 MOST_HOPS = 128
 COST_BITS, PAGE_BITS = 10, 1  # fixed, so that a page which fits a frame at the base does so at every hop
 MOST_TABLES = 64
+MOST_COUNTED = 1 << 24  # hops, costs, setbacks, rounds and steps of time
 
 _KINDS = (
     m.Enrol, m.Nack, m.Poll, m.Upward, m.Detour, m.Alert, m.Wake, m.Survey, m.Solicit, m.Beacon, m.Fetch,
@@ -129,18 +131,22 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
         case m.Enrol:
             if not source.flag():
                 return m.Enrol(None)
-            end_s = unwrap(source.golomb(17), 17, now_ms // 1000 + (1 << 17) - 600)
-            return m.Enrol(1000 * end_s, source.golomb(6) * m.DUE_STEP_MS)
+            end_s = unwrap(source.count(17, (1 << 17) - 1), 17, now_ms // 1000 + (1 << 17) - 600)
+            return m.Enrol(1000 * end_s, source.count(6, MOST_COUNTED) * m.DUE_STEP_MS)
         case m.Nack:
-            return m.Nack(source.golomb())
+            return m.Nack(source.count(0, (1 << 64) - 1))
         case m.Poll:
             return m.Poll(source.flag())
         case m.Upward:
-            return m.Upward(source.golomb(3), read_facts(source, now_ms, shape))
+            return m.Upward(source.count(3, MOST_COUNTED), read_facts(source, now_ms, shape))
         case m.Detour:
-            return m.Detour(source.golomb(6), source.golomb(), read_facts(source, now_ms, shape))
+            return m.Detour(
+                source.count(6, MOST_COUNTED),
+                source.count(0, MOST_COUNTED),
+                read_facts(source, now_ms, shape),
+            )
         case m.Alert:
-            return m.Alert(source.golomb(NODE_ORDER))
+            return m.Alert(read_node(source))
         case m.Survey:
             if not source.flag():
                 return m.Survey(None)
@@ -196,7 +202,9 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
     flood = m.Flood(stamp_s, source.flag(), source.flag())
     if source.flag():
-        flood = flood._replace(roll_call=source.golomb(4), hellos_over_s=source.golomb(0))
+        flood = flood._replace(
+            roll_call=source.count(4, MOST_COUNTED), hellos_over_s=source.count(0, MOST_COUNTED)
+        )
     number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1))
@@ -214,7 +222,11 @@ def _write_wave(out: BitWriter, wave: m.Wave, now_ms: int) -> None:
 
 
 def _read_wave(source: BitReader, now_ms: int, shape: Shape) -> m.Wave:
-    promise = (source.golomb(), source.golomb(6) * m.DUE_STEP_MS) if source.flag() else None
+    promise = (
+        (source.count(0, MOST_COUNTED), source.count(6, MOST_COUNTED) * m.DUE_STEP_MS)
+        if source.flag()
+        else None
+    )
     facts = read_facts(source, now_ms, shape)
     packed = next((fact for fact in facts if isinstance(fact, m.Packed)), None)
     if packed:
@@ -253,7 +265,7 @@ def _write_branch(out: BitWriter, branch: m.Branch, reference_ms: int, spelt: li
 def _read_branch(source: BitReader, reference_ms: int, spelt: list[m.Order], depth: int) -> m.Branch:
     order, onward = None, {}
     if source.flag():
-        parent = source.count(NODE_ORDER, MAX_NODE_ID) if source.flag() else None
+        parent = read_node(source) if source.flag() else None
         number = source.take(len(spelt).bit_length())
         if number >= len(spelt):
             number = len(spelt)
@@ -262,7 +274,7 @@ def _read_branch(source: BitReader, reference_ms: int, spelt: list[m.Order], dep
     while source.flag():
         if depth == MOST_HOPS:
             raise Malformed("route too long")
-        node = source.count(NODE_ORDER, MAX_NODE_ID)
+        node = read_node(source)
         onward[node] = _read_branch(source, reference_ms, spelt, depth + 1)
     return m.Branch(order, onward)
 

@@ -6,7 +6,7 @@ reference, whose low bits come first, and with milliseconds only where there are
 
 from itertools import groupby
 
-from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.deployment import MAX_NODE_ID, VALUE_MAX, VALUE_MIN
 from meshjoin.wire import series
 from meshjoin.wire.band import read_band, write_band
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
@@ -33,6 +33,8 @@ from meshjoin.wire.sets import gap_order
 NODE_ORDER = 10
 BATTERY_STEP_MJ = 2
 MOST_FACTS = 4_096
+MOST_SECONDS = 1 << 31  # of any age or length: 68 years
+MOST_BATTERY_STEPS = 1 << 52
 SECONDS_BITS = 7  # of the reference: no packet is read as much as two minutes after it was written
 
 _KINDS = (
@@ -90,7 +92,7 @@ def read_facts(source: BitReader, now_ms: int, shape: Shape) -> list[Fact]:
         count, node = source.count(0, MOST_FACTS) + 1, 0
         order = gap_order(count, 2 << NODE_ORDER)
         for _ in range(count):
-            node += source.count(order, MAX_NODE_ID)
+            node += source.count(order, MAX_NODE_ID - node)
             facts.append(_read_body(source, _KINDS[number], node, heading, shape))
     return facts
 
@@ -123,10 +125,14 @@ def write_span(out: BitWriter, start_ms: int, end_ms: int, reference_ms: int) ->
 
 
 def read_span(source: BitReader, reference_ms: int, may_run_back: bool = False) -> tuple[int, int]:
-    age_ms, length_ms = (1000 * source.signed(6) + (source.flag() and source.take(10)) for _ in range(2))
+    age_ms, length_ms = (_read_seconds_ms(source, 6) + (source.flag() and source.take(10)) for _ in range(2))
     if length_ms < 0 and not may_run_back:
         raise Malformed("a span ends before it starts")
     return reference_ms - age_ms - length_ms, reference_ms - age_ms
+
+
+def read_node(source: BitReader) -> int:
+    return source.count(NODE_ORDER, MAX_NODE_ID)
 
 
 def write_heard(out: BitWriter, heard: tuple[tuple[int, int], ...]) -> None:
@@ -141,9 +147,13 @@ def write_heard(out: BitWriter, heard: tuple[tuple[int, int], ...]) -> None:
 def read_heard(source: BitReader) -> tuple[tuple[int, int], ...]:
     heard, node, count = [], 0, source.count(4, MOST_FACTS)
     for _ in range(count):
-        node += source.golomb(gap_order(count, 1 << NODE_ORDER))
+        node += source.count(gap_order(count, 1 << NODE_ORDER), MAX_NODE_ID - node)
         heard.append((node, source.take(4) + 1))
     return tuple(heard)
+
+
+def _read_seconds_ms(source: BitReader, order: int) -> int:
+    return 1000 * source.within(order, -MOST_SECONDS, MOST_SECONDS)
 
 
 def _heading(fact: Fact) -> tuple:
@@ -169,7 +179,7 @@ def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
 
 def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
     if kind is Packed:
-        return reference_ms - 1000 * source.signed(4), source.take(32)
+        return reference_ms - _read_seconds_ms(source, 4), source.take(32)
     span = read_span(source, reference_ms, kind is Confirm)  # a band may come just after its first round ends
     return (*span, read_band(source)) if kind is Bounded else span
 
@@ -192,7 +202,7 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.golomb(fact.neighbour, NODE_ORDER)
             out.put(fact.quality - 1, 4)
         case Battery():
-            out.golomb(fact.level_mj // BATTERY_STEP_MJ, 24)
+            out.golomb(min(fact.level_mj // BATTERY_STEP_MJ, MOST_BATTERY_STEPS), 24)
         case Status():
             out.golomb(len(fact.values or ()), 1)
             for value in fact.values or ():
@@ -210,11 +220,12 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
     elif kind is Hello:
         body = source.flag(), read_heard(source)
     elif kind is Broken:
-        body = source.golomb(NODE_ORDER), source.flag()
+        body = read_node(source), source.flag()
     elif kind is Degraded:
-        body = source.golomb(NODE_ORDER), source.take(4) + 1
+        body = read_node(source), source.take(4) + 1
     elif kind is Battery:
-        body = (source.golomb(24) * BATTERY_STEP_MJ,)
+        body = (source.count(24, MOST_BATTERY_STEPS) * BATTERY_STEP_MJ,)
     elif kind is Status:
-        body = (tuple(source.signed(8) for _ in range(source.count(1, MAX_COLUMNS))) or None,)
+        columns = source.count(1, MAX_COLUMNS)
+        body = (tuple(source.within(8, VALUE_MIN, VALUE_MAX) for _ in range(columns)) or None,)
     return kind(node, *heading, *body)
