@@ -10,6 +10,7 @@ or more after its own, and the link drops an expired packet wherever it stands i
 argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
 
 **Test.** `tests/node/test_waves.py::test_a_lost_wave_that_is_replayed_four_rounds_later_is_not_taken_for_that_round`, and
-`tests/node/test_waves.py::test_a_relative_wave_that_has_waited_four_rounds_in_the_queue_is_never_sealed`
+`tests/node/test_waves.py::test_a_relative_wave_that_has_waited_four_rounds_in_the_queue_is_never_sealed`. An order, whose time of issue wraps after 82 s, could be
+misdated in the same way: `tests/node/test_collection.py::test_an_old_order_that_is_replayed_while_its_frame_is_fresh_is_not_taken_for_a_new_one`
 
 **Cost.** With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s.

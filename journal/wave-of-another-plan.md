@@ -7,7 +7,7 @@ next round of the old plan.
 
 **Fix.** The parent works the round out from the authenticated second in which the wave was sealed. A boot or a change of the round's length begins an
 era: no relative wave of the era before is sealed, no round that has ended is closed, and waves are full for five of the longest rounds. With the
-rules of the four sibling bugs, no wave can be misread, and nothing rests on chance: see [the
+rules of the four sibling bugs, no wave can be misread: see [the
 argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
 
 **Test.** `tests/stories/test_relative_waves.py::test_a_relay_that_was_paused_through_a_change_of_the_round_does_not_misread_its_child`, and
@@ -15,6 +15,8 @@ argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
 
 **Cost.** No byte of the format changes. A node sends full waves for 150 s after it reboots or the round's length changes. A relative wave that is
 still queued at such a change is dropped, and the base asks for its sources.
+With [the mend for long answers](many-reboots-never-answered.md), the first battery lasts 612 days on `creek` and 548 on `tarrow`, as before, and 183 on
+`scatter`, where it was 187 (one seed, and differences under 3% are noise).
 
 **Tried and failed.** Naming plan and round in 32 more bits is plainer, but took 12% more radio energy on `creek`. Comparing frame counters lets a
 reboot through 6 times in 100,000. Binding the context into the frame's tag makes a wave that needs a poll look like a forgery, after the radio has

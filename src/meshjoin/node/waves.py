@@ -16,6 +16,7 @@ reading sound (docs/protocol.md has the argument):
 from dataclasses import dataclass, field
 
 from meshjoin.net.pools import Pool
+from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
@@ -48,7 +49,7 @@ class SentWave:
     plan: Fragments
     wave: Wave
     promise: tuple[int, int]
-    expires_ms: int  # from then on, only its packed batch may be sealed
+    expires_ms: int = NEVER  # from then on, only its packed batch may be sealed
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
 
