@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from playwright.sync_api import expect
 
+from meshjoin.emulator.run_folder import clear
 from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.meshes import table
@@ -35,6 +36,7 @@ def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
     assert ran.returncode == 0, ran.stderr
     assert "days in this weather" in ran.stdout
     assert meshjoin("verify", scenario, tmp_path).returncode == 0
+    clear(tmp_path)  # which knows every file that either writes
 
 
 def test_the_demo_shows_where_to_flag_being_joined_in_the_mesh(tmp_path):

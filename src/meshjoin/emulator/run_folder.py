@@ -1,7 +1,7 @@
 """The folder that a run leaves behind.
 
 The two long records, frames and saved readings, stream out in row groups. `run.json` is written
-first and again last, so a folder that holds one is ours to replace, and one that says
+first and again last, so it marks a folder as ours, and one that says
 `"finished": true` is whole. No write is lost for lack of room: the run waits at it, or ends there.
 """
 
@@ -37,6 +37,14 @@ KEY_NAME = "mesh.key"
 LOG_NAME = "resume.log"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
+OUR_FILES = (
+    *("run.json*", f"{KEY_NAME}*", LOG_NAME, "resume.synced", FAILURES_NAME, NODES_NAME, "found.bin"),
+    *("frames.parquet", "saved.parquet", "readings", "memory.csv", "energy.csv", "outages.csv"),
+    *(STORE_NAME, f"{STORE_NAME}-*", "base.backups"),
+    *("queries.json", "tables.json", "admission.json", "reports.parquet", "rows", "report.html"),
+    *("api.json*", "audit.jsonl", "service.jsonl*", "mqtt.*"),
+)
+"""All that a run, its service and `meshjoin report` leave in the folder, and so all that may be deleted."""
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
 FRAMES = pa.schema(
@@ -76,9 +84,12 @@ def clear(path: Path) -> None:
     """Remove an earlier run that is over, and refuse to remove anything else."""
     if _is_vacant(path):
         return
-    if not (path / "run.json").is_file() or (path / "scenario.toml").exists():
+    if not {"strategy", "seed", "speed", "finished"} <= _facts_in(path).keys():
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
     with closing(FolderLock(path)):
+        for entry in sorted(path.iterdir()):
+            if not any(map(entry.match, OUR_FILES)):
+                raise FileExistsError(f"no run wrote {entry}, so its folder is left alone: move it out first")
         shutil.rmtree(path)
 
 
@@ -98,12 +109,21 @@ def _claim_vacant(path: Path) -> FolderLock:
 
 def stopped_run(path: Path) -> dict[str, Any]:
     """What run.json says of a run that can be resumed."""
-    facts = json.loads((path / "run.json").read_text()) if (path / "run.json").is_file() else {}
+    facts = _facts_in(path)
     if facts.get("finished"):
         raise FileExistsError(f"the run in {path} has finished, so there is nothing to resume")
     if not (facts and (path / LOG_NAME).exists()):
         raise FileNotFoundError(f"{path} holds no run of `meshjoin run` to resume")
     return facts
+
+
+def _facts_in(path: Path) -> dict[str, Any]:
+    """Empty if it has no run.json, or one that is not an object."""
+    try:
+        facts = json.loads((path / "run.json").read_text())
+    except (FileNotFoundError, NotADirectoryError, ValueError):
+        return {}
+    return facts if isinstance(facts, dict) else {}
 
 
 def _is_vacant(path: Path) -> bool:

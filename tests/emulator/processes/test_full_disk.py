@@ -73,7 +73,8 @@ def flickering_disk(monkeypatch):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(disk, "RETRY_EVERY_S", 0)
-    return lambda: monkeypatch.setattr(os, "pwrite", write)
+    yield lambda: monkeypatch.setattr(os, "pwrite", write)
+    assert next(turns) > 100
 
 
 def test_every_record_is_whole_though_every_write_fails_at_first(tmp_path, flickering_disk, monkeypatch):

@@ -1,0 +1,14 @@
+# `--force` deleted folders and files that no run had written
+
+**How it showed.** An independent check lost a folder of another tool, which had a `run.json`, and a scenario that lay inside
+a run's folder.
+
+**Cause.** Any folder with a file of that name was removed whole.
+
+**Fix.** `run.json` must hold a run's keys, and every name in the folder must be one that a run writes. Otherwise nothing is
+deleted.
+
+**Test.** `tests/emulator/test_run_folder.py::test_a_folder_with_the_run_json_of_another_tool_is_left_alone` and the one
+after it
+
+**Cost.** Notes that are kept in a run's folder must be moved out before it can be replaced.
