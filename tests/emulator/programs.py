@@ -178,7 +178,7 @@ class Archive:
     def text(self):
         if not self.store_path.exists():
             return ""
-        with closing(sqlite3.connect(self.store_path)) as store:
+        with closing(sqlite3.connect(f"file:{self.store_path}?mode=ro", uri=True)) as store:
             if not store.execute("SELECT 1 FROM sqlite_master").fetchall():
                 return ""
             return "".join(f"{line}\n" for (line,) in store.execute("SELECT line FROM notes"))

@@ -10,7 +10,9 @@ from dataclasses import replace
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.base.errors import UnreadableStore
 from meshjoin.deployment import Column, History, Lookup, Radio
+from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.run_log import RunLog
@@ -160,10 +162,33 @@ def test_nor_with_its_own_scenario_once_that_has_been_edited(tmp_path, edit):
 def test_a_log_that_has_lost_what_was_synced_is_refused_and_nothing_is_changed(tmp_path, kept):
     kill(line(), tmp_path, 45.5)
     os.truncate(log := tmp_path / "resume.log", int(log.stat().st_size * kept))
-    before = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
-    with pytest.raises(OSError, match="damaged"):
-        LiveRun(line(), tmp_path, RESUME)
-    assert {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()} == before
+    is_refused_untouched(tmp_path, OSError, "damaged")
+
+
+def test_so_is_a_log_of_another_version(tmp_path):
+    kill(line(), tmp_path, 3)
+    (tmp_path / "resume.synced").unlink()
+    (tmp_path / "resume.log").write_bytes(b"\4\0\0\0with no checksum")
+    is_refused_untouched(tmp_path, OSError, "another version")
+
+
+def test_so_is_a_store_of_another_version(tmp_path):
+    live = LiveRun(line(), tmp_path, FAST)
+    live.world.agenda.at(3_000_000, live.stop)
+    live.run()
+    is_refused_untouched(tmp_path, UnreadableStore, "schema version", replace(RESUME, software=MESHJOIN))
+
+
+def is_refused_untouched(run, error, reason, options=RESUME):
+    def contents():
+        """But for the files that SQLite makes in order to read."""
+        files = (path for path in run.rglob("*") if path.is_file() and not path.name.endswith("-shm"))
+        return {path: data for path in files if (data := path.read_bytes())}
+
+    before = contents()
+    with pytest.raises(error, match=reason):
+        LiveRun(line(), run, options)
+    assert contents() == before
 
 
 def test_zeros_that_a_power_cut_has_left_at_the_end_of_the_log_are_cut_off(tmp_path):

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from pkgutil import resolve_name
 
 import numpy as np
 
@@ -43,7 +44,7 @@ from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
-from meshjoin.emulator.run_folder import NODES_NAME, RunFolder, Summary, stopped_run
+from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, stopped_run
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.scenario.model import Fault, Scenario
 
@@ -77,14 +78,15 @@ class Options:
     resume: bool = False
 
 
-def _take_over(out: Path, scenario: Scenario) -> tuple[FolderLock, RunLog]:
+def _take_over(out: Path, scenario: Scenario, software: Software) -> tuple[FolderLock, RunLog]:
     """Whatever forbids resuming is found before anything is changed."""
     lock = FolderLock(out)
     try:
+        resolve_name(software.archive)(out / STORE_NAME, scenario.deployment).queries()  # can it be read?
         run_log = RunLog(out, scenario)
         require_home(out / NODES_NAME, scenario.deployment.settings.hardware.flash_bytes)
         return lock, run_log
-    except OSError:
+    except Exception:
         lock.close()
         raise
 
@@ -94,7 +96,7 @@ class LiveRun:
         self._options = options
         # The checks allow more around a fault's edges in a faster run, so the fastest part is what counts.
         speed = max(options.speed, stopped_run(out)["speed"]) if options.resume else options.speed
-        lock, earlier_log = _take_over(out, scenario) if options.resume else (None, None)
+        lock, earlier_log = _take_over(out, scenario, options.software) if options.resume else (None, None)
         facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": speed}
         folder = RunFolder(out, scenario.deployment, options.software, lock, **facts)
         self._log = earlier_log or RunLog(out, scenario)

@@ -28,7 +28,7 @@ from meshjoin.emulator import disk
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
-from meshjoin.emulator.run_folder import LOG_NAME
+from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
 from meshjoin.emulator.world import Storm, World
 from meshjoin.scenario.model import Fault, Scenario
 
@@ -136,9 +136,10 @@ class RunLog:
         self._path.touch()
         mark = self._mark_path.read_bytes() if self._mark_path.exists() else b""
         synced_bytes = _MARK.unpack(mark)[0] if len(mark) == _MARK.size else 0
-        if (end := sum(_HEAD.size + len(data) for data in self._entries())) < synced_bytes:
+        end = sum(_HEAD.size + len(data) for data in self._entries())
+        if end < synced_bytes or (not end and self._path.with_name(KEY_NAME).exists()):  # the key comes later
             raise OSError(
-                f"{self._path} is damaged: only {end} of its {synced_bytes} bytes can be read. "
+                f"{self._path} is damaged after {end} bytes, or is of another version. "
                 "Resuming would set the mesh's clock back, so put back a whole copy of the run's folder"
             )
         if end and marshal.loads(next(self._entries()))["scenario"] != fingerprint:
