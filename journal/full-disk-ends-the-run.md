@@ -6,7 +6,7 @@ process with it.
 **Cause.** Only the base expected a write to fail. The medium's log, backups, Parquet files and process ids did not, nor did
 a node's flash file, which was written through a memory map.
 
-**Fix.** Each write now happens whole or not at all (`emulator/disk.py`), and the medium repeats it with the clock stopped,
+**Fix.** Each write now happens whole or not at all (`disk.py`), and the medium repeats it with the clock stopped,
 while it goes on polling the base for the API. It also waits while less than 1 MiB is free, and does not start a base without
 that. A node's sync waits too. Ctrl-C ends the wait with one line, and the run can be resumed.
 

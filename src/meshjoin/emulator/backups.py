@@ -17,7 +17,7 @@ from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 
 # The log's format is given in section 4 of SQLite's "Database File Format".
 _LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt

@@ -17,7 +17,7 @@ from pathlib import Path
 from random import Random
 from typing import Protocol
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 from meshjoin.scenario.model import DEFAULT_BACK_MS
 
 _CHANGE = struct.Struct("<qII")  # when, offset and length; then the bytes that were there before

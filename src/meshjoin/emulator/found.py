@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 
 MATCH = np.dtype(
     [("plan", "<u4"), ("fragment", "<u2"), ("window_ms", "<i8"), ("left", "<u2"), ("right", "<u2")]

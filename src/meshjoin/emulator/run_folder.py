@@ -21,8 +21,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from meshjoin import disk
 from meshjoin.deployment import BASE, Deployment
-from meshjoin.emulator import disk
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
 from meshjoin.emulator.folder_lock import FolderLock

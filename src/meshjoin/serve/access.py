@@ -5,13 +5,14 @@ any restart of the base, and the command line needs only the folder to find them
 """
 
 import json
-import os
 import secrets
 import socket
 from dataclasses import asdict, dataclass
 from enum import StrEnum
 from pathlib import Path
 from typing import Self
+
+from meshjoin import disk
 
 ACCESS_NAME = "api.json"
 LOOPBACK = "127.0.0.1"
@@ -41,10 +42,7 @@ class Access:
         return cls(**json.loads(path.read_text()))
 
     def save(self, run_folder: Path) -> None:
-        draft = run_folder / f"{ACCESS_NAME}.new"
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            json.dump(asdict(self), file, indent=1)
-        draft.replace(run_folder / ACCESS_NAME)
+        disk.put(run_folder / ACCESS_NAME, json.dumps(asdict(self), indent=1).encode(), mode=0o600)
 
     @property
     def url(self) -> str:

@@ -9,6 +9,8 @@ from datetime import UTC, datetime
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
 
+from meshjoin import disk
+
 LOG_NAME = "service.jsonl"
 AUDIT_NAME = "audit.jsonl"
 LOG_BYTES = 20_000_000
@@ -44,6 +46,8 @@ class Audit:
             size_bytes = file.tell()
             if file.write(line) == len(line):
                 os.fsync(file.fileno())
+                if size_bytes == 0:
+                    disk.sync(self._path.parent)
                 return True
             file.truncate(size_bytes)
         return False

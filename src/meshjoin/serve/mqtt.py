@@ -14,6 +14,7 @@ from typing import Any
 from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion
 
+from meshjoin import disk
 from meshjoin.base.store import Report
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
@@ -67,10 +68,8 @@ class Publisher:
         return not awaited
 
     def _advance(self, number: int) -> None:
-        draft = self._cursor.with_suffix(".new")
         with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
-            draft.write_text(str(number))
-            draft.replace(self._cursor)
+            disk.put(self._cursor, b"%d" % number)
         self.acknowledged = number
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:

@@ -10,7 +10,8 @@ from itertools import count
 
 import pytest
 
-from meshjoin.emulator import disk, run_folder
+from meshjoin import disk
+from meshjoin.emulator import run_folder
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery

@@ -11,7 +11,7 @@ import stat
 from dataclasses import replace
 from pathlib import Path
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 from meshjoin.emulator.processes.host import Command, LocalHost, Notice, Share
 
 STATE_VARIABLE = "MESHJOIN_STATE"

@@ -20,7 +20,7 @@ import ray
 from ray.exceptions import ActorUnavailableError, GetTimeoutError, RayError, RayTaskError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 from meshjoin.emulator.cluster.actor import STATE_VARIABLE, HostActor
 from meshjoin.emulator.cluster.session import ClusterError
 from meshjoin.emulator.processes.host import Audit, Command, Health, Notice, Saved, Share, Trouble

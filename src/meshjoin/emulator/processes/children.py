@@ -16,7 +16,7 @@ from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import Any
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 from meshjoin.emulator.processes.worker import die_with
 
 

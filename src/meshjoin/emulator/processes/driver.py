@@ -18,8 +18,8 @@ from pkgutil import resolve_name
 
 import numpy as np
 
+from meshjoin import disk
 from meshjoin.deployment import BASE
-from meshjoin.emulator import disk
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
 from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.processes.base_process import BaseSetup

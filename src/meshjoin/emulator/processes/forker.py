@@ -18,7 +18,7 @@ from pathlib import Path
 from pkgutil import resolve_name
 from typing import NoReturn
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 from meshjoin.emulator.board import Board
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.children import attach, note_pid

@@ -7,8 +7,8 @@ from dataclasses import astuple
 from pathlib import Path
 from typing import Any
 
+from meshjoin import disk
 from meshjoin.deployment import BASE
-from meshjoin.emulator import disk
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.children import Child, note_pid

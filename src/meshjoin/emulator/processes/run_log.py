@@ -24,7 +24,7 @@ from zlib import crc32
 
 import numpy as np
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order

@@ -8,7 +8,7 @@ import json
 from collections.abc import Iterable
 from pathlib import Path
 
-from meshjoin.emulator import disk
+from meshjoin import disk
 
 SUFFIX = ".away"
 

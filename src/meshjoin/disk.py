@@ -89,8 +89,8 @@ def put(path: Path, data: bytes, mode: int = 0o666, durably: bool = True) -> Non
     draft = path.with_name(f"{path.name}.new")
     try:
         draft.unlink(missing_ok=True)
-        draft.touch(mode)
-        draft.write_bytes(data)
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            file.write(data)
         if durably:
             sync(draft)
         draft.replace(path)
