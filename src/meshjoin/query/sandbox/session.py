@@ -23,7 +23,7 @@ from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal
 
-RESERVED_COLUMNS = ("report", "provisional")  # exported rows carry these around the select list
+RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
 LONGEST_PROBLEM = 300
 MOST_COLUMNS = 1_000
 LARGEST_TREE_BYTES = 1 << 20  # DuckDB copies the x of CASE x for each WHEN, so nesting multiplies its tree
