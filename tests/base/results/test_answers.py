@@ -195,3 +195,32 @@ def test_the_run_folder_has_the_select_list_and_for_a_summary_its_doubts(base, t
     assert pq.read_table(tmp_path / "rows/quarters.parquet").to_pylist() == [
         {"report": quarters.report, "kind": "rain", "quarter": 3.0}
     ]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT DISTINCT if(node = 1, 'Upper', 'upper') COLLATE NOCASE FROM rain",
+        "SELECT DISTINCT z FROM rain, unnest([if(node = 1, 'é', 'e') COLLATE NOACCENT]) u(z)",
+        "SELECT DISTINCT if(node = 1, INTERVAL 1 MONTH, INTERVAL 30 DAY) FROM rain",
+        "SELECT DISTINCT [if(node = 1, 1::VARIANT, 1.0::VARIANT)] FROM rain",
+        "SELECT DISTINCT MAP {kind: (node - 2) * 0e0} FROM rain",
+    ],
+)
+def test_a_distinct_listing_that_could_spell_one_value_in_two_ways_is_refused(base, select):
+    assert "equal values in two ways" in base.submit(select).reason
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT DISTINCT {'a': [(node - 2) * 0e0]}, (node - 2) * 0e0, mm / 0 * 0 FROM rain",
+        "SELECT DISTINCT kind, kind, kind COLLATE NOCASE = 'RAIN' FROM rain ORDER BY 1 COLLATE NOCASE",
+        "SELECT DISTINCT epoch_ms(ts // 60000) FROM rain WHERE kind COLLATE NOCASE = 'RAIN'",
+    ],
+)
+def test_any_other_publishes_each_value_once(base, select):
+    assert base.submit(select).admitted
+    [first] = base.publish(EAST, missing=[1])
+    [second] = base.publish(WEST, EAST)
+    assert (first.rows, second.rows) == (1, 0)

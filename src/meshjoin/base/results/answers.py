@@ -123,9 +123,13 @@ def _digests(rows: pa.Table) -> np.ndarray:
     """Of the rows as DISTINCT sees them: NULL equals NULL, NaN equals NaN, and zero has no sign."""
     digests = bytearray()
     for part in _parts(rows):
-        columns = [
-            [v + 0.0 if isinstance(v, float) else v for v in column.to_pylist()] for column in part.columns
-        ]
+        columns = [[_unsigned(v) for v in column.to_pylist()] for column in part.columns]
         for row in zip(*columns, strict=True):
             digests += blake2b(repr(row).encode(), digest_size=DIGEST_BYTES).digest()
     return np.frombuffer(digests, f"S{DIGEST_BYTES}")
+
+
+def _unsigned(value: object) -> object:
+    if isinstance(value, list | dict):
+        return [_unsigned(part) for part in (value.values() if isinstance(value, dict) else value)]
+    return value + 0.0 if isinstance(value, float) else value

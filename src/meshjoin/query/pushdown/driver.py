@@ -31,7 +31,7 @@ from meshjoin.query.pushdown.notes import describe, left_to_the_base
 from meshjoin.query.pushdown.outer_joins import outer_joins
 from meshjoin.query.pushdown.subqueries import subqueries
 from meshjoin.query.pushdown.totals import totals
-from meshjoin.query.sandbox.kinds import is_listing
+from meshjoin.query.sandbox.kinds import is_distinct, is_listing
 from meshjoin.query.sandbox.process import Overdrawn
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
@@ -68,6 +68,8 @@ def _plan(sql: str, deployment: Deployment) -> Query:
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     is_summary = not is_listing(prepared.tree) or bool(statement.tree.find(exp.Subquery))
+    if not is_summary and is_distinct(prepared.tree):
+        sandbox.check_spellings(prepared, statement.text)
     scopes, constants = Scopes(statement.tree, deployment), Constants(deployment, sandbox)
     fidelity = fidelity_of(statement)
     covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []

@@ -19,6 +19,7 @@ from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
+from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal
@@ -91,6 +92,19 @@ class Sandbox:
         """The answer over one window's readings. Raises QueryFailed."""
         answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
+
+    def check_spellings(self, listing: Prepared, statement: str) -> None:
+        """Of a DISTINCT listing. Raises QueryError."""
+        try:
+            check_collations(listing.tree)
+            if pa.string() in listing.schema.types:
+                select = f"SELECT typeof(any_value(COLUMNS(*))) FROM (\n{listing.select}\n)"
+                types = ask("run", select, self._tables(listing.tables, self.no_readings, None))
+                check_types(listing.schema, [column[0].as_py() for column in types.columns])
+        except Refusal as refusal:
+            raise _placed(listing.select, statement, refusal.offset_bytes, refusal.problem) from None
+        except QueryFailed as failure:
+            raise _placed(listing.select, statement, 0, failure.reason) from None
 
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""
