@@ -1,6 +1,6 @@
 import pytest
 
-from tests.base.offline import END_MS, KEY, MIDDLE_MS, START_MS, Offline
+from tests.base.offline import KEY, MIDDLE_MS, START_MS, Offline
 from tests.stories.mesh import TOTAL, summary
 
 FIELD = ("rain rain soil soil",)
@@ -63,16 +63,18 @@ def test_what_is_not_yet_saved_survives_a_floor_that_moves_back(tmp_path):
 
 @pytest.mark.parametrize("second_pane", ["batch", "logs"])
 def test_an_excluded_source_is_left_out_of_every_pane_of_a_hopping_total(tmp_path, second_pane):
-    window = "HOPPING (SIZE 1 MINUTE, ADVANCE BY 30 SECONDS)"
+    window, pane_ms = "HOPPING (SIZE 4 MINUTES, ADVANCE BY 2 MINUTES)", 120_000
+    span = START_MS, START_MS + 2 * pane_ms
     base = Offline(tmp_path, FIELD, summary("q", "SELECT count(*), sum(mm) FROM rain", window))
-    edition, join = base.edition(round_ms=30_000), base.catalog.owing[0].joins[0]
-    base.take_batch([1, 2], edition, MIDDLE_MS)
+    edition, join = base.edition(round_ms=pane_ms), base.catalog.owing[0].joins[0]
+    base.take_batch([1, 2], edition, START_MS + pane_ms)
+    assert not len(base.dossier.view(KEY, *span).readings.ts), "the pane must come as totals"
     if second_pane == "batch":
-        base.take_batch([1, 2], edition, END_MS)
+        base.take_batch([1, 2], edition, span[1])
     else:
-        base.take_log(1, MIDDLE_MS)
-        base.take_log(2, MIDDLE_MS)
-    assert not base.dossier.merged(KEY, START_MS, END_MS).any()
-    totals = [base.dossier.partials(KEY, join, START_MS, END_MS, out)() for out in ([], [1], [2])]
-    each = (6, 6 * 90)
+        base.take_log(1, START_MS + pane_ms, span[1])
+        base.take_log(2, START_MS + pane_ms, span[1])
+    assert not base.dossier.merged(KEY, *span).any()
+    totals = [base.dossier.partials(KEY, join, *span, excluded)() for excluded in ([], [1], [2])]
+    each = (24, 24 * 90)
     assert totals == [{1: each, 2: each}, {2: each}, {1: each}]
