@@ -97,3 +97,11 @@ def test_a_note_may_hold_quotes_and_a_line_break(tables):
     (tables / "t.csv").write_text('a,b,note\n1,2,"the ""old""\nweir, left"\n3,4,5" pipe\n')
     rows = read_scenario(tables.parent).deployment.lookups["t"].rows
     assert rows == ((1, 2, 'the "old"\nweir, left'), (3, 4, '5" pipe'))
+
+
+def test_a_geometry_keeps_nothing_that_a_query_could_fail_to_read(tables):
+    (tables / "zones.geojson").write_text(
+        collection((SQUARE | {"area": float("nan"), "note": "\ud83d"}, None))
+    )
+    [(shape,)] = read_scenario(tables.parent).deployment.lookups["zones"].rows
+    assert json.loads(shape) == SQUARE

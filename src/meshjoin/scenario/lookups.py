@@ -5,7 +5,7 @@ each feature: its properties, and then its geometry as GeoJSON text. Coordinates
 """
 
 import json
-import math
+import re
 from collections.abc import Collection, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -16,6 +16,9 @@ from meshjoin.scenario.manifest import NAME
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_header, read_rows, read_text
 from meshjoin.scenario.static_columns import typed_column
+
+MOST_COLUMNS = 500  # every feature gets a cell for each property that any other has
+FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
 
 
 def read_lookups(folder: Path, sensor_tables: Collection[str], may_round: bool = True) -> dict[str, Lookup]:
@@ -30,21 +33,44 @@ def read_lookups(folder: Path, sensor_tables: Collection[str], may_round: bool =
         cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path)
         if not cells or len({name.lower() for name in cells}) < len(cells):
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
+        if problem := _problem_with_text(cells):
+            raise ScenarioError.at(path, None, problem)
         columns = [typed_column(path, name, column, may_round) for name, column in cells.items()]
         lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
     return lookups
 
 
+def _problem_with_text(cells: Mapping[str, Sequence[str]]) -> str | None:
+    """JSON can spell what no table can hold, such as half of a surrogate pair."""
+    for name, column in cells.items():
+        if not name.strip() or re.search("[\0\ud800-\udfff]", name):
+            return f"{ascii(name)[:80]} cannot be the name of a column"
+        if any(re.search("[\ud800-\udfff]", cell) for cell in column):
+            return f"the column {name!r} holds half of a character"
+    return None
+
+
 def _csv_cells(path: Path) -> Mapping[str, Sequence[str]]:
+    _check_width(path, names := read_header(path))
     rows = list(read_rows(path, ()))
-    return {name: [row.cells[name] for row in rows] for name in read_header(path) if name}
+    return {name: [row.cells[name] for row in rows] for name in names if name}
+
+
+def _check_width(path: Path, names: Collection[str]) -> None:
+    if len(names) > MOST_COLUMNS:
+        raise ScenarioError.at(path, None, f"has {len(names):,} columns, and may have {MOST_COLUMNS}")
 
 
 def _geojson_cells(path: Path) -> Mapping[str, Sequence[str]]:
     try:
-        document = json.loads(read_text(path))
+        return _feature_cells(path, json.loads(read_text(path)))
     except json.JSONDecodeError as error:
         raise ScenarioError.at(path, error.lineno, error.msg) from None
+    except (RecursionError, ValueError):
+        raise ScenarioError.at(path, None, "is nested too deeply, or has too long a number") from None
+
+
+def _feature_cells(path: Path, document: object) -> Mapping[str, Sequence[str]]:
     features = document.get("features") if isinstance(document, dict) else None
     if not isinstance(features, list):
         raise ScenarioError.at(path, None, "must be a GeoJSON FeatureCollection")
@@ -53,8 +79,10 @@ def _geojson_cells(path: Path) -> Mapping[str, Sequence[str]]:
             raise ScenarioError.at(path, None, f"feature {number}: {problem}")
     properties = [feature.get("properties") or {} for feature in features]
     names = dict.fromkeys(name for each in properties for name in each)
+    _check_width(path, names)
     cells = {name: [_cell(each.get(name)) for each in properties] for name in names}
-    return cells | {GEOMETRY_COLUMN: [_cell(feature["geometry"]) for feature in features]}
+    shapes = ({key: feature["geometry"][key] for key in ("type", "coordinates")} for feature in features)
+    return cells | {GEOMETRY_COLUMN: list(map(_cell, shapes))}
 
 
 def _cell(value: object) -> str:
@@ -75,7 +103,7 @@ def _problem_with(feature: Any) -> str | None:
     if not isinstance(polygons, list) or not all(
         isinstance(rings, list) and rings and all(map(_is_ring, rings)) for rings in polygons
     ):
-        return "each ring must have at least four positions, and end where it starts"
+        return "each ring must have at least four positions, each of two or three numbers, and end where it starts"
     properties = feature.get("properties") or {}
     if not isinstance(properties, dict) or GEOMETRY_COLUMN in properties:
         return f"the properties must be an object, and none may be called {GEOMETRY_COLUMN}"
@@ -89,6 +117,6 @@ def _is_ring(ring: object) -> bool:
 def _is_position(position: object) -> bool:
     return (
         isinstance(position, list)
-        and len(position) >= 2
-        and all(isinstance(number, int | float) and math.isfinite(number) for number in position)
+        and len(position) in (2, 3)
+        and all(type(number) in (int, float) and abs(number) < FARTHEST_M for number in position)
     )

@@ -62,3 +62,28 @@ def test_a_table_is_refused_rather_than_rounded_or_cut_short(client):
         with pytest.raises(Refused, match=reason):
             client.load_table("limits", text, format)
     assert client.tables() == before
+
+
+def areas(properties: object = None, corner: object = (9, 0)) -> str:
+    shape = {"type": "Polygon", "coordinates": [[[0, 0], corner, [9, 9], [0, 0]]]}
+    return json.dumps({"features": [{"properties": properties, "geometry": shape}]})
+
+
+def test_a_malformed_table_is_refused_with_a_reason_and_changes_nothing(mesh, client):
+    before = client.tables()
+    for text, format, reason in [
+        (areas({"": 1}), "geojson", "'' cannot be the name of a column"),
+        (areas({"a\ud83d": 1}), "geojson", "cannot be the name of a column"),
+        (areas({"name": "Weir \ud83d"}), "geojson", "half of a character"),
+        (areas({f"p{n}": n for n in range(501)}), "geojson", "501 columns"),
+        (areas(corner=[10**400, 0]), "geojson", "two or three numbers"),
+        (areas(corner=[True, 0]), "geojson", "two or three numbers"),
+        (areas(corner=[9, 0, 1, 2]), "geojson", "two or three numbers"),
+        ("[" * 50_000, "geojson", "nested too deeply"),
+        ("9" * 5_000, "geojson", "too long a number"),
+        ("a\0b\n1\n", "csv", "cannot be the name of a column"),
+    ]:
+        body = {"text": text, "format": format}
+        answer = mesh.http("PUT", "/api/v1/tables/areas", mesh.access.operator_token, json=body)
+        assert answer.status_code == 409 and reason in answer.json()["reason"], reason
+    assert client.tables() == before

@@ -96,7 +96,7 @@ def _check_expression(node: Node, columns: Collection[str]) -> None:
     name, column = function_name(node), column_name(node)
     if column == "rowid" and column not in columns:
         raise Refusal(node, "rowid depends on the order of rows; a reading is named by node and ts")
-    is_qualified_column = column in columns and len(node["column_names"]) > 1
+    is_qualified_column = column in columns and len(node.get("column_names", [])) > 1
     if re.fullmatch(_BARE_CALLS, column) and not is_qualified_column:
         name = column
     for pattern, why in _FORBIDDEN_CALLS.items():
