@@ -103,7 +103,7 @@ def _problem_with(feature: Any) -> str | None:
     if not isinstance(polygons, list) or not all(
         isinstance(rings, list) and rings and all(map(_is_ring, rings)) for rings in polygons
     ):
-        return "each ring must have at least four positions, each of two or three numbers, and end where it starts"
+        return "each ring needs four or more positions of two or three numbers, and must end where it starts"
     properties = feature.get("properties") or {}
     if not isinstance(properties, dict) or GEOMETRY_COLUMN in properties:
         return f"the properties must be an object, and none may be called {GEOMETRY_COLUMN}"
