@@ -81,3 +81,20 @@ def test_later_and_resumed_queries_see_the_newest_tables(base):
     assert base.submit("SELECT crew FROM rain, crews", name="calls").admitted
     base.api.resume(0, "warnings")
     assert base.rows(publish(base, owed(base, 120_000), 120_000, [50])) == [(1, 1.5)]
+
+
+@pytest.mark.parametrize("successors", [[TOTALS], [WARNINGS], [TOTALS, WARNINGS], [WARNINGS, TOTALS]])
+def test_a_change_applies_to_a_text_that_reports_until_its_successor_begins(base, successors):
+    for select, minutes in zip(successors, (7, 9), strict=False):
+        sql = f"CREATE QUERY warnings AS {select} WINDOW TUMBLING (SIZE {minutes} MINUTES)"
+        assert base.api.replace(100_000, sql).admitted
+    starts_ms = (270_000, 300_000, 390_000, 420_000, 540_000)
+    texts = [owed(base, start_ms).record.sql for start_ms in starts_ms]
+    change = base.api.load_table(170_000, "thresholds", LOWER)
+    assert change.first_windows_ms == {"warnings": 300_000}
+    for _ in range(2):
+        records = [owed(base, start_ms).record for start_ms in starts_ms]
+        assert [record.sql for record in records] == texts
+        assert [record.tables_version for record in records] == [0, *[change.version] * 4]
+        assert base.catalog.latest("warnings") == records[-1] and records[-1].state == "running"
+        base.restart()

@@ -7,6 +7,7 @@ that start at or after the new one's first. So no two texts of a name ever owe w
 """
 
 from collections.abc import Sequence
+from itertools import dropwhile
 from string import whitespace
 
 from meshjoin.base.catalog.admission import Admit, Decision, decide
@@ -50,7 +51,7 @@ class CatalogApi:
                 reason = f"a query named {known.name} is already running: drop or replace it"
                 return Decision(record.name, False, reason)
         entry, decision = self._judge(record, self.beside(record.name), override_energy)
-        ended = self._making_way_for(entry) if entry else []
+        ended = self._making_way_for(entry, self.catalog.owing) if entry else []
         self.catalog.commit(now_ms, [*ended, _decided(record, decision)], [entry] if entry else [])
         return decision
 
@@ -75,18 +76,25 @@ class CatalogApi:
         same text over the new version. If any of them is refused, so is the table. One that runs by an
         override keeps it: the operator has asked for nothing new of that query."""
         table = self.catalog.next_version(now_ms, name, lookup)
-        running, records, entries = self.catalog.running, [], list[Entry]()
-        for old in [entry for entry in running if name.lower() in entry.answerer.tables]:
-            record = self.record_of(old.record.sql, table.loaded_ms)
-            record = record._replace(id=record.id + len(entries), tables_version=table.version)
-            running.remove(old)
-            entry, decision = self._judge(record, [*running, *entries], bool(old.record.overridden), table)
-            if not entry:
-                return TableChange(0, {}, f"{record.name} could not run with this table: {decision.reason}")
-            records += [*self._making_way_for(entry), _decided(record, decision)]
-            entries.append(entry)
-        self.catalog.commit(now_ms, records, entries, table)
-        return TableChange(table.version, {entry.record.name: entry.next_start_ms for entry in entries})
+        running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
+        records: dict[int, QueryRecord] = {}  # by id
+        for query in self.catalog.running:
+            for old in self._texts_to_renew(now_ms, query, name):
+                record = self.record_of(old.record.sql, now_ms)
+                record = record._replace(id=record.id + len(entries), tables_version=table.version)
+                running = [each for each in running if each.record.name != record.name]
+                entry, decision = self._judge(record, running, bool(old.record.overridden), table)
+                if not entry:
+                    reason = f"{record.name} could not run with this table: {decision.reason}"
+                    return TableChange(0, {}, reason)
+                for ended in self._making_way_for(entry, [*self.catalog.owing, *entries]):
+                    records[ended.id] = ended_by(records.get(ended.id, ended), ended.dropped_ms or 0)
+                records[record.id] = _decided(record, decision)
+                first_windows_ms.setdefault(record.name, entry.next_start_ms)
+                entries.append(entry)
+                running.append(entry)
+        self.catalog.commit(now_ms, list(records.values()), entries, table)
+        return TableChange(table.version, first_windows_ms)
 
     def admitted(self, name: str) -> QueryRecord:
         """The last query that was admitted under this name."""
@@ -129,11 +137,23 @@ class CatalogApi:
         decision = decide(record.name, objections, self.enforces_season, override_energy)
         return entry if decision.admitted else None, decision
 
-    def _making_way_for(self, new: Entry) -> list[QueryRecord]:
+    def _texts_to_renew(self, now_ms: int, query: Entry, table: str) -> list[Entry]:
+        """A text that has been replaced reports until its successor's first window, which may be a day away.
+        If it reads the table it is renewed, and so are its successors, which take over as before."""
+        catalog = self.catalog
+        texts = (
+            each
+            for each in catalog.owing
+            if each.record.name == query.record.name
+            if each is query or catalog.owes(each, catalog.first_start_ms(now_ms, each.query.advance_ms))
+        )
+        return list(dropwhile(lambda each: table.lower() not in each.answerer.tables, texts))
+
+    def _making_way_for(self, new: Entry, earlier: Sequence[Entry]) -> list[QueryRecord]:
         """The earlier texts of its name, each ending with its last window that starts before the new one's
         first. One that was replaced a moment ago may still owe windows well beyond that."""
         ended = []
-        for old in self.catalog.owing:
+        for old in earlier:
             if old.record.name.lower() == new.record.name.lower():
                 last_start_ms = (new.next_start_ms - 1) // old.query.advance_ms * old.query.advance_ms
                 ended.append(ended_by(old.record, last_start_ms + old.query.size_ms))
