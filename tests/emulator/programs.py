@@ -188,6 +188,9 @@ class Archive:
                 return ""
             return "".join(f"{line}\n" for (line,) in store.execute("SELECT line FROM notes"))
 
+    def require_sound(self):
+        pass
+
     def catalog(self, after_table):
         """Here a query's text is its name in capitals, and its name is its id."""
         records, version, wiped_ms = {}, 0, 0

@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
+from meshjoin.base.store_file import count_commit
 from meshjoin.deployment import Lookup
 
 SCHEMA_VERSION = 3
@@ -251,11 +252,14 @@ class Store:
         try:
             with db:
                 db.execute("BEGIN IMMEDIATE")
+                changes = db.total_changes
                 db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
                 if now_ms is not None:
                     self._now_ms = now_ms
                     db.execute("UPDATE clock SET written_ms = ?", [now_ms])
                 yield
+                if db.total_changes > changes:
+                    count_commit(db)
         except sqlite3.OperationalError as error:
             self.failure = f"the base's store cannot be written: {error}"
             raise StoreError(self.failure) from error

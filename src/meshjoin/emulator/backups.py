@@ -18,10 +18,8 @@ from pathlib import Path
 from typing import BinaryIO
 
 from meshjoin import disk
+from meshjoin.base.store_file import FRAME_HEADER, LOG_HEADER, damage_explained
 
-# The log's format is given in section 4 of SQLite's "Database File Format".
-_LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
-_FRAME_HEADER = struct.Struct(">4xI8s8x")  # the store's size if the frame ends a commit, and salt
 _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log
 
 
@@ -39,7 +37,7 @@ class Backups:
     def update(self, now_ms: int) -> None:
         """Record whatever has been committed since the last call."""
         with self._open_log() as log:
-            identity = log.read(_LOG_HEADER.size) or self._stamp_of_store()
+            identity = log.read(LOG_HEADER.size) or self._stamp_of_store()
             if identity != self._identity or self._is_written_over(log):
                 self._identity = None  # if this fails, the next call must begin anew
                 self._begin_generation(now_ms)
@@ -82,7 +80,11 @@ class Backups:
         if self._store_path.exists():
             # Through SQLite, because closing a plain handle on the file would drop this process's locks.
             uri = f"{self._store_path.resolve().as_uri()}?mode=ro"
-            with closing(sqlite3.connect(uri, uri=True)) as store, closing(sqlite3.connect(draft)) as copy:
+            with (
+                damage_explained(self._store_path),
+                closing(sqlite3.connect(uri, uri=True)) as store,
+                closing(sqlite3.connect(draft)) as copy,
+            ):
                 copy.execute("PRAGMA synchronous = OFF")
                 store.backup(copy)
         draft.replace(self._path(now_ms, "copy"))
@@ -120,13 +122,13 @@ class Backups:
 def _commits(log: BinaryIO, start: int) -> bytes:
     """The log from `start` to the end of its last commit. Frames with another salt are left-overs."""
     log.seek(0)
-    if len(header := log.read(_LOG_HEADER.size)) < _LOG_HEADER.size:
+    if len(header := log.read(LOG_HEADER.size)) < LOG_HEADER.size:
         return b""
-    page_bytes, salt = _LOG_HEADER.unpack(header)
-    frame_bytes, end = _FRAME_HEADER.size + page_bytes, start
-    position = log.seek(max(start, _LOG_HEADER.size))
+    page_bytes, salt = LOG_HEADER.unpack(header)
+    frame_bytes, end = FRAME_HEADER.size + page_bytes, start
+    position = log.seek(max(start, LOG_HEADER.size))
     while len(frame := log.read(frame_bytes)) == frame_bytes:
-        ends_commit, frame_salt = _FRAME_HEADER.unpack_from(frame)
+        _, ends_commit, frame_salt = FRAME_HEADER.unpack_from(frame)
         if frame_salt != salt:
             break
         position += frame_bytes

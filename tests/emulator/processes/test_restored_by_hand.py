@@ -10,6 +10,7 @@ from contextlib import closing
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.base.errors import UnreadableStore
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
@@ -37,13 +38,39 @@ def live_until_killed(run):
     LiveRun(SCENARIO, run, Options(1, service=Service(f"{__name__}:operator"))).run()
 
 
-@pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
-def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
-    medium = multiprocessing.get_context("spawn").Process(target=live_until_killed, args=[tmp_path])
+def kill(run):
+    medium = multiprocessing.get_context("spawn").Process(target=live_until_killed, args=[run])
     medium.start()
     medium.join()
     assert medium.exitcode == -signal.SIGKILL
-    eventually(lambda: not any(status_of(pid_of(tmp_path, p.stem)) for p in tmp_path.glob("nodes/*.pid")))
+    eventually(lambda: not any(status_of(pid_of(run, path.stem)) for path in run.glob("nodes/*.pid")))
+
+
+def files_in(run):
+    """But for the log's index, which SQLite makes anew."""
+    return {p.name: p.read_bytes() for p in run.iterdir() if p.is_file() and p.name != "base.sqlite-shm"}
+
+
+def assert_is_refused(run, complaint):
+    before = files_in(run)
+    with pytest.raises(UnreadableStore, match=complaint):
+        LiveRun(SCENARIO, run, Options(100, resume=True))
+    assert files_in(run) == before
+
+
+def test_a_backup_beside_a_stale_log_and_a_damaged_store_are_refused_and_nothing_is_changed(tmp_path):
+    kill(tmp_path)
+    store, backup = tmp_path / "base.sqlite", (tmp_path / "backup.sqlite").read_bytes()
+    store.write_bytes(backup)
+    assert_is_refused(tmp_path, "-wal belongs to another store")
+    (tmp_path / "base.sqlite-wal").unlink()
+    store.write_bytes(backup[:-4096] + bytes(4096))
+    assert_is_refused(tmp_path, "is damaged")
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
+def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
+    kill(tmp_path)
     for part in tmp_path.glob("base.sqlite*"):
         part.unlink()
     if is_restored:

@@ -9,12 +9,12 @@ import json
 import sqlite3
 import threading
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from functools import lru_cache
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -37,11 +37,14 @@ from meshjoin.base.store import (
     table_versions,
     unpack_readings,
 )
+from meshjoin.base.store_file import damage_explained, require_own_log, require_whole_pages
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
+
+T = TypeVar("T")
 
 PAGE_REPORTS = 1_000
 GROUP_ROWS = 250_000
@@ -76,6 +79,13 @@ class Archive:
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
         self._window = lru_cache(maxsize=16)(self._load_window)
 
+    def require_sound(self) -> None:
+        """Before anything else opens a store that was left alone. Raises UnreadableStore."""
+        require_own_log(self._path)
+        with self._snapshot() as db:
+            if db:
+                require_whole_pages(db)
+
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
@@ -83,16 +93,14 @@ class Archive:
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
-        db = self._db()
-        return query_records(db) if db else []
+        return self._read(query_records)
 
     def query(self, query_id: int) -> QueryRecord:
         return next(record for record in self.queries() if record.id == query_id)
 
     def table_versions(self) -> list[TableVersion]:
         """Every lookup table that an operator has loaded, oldest first."""
-        db = self._db()
-        return table_versions(db) if db else []
+        return self._read(table_versions)
 
     def catalog(self, after_table: int) -> CatalogCopy:
         """With only those lookup tables whose version is higher."""
@@ -106,8 +114,7 @@ class Archive:
             return db.execute(sql).fetchall() if db else []
 
     def notices(self) -> list[Notice]:
-        db = self._db()
-        return recent_notices(db) if db else []
+        return self._read(recent_notices)
 
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
@@ -255,7 +262,8 @@ class Archive:
 
     def _load_chunk(self, number: int) -> np.ndarray:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number])
-        return unpack_readings(data, self._deployment.width)
+        with damage_explained(self._path):
+            return unpack_readings(data, self._deployment.width)
 
     def _load_answerer(self, query_id: int) -> Answerer:
         [(sql, version)] = self._select("SELECT sql, tables_version FROM queries WHERE id = ?", [query_id])
@@ -268,8 +276,11 @@ class Archive:
         ]
 
     def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
-        db = self._db()
-        return db.execute(sql, parameters).fetchall() if db else []
+        return self._read(lambda db: db.execute(sql, parameters).fetchall())
+
+    def _read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
+        with damage_explained(self._path):
+            return read(db) if (db := self._db()) else []
 
     @contextmanager
     def _snapshot(self) -> Iterator[sqlite3.Connection | None]:
@@ -277,7 +288,8 @@ class Archive:
         if not self._path.exists():
             yield None
             return
-        with closing(sqlite3.connect(f"{self._path.resolve().as_uri()}?mode=ro", uri=True)) as db:
+        uri = f"{self._path.resolve().as_uri()}?mode=ro"
+        with damage_explained(self._path), closing(sqlite3.connect(uri, uri=True)) as db:
             db.execute("BEGIN")
             yield db if has_schema(db, self._path) else None
 

@@ -82,7 +82,7 @@ def _take_over(out: Path, scenario: Scenario, software: Software) -> tuple[Folde
     """Whatever forbids resuming is found before anything is changed."""
     lock = FolderLock(out)
     try:
-        resolve_name(software.archive)(out / STORE_NAME, scenario.deployment).catalog(0)  # can it be read?
+        resolve_name(software.archive)(out / STORE_NAME, scenario.deployment).require_sound()
         run_log = RunLog(out, scenario)
         require_home(out / NODES_NAME, scenario.deployment.settings.hardware.flash_bytes)
         return lock, run_log

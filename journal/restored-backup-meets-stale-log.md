@@ -1,0 +1,12 @@
+# A backup that was restored after a kill met the old store's log, and was spoilt
+
+**How it showed.** The run was killed, a backup was copied over `base.sqlite`, and the run was resumed. The store was then corrupt, or the backup was ignored in silence.
+
+**Cause.** A kill leaves `base.sqlite-wal`, and SQLite applies it to whatever file has the store's name.
+
+**Fix.** Each commit raises a count in the file's first page. Before anything opens the store, `--resume` compares the file's count and format with the log's, and refuses a log
+of another store in one line that says what to do. A page-by-page copy that is no older than the log is accepted, since the log then makes it the newest store, whole.
+
+**Test.** `tests/base/test_store_file.py::test_a_backup_beside_the_log_of_the_store_that_it_replaced_is_refused_and_left_alone`, and `tests/emulator/processes/test_restored_by_hand.py`
+
+**Cost.** Each commit writes one more page.

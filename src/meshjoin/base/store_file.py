@@ -1,0 +1,76 @@
+"""Whether the files of a store can be trusted, found out without changing them.
+
+SQLite applies whatever write-ahead log lies beside a file, even that of the store which a backup has
+replaced, and so destroys both. Each commit therefore raises a count in the file's first page. A log belongs
+to a file whose count is among its own, or comes just before them.
+
+The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
+"""
+
+import sqlite3
+import struct
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from meshjoin.base.errors import UnreadableStore
+
+LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
+FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame ends a commit, and salt
+_FIRST_PAGE = struct.Struct(">18xB49xi")  # the format, and the application id, which holds the count
+_WITH_A_LOG = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
+
+
+def count_commit(db: sqlite3.Connection) -> None:
+    """Inside the transaction."""
+    [(commits,)] = db.execute("PRAGMA application_id")
+    db.execute(f"PRAGMA application_id = {commits + 1}")
+
+
+def require_own_log(path: Path) -> None:
+    """Raises UnreadableStore. This process must not have the store open, or it would lose its locks."""
+    log_path = Path(f"{path}-wal")
+    if not (path.exists() and log_path.exists() and (counts := list(_counts_in(log_path)))):
+        return
+    with path.open("rb") as file:
+        head = file.read(_FIRST_PAGE.size)
+    if len(head) == _FIRST_PAGE.size:
+        file_format, count = _FIRST_PAGE.unpack(head)
+        if file_format != _WITH_A_LOG or not min(counts) - 1 <= count <= max(counts):
+            raise UnreadableStore(
+                f"{log_path} belongs to another store than {path.name}, and would spoil it. If that is a "
+                f"backup, move {log_path.name} and {path.name}-shm away too. Nothing has been changed"
+            )
+
+
+def require_whole_pages(db: sqlite3.Connection) -> None:
+    """Reads them all. Call it inside `damage_explained`."""
+    [(verdict,)] = db.execute("PRAGMA quick_check(1)")
+    if verdict != "ok":
+        raise sqlite3.DatabaseError(verdict.splitlines()[-1])
+
+
+@contextmanager
+def damage_explained(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (sqlite3.DatabaseError, zlib.error) as error:
+        if type(error) not in (sqlite3.DatabaseError, zlib.error):  # such as a full disk
+            raise
+        raise UnreadableStore(
+            f"{path} is damaged ({error}). Move it away with its -wal and -shm, put a backup or nothing in "
+            "its place, and resume the run"
+        ) from None
+
+
+def _counts_in(log_path: Path) -> Iterator[int]:
+    """Frames with another salt are left-overs."""
+    with log_path.open("rb") as log:
+        if len(header := log.read(LOG_HEADER.size)) < LOG_HEADER.size:
+            return
+        page_bytes, salt = LOG_HEADER.unpack(header)
+        while len(frame := log.read(FRAME_HEADER.size + page_bytes)) >= FRAME_HEADER.size + _FIRST_PAGE.size:
+            page, _, frame_salt = FRAME_HEADER.unpack_from(frame)
+            if page == 1 and frame_salt == salt:
+                yield _FIRST_PAGE.unpack_from(frame, FRAME_HEADER.size)[1]

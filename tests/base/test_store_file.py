@@ -1,0 +1,89 @@
+"""Which files `--resume` takes for a sound store. It must refuse none that a kill or a rollback leaves."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.results.archive import Archive
+from meshjoin.base.store import Store
+from meshjoin.emulator.backups import Backups
+from tests.stories.mesh import deployment_of
+
+PAGE_BYTES = 4096
+
+
+def require_sound(path):
+    Archive(path, deployment_of("base", "rain")).require_sound()
+
+
+def write(store, megabytes):
+    """SQLite begins its log afresh after about four."""
+    for number in range(10 * megabytes):
+        store.put_state(f"key {number % 7}", Random(number).randbytes(100_000 + megabytes))
+
+
+def as_a_kill_leaves(path, folder):
+    folder.mkdir(exist_ok=True)
+    for ending in ("", "-wal"):
+        shutil.copyfile(f"{path}{ending}", folder / f"{path.name}{ending}")
+    return folder / path.name
+
+
+def by_vacuum(path, backup):
+    with closing(sqlite3.connect(path)) as db:
+        db.execute("VACUUM INTO ?", [str(backup)])
+
+
+def page_by_page(path, backup):
+    with closing(sqlite3.connect(path)) as db, closing(sqlite3.connect(backup)) as copy:
+        db.backup(copy)
+
+
+@pytest.mark.parametrize(("back_up", "later_mb"), [(by_vacuum, 1), (by_vacuum, 6), (page_by_page, 6)])
+def test_a_backup_beside_the_log_of_the_store_that_it_replaced_is_refused_and_left_alone(
+    tmp_path, back_up, later_mb
+):
+    path, backup = tmp_path / "base.sqlite", tmp_path / "backup.sqlite"
+    with closing(Store(path, False, 0)) as store:
+        write(store, 1)
+        back_up(path, backup)
+        write(store, later_mb)
+        left = as_a_kill_leaves(path, tmp_path / "killed")
+    shutil.copyfile(backup, left)
+    log = Path(f"{left}-wal").read_bytes()
+    with pytest.raises(UnreadableStore, match=r"base\.sqlite-wal belongs to another store"):
+        require_sound(left)
+    assert (left.read_bytes(), Path(f"{left}-wal").read_bytes()) == (backup.read_bytes(), log)
+    Path(f"{left}-wal").unlink()
+    require_sound(left)
+
+
+def test_a_store_is_sound_whenever_it_is_killed_or_rolled_back(tmp_path):
+    path, random = tmp_path / "base.sqlite", Random(1)
+    store, backups = Store(path, False, 0), Backups(path, 600_000)
+    for now_ms in range(1_000, 120_000, 1_000):
+        store.put_state(f"key {random.randrange(5)}", random.randbytes(random.choice([10, 700_000])))
+        backups.update(now_ms)
+        if now_ms % 30_000 == 0:
+            store.close()
+            backups.roll_back(now_ms, 5_000)
+            require_sound(as_a_kill_leaves(path, tmp_path / "killed"))
+            store = Store(path, False, now_ms)
+        require_sound(as_a_kill_leaves(path, tmp_path / "killed"))
+        (tmp_path / "killed" / "base.sqlite-shm").unlink(missing_ok=True)
+    store.close()
+
+
+def test_whichever_page_is_damaged_the_store_is_refused_and_left_alone(tmp_path):
+    Store(path := tmp_path / "base.sqlite", False, 0).close()
+    whole = path.read_bytes()
+    for at in range(0, len(whole), PAGE_BYTES):
+        path.write_bytes(damaged := whole[:at] + b"\xff" * PAGE_BYTES + whole[at + PAGE_BYTES :])
+        with pytest.raises(UnreadableStore, match=r"base\.sqlite is (damaged|not a store)"):
+            require_sound(path)
+        assert path.read_bytes() == damaged
