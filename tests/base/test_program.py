@@ -65,12 +65,27 @@ def test_nor_by_a_kill_right_after_any_kind_of_write(write):
     check_record(mesh, published)
 
 
-def test_a_window_that_passes_its_horizon_while_the_base_is_down_still_gets_its_last_word(monkeypatch):
+def test_a_window_that_passes_its_horizon_while_the_base_is_down_gets_its_last_word_from_its_source(
+    monkeypatch,
+):
     monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
     hardware = Hardware(flash_bytes=1_200)  # its log holds twelve minutes
     mesh = columns_of("base", "relay", "rain soil", seconds=1_800, hardware=hardware).running(FLASH_FLOOD)
     mesh.measure(**STORM)
-    mesh.run_to(310).fault("sleep", 3)
+    mesh.run_to(310).fault("sleep", 3, for_s=1_400)
     assert [report.final for report in mesh.run_to(400).reports(300)] == [False]
     mesh.fault("crash", 0, for_s=1_200)
-    assert [report.final for report in mesh.run_to(1_700).reports(300)] == [False, True]
+    assert [report.final for report in mesh.run_to(1_700).reports(300)] == [False]
+    assert mesh.run_to(2_300).reports(300)[-1].final and mesh.story_of(300)[-1][1] == {3: "hole"}
+
+
+def test_a_log_that_had_no_power_for_longer_than_the_horizon_is_still_joined(monkeypatch):
+    monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
+    hardware = Hardware(flash_bytes=1_200)
+    mesh = columns_of("base", "relay", "rain soil", seconds=3_000, hardware=hardware).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(295).fault("sleep", 3, for_s=100)
+    mesh.run_to(390).fault("crash", 3, for_s=2_400)
+    assert mesh.run_to(2_780).base.windows.dossier.ledger.floor_ms > 1_000_000
+    mesh.keeps_every_promise()
+    assert mesh.story_of(330) == [(0, {3: "unreachable"}), (9, {})]

@@ -341,7 +341,7 @@ class Base:
         windows, round_ = self.windows, self._round
         anchors = self._inbox.intake.lacking_anchors(round_.end_ms)
         backlog = {}
-        if windows.incomplete_windows:  # a verdict that came at the very end of a round has lapsed unseen
+        if windows.has_backlog:  # a verdict that came at the very end of a round has lapsed unseen
             standing, since_ms = self._standing(now_ms), now_ms - 2 * self.controller.round_ms
             cut_off = standing.cut_off | self.monitor.detector.found_down_since(since_ms)
             backlog = windows.catch_up(now_ms, standing._replace(cut_off=cut_off))

@@ -24,6 +24,7 @@ import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.deployment import Lookup
+from meshjoin.net.ports import NEVER
 
 SCHEMA_VERSION = 3
 SCHEMA = """
@@ -42,8 +43,8 @@ CREATE TABLE totals (
     query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
 CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
-CREATE TABLE evidence (last_ms INT, data BLOB);
-CREATE INDEX evidence_by_time ON evidence (last_ms);
+CREATE TABLE evidence (first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX evidence_by_time ON evidence (last_ms, first_ms);
 CREATE TABLE batches (first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX batches_by_time ON batches (last_ms);
 CREATE TABLE questions (id INTEGER PRIMARY KEY, unfinished INT, record TEXT, answer BLOB);
@@ -309,25 +310,37 @@ class Store:
         sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
         return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
 
+    def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
+        """The same, of the windows that start in this span, however long ago."""
+        latest = (
+            "SELECT max(report) FROM reports WHERE query_id IN (SELECT id FROM queries) "
+            "AND window_start >= ? AND window_start < ? GROUP BY query_id, window_start"
+        )
+        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY window_start, report"
+        return [Report.of_row(row) for row in self._db.execute(sql, [from_ms, until_ms])]
+
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
         self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
-    def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]:
-        """Whole chunks, so some of the readings may be older."""
-        for (data,) in self._db.execute("SELECT data FROM readings WHERE last_ms >= ?", [since_ms]):
+    def readings_since(self, since_ms: int, width: int, until_ms: int = NEVER) -> Iterator[np.ndarray]:
+        """Whole chunks, so some of the readings may lie outside the span."""
+        sql = "SELECT data FROM readings WHERE last_ms >= ? AND first_ms < ?"
+        for (data,) in self._db.execute(sql, [since_ms, until_ms]):
             yield unpack_readings(data, width)
 
-    def add_evidence(self, records: Sequence[tuple[int, bytes]], floor_ms: int) -> None:
+    def add_evidence(self, records: Sequence[tuple[int, bytes]], floor_ms: int, first_ms: int = 0) -> None:
         """Each is kept until the time that stands beside it falls below a floor."""
         with self.transaction():
-            self._db.executemany("INSERT INTO evidence VALUES (?, ?)", records)
+            self._db.executemany(
+                "INSERT INTO evidence VALUES (?, ?, ?)", [(first_ms, *each) for each in records]
+            )
             self._db.execute("DELETE FROM evidence WHERE last_ms < ?", [floor_ms])
 
-    def evidence_since(self, since_ms: int) -> Iterator[bytes]:
+    def evidence_since(self, since_ms: int, until_ms: int = NEVER) -> Iterator[bytes]:
         """In the order in which it was added."""
-        sql = "SELECT data FROM evidence WHERE last_ms >= ? ORDER BY rowid"
-        return (data for (data,) in self._db.execute(sql, [since_ms]))
+        sql = "SELECT data FROM evidence WHERE last_ms >= ? AND first_ms < ? ORDER BY +rowid"  # by the index
+        return (data for (data,) in self._db.execute(sql, [since_ms, until_ms]))
 
     def add_batches(self, first_ms: int, last_ms: int, data: bytes) -> None:
         """See `results.batches`."""

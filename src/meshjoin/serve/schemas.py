@@ -114,7 +114,7 @@ class Status(BaseModel):
     notices: list[Notice] = Field(description="What the store has lost, or may have. The newest is last.")
     windows: int
     complete_at_first: int
-    incomplete_windows: int = Field(description="Those that are still waiting for a source.")
+    incomplete_windows: int = Field(description="The recent ones that are still waiting for a source.")
     rejected_frames: int = Field(description="Forged, stale or broken frames that reached the base.")
     repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
     delay: Delay | None

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from meshjoin.base.results import shelf, windows
 from meshjoin.base.results.windows import HORIZON_MS
 from meshjoin.node.log import horizon_ms
 from meshjoin.wire import band
@@ -83,13 +84,87 @@ def test_a_source_that_is_away_for_days_is_joined_while_its_log_can_hold_the_win
     ]
 
 
-def test_past_the_horizon_it_gets_its_last_word_and_is_let_go(tmp_path):
+@pytest.fixture
+def shelved(tmp_path, monkeypatch):
+    """Only the first two windows lack these sources. Another is published after they have left memory, which
+    is when the store prunes its evidence."""
+    monkeypatch.setattr(windows, "KEPT_MS", 60_000)
+
+    def without(sql, *away):
+        base = Offline(tmp_path, PAIR, sql)
+        base.take_batch([node for node in base.sources if node not in away])
+        for node in base.sources:
+            base.take_log(node, END_MS, 600_000)
+        base.step(cut_off=away, after_ms=300_000, end_ms=570_000)
+        base.step(cut_off=away, after_ms=2 * log_ms(base))
+        base.step(cut_off=away, end_ms=600_000)
+        assert base.windows.incomplete_windows == 0 and base.dossier.ledger.floor_ms > END_MS
+        return base
+
+    return without
+
+
+def fetch(base, only, cut_off=(), steps=6):
+    for _ in range(steps):
+        for station, need in base.step(cut_off).items():
+            if station in only:
+                base.take_log(station, *need[:2])
+
+
+def first_windows(base):
+    return [
+        [r for r in base.reports() if r.window_start == start_ms][-1] for start_ms in (START_MS, MIDDLE_MS)
+    ]
+
+
+@pytest.mark.parametrize("sql", [FLASH_FLOOD, FLAGS, TOTAL], ids=["listing", "flags", "total"])
+@pytest.mark.parametrize("restarts_at", [None, 0, 1])
+def test_past_the_horizon_it_leaves_memory_and_is_completed_when_its_source_returns(
+    shelved, sql, restarts_at
+):
+    """The others' logs have long wrapped, so what they said then must have been kept."""
+    base = shelved(sql, OTHER)
+    for step in range(2):
+        if step == restarts_at:
+            base.restart()
+        base.step()
+    fetch(base, only=[OTHER])
+    assert [(r.status, base.rows(r)) for r in first_windows(base)] == [
+        ("complete", base.truth(r)) for r in first_windows(base)
+    ]
+
+
+def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice(shelved, monkeypatch):
+    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    base = shelved(FLASH_FLOOD, PROBE, OTHER)
+    fetch(base, only=[GAUGE, PROBE], cut_off=[OTHER], steps=60)
+    assert [(r.missing, r.total_rows) for r in first_windows(base)] == [([OTHER], 9)] * 2
+    assert base.windows.incomplete_windows == 0
+    fetch(base, only=[OTHER], steps=60)
+    assert [(r.status, base.rows(r)) for r in first_windows(base)] == [
+        ("complete", base.truth(r)) for r in first_windows(base)
+    ]
+    assert not base.windows.has_backlog
+
+
+def test_a_shelved_window_that_its_source_has_overwritten_gets_its_last_word(shelved):
+    base = shelved(FLASH_FLOOD, OTHER)
+    base.step()
+    base.intake.take_fact(OTHER, Hole(OTHER, 0, 720_000, False))
+    base.step()
+    assert [(r.missing, r.causes, r.final) for r in first_windows(base)] == [([OTHER], ["hole"], True)] * 2
+
+
+def test_an_old_window_that_is_being_fetched_is_not_lost_to_a_restart(tmp_path):
     base = Offline(tmp_path, PAIR, FLASH_FLOOD)
     base.take_batch([GAUGE, PROBE])
     base.step(cut_off=[OTHER])
-    assert base.step(cut_off=[OTHER], after_ms=log_ms(base)) == {}
-    assert [r.final for r in base.reports()] == [False, False, True, True]
-    assert base.windows.incomplete_windows == 0
+    for node in base.sources:
+        base.take_log(node, END_MS, END_MS + 30_000)
+    base.step(after_ms=2 * log_ms(base), end_ms=END_MS + 30_000)
+    base.restart()
+    fetch(base, only=[OTHER])
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
 
 def test_with_a_full_disk_nothing_is_published_and_nothing_is_lost(tmp_path, disk):

@@ -2,11 +2,15 @@
 
 Evidence is saved in the transaction that publishes the reports that rest on it. What is not saved when the
 base stops is only asked for again.
+
+Memory holds all the evidence from a floor on, and perhaps one older span, recalled from the store.
+No window is judged in the time between.
 """
 
 import json
 import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from itertools import chain
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -16,6 +20,7 @@ from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, counted
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
+from meshjoin.net.ports import NEVER
 from meshjoin.node.join import add_row
 from meshjoin.planner.placement import BlockKey
 from meshjoin.query.boxes import Readings
@@ -41,9 +46,9 @@ class _Pane(NamedTuple):
 class Saved(Protocol):
     """The store, or a part of it."""
 
-    def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]: ...
+    def readings_since(self, since_ms: int, width: int, until_ms: int) -> Iterator[np.ndarray]: ...
 
-    def evidence_since(self, since_ms: int) -> Iterator[bytes]: ...
+    def evidence_since(self, since_ms: int, until_ms: int) -> Iterator[bytes]: ...
 
 
 class Dossier:
@@ -55,6 +60,8 @@ class Dossier:
         self.version = 0
         self.changed_at = np.zeros(self._size, int)  # by station: the version that last said anything of it
         self._spans: dict[tuple[int, int], SpanView] = {}
+        self._floor_ms = floor_ms
+        self._recalled: tuple[int, int] | None = None
         self._restore(floor_ms)
 
     def narrow(self, station: int, span: Span) -> None:
@@ -137,15 +144,30 @@ class Dossier:
         ends_ms = [span.end_ms for _, span in self._new_spans] + [batch.end_ms for batch in self._new_batches]
         record = json.dumps([self._new_spans, [batch.as_json() for batch in self._new_batches]]).encode()
         records = ((max(ends_ms), zlib.compress(record, 1)),) if ends_ms else ()
-        return Evidence(Readings(rows[:, 0], rows[:, 1], rows[:, 2:]), records, self.ledger.floor_ms)
+        starts_ms = [span.start_ms for _, span in self._new_spans] + [b.start_ms for b in self._new_batches]
+        readings = Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
+        return Evidence(readings, records, self.ledger.floor_ms, min(starts_ms, default=0))
 
     def mark_saved(self) -> None:
         self._new_readings, self._new_spans, self._new_batches = [], [], []
 
+    def recall(self, start_ms: int, end_ms: int) -> None:
+        """Brings the evidence for an old span back from the store, and keeps it until `forget_recalled`."""
+        self._recalled = start_ms, end_ms
+        if start_ms < self._floor_ms:
+            self.ledger.floor_ms = start_ms
+            self._load(start_ms, min(end_ms, self._floor_ms))
+
+    def forget_recalled(self) -> None:
+        self._recalled = None
+
     def forget_before(self, floor_ms: int) -> None:
-        """No open window starts before this. A query that had to wait for the base can move it back."""
-        if floor_ms < self.ledger.floor_ms:
+        """No open window starts before this, outside what has been recalled. A query that had to wait for
+        the base can move it back."""
+        if floor_ms < self._floor_ms:
             self._restore(floor_ms)
+        self._floor_ms = floor_ms
+        floor_ms = min(floor_ms, self._recalled[0]) if self._recalled else floor_ms
         self.ledger.forget_before(floor_ms)
         self._rounds.forget_before(floor_ms)
         self._spans = {span: view for span, view in self._spans.items() if span[0] >= floor_ms}
@@ -181,22 +203,37 @@ class Dossier:
 
     def _restore(self, floor_ms: int) -> None:
         self.ledger, self._rounds = Ledger(self._deployment, floor_ms), Rounds(self._size)
-        self._spans = {}
+        self._floor_ms, self._spans = floor_ms, {}
         self._views: dict[tuple, View] = {}
-        chunks = [chunk.tolist() for chunk in self._store.readings_since(floor_ms, self._deployment.width)]
-        for station, ts, *values in (row for chunk in (*chunks, self._new_readings) for row in chunk):
-            self.ledger.add_readings(station, [(ts, tuple(values))])
-        for record in self._store.evidence_since(floor_ms):
-            spans, batches = json.loads(zlib.decompress(record))
-            for station, (start_ms, end_ms, unseen, *marks) in spans:
-                self.ledger.narrow(station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
-            for batch in batches:
-                self._rounds.add(Coverage.of_json(batch))
-        for station, span in self._new_spans:
-            self.ledger.narrow(station, span)
-        for coverage in self._new_batches:
-            self._rounds.add(coverage)
+        self._load(floor_ms, NEVER)
+        if self._recalled:
+            self.recall(*self._recalled)
         self._touch(list(range(self._size)))
+
+    def _load(self, start_ms: int, end_ms: int) -> None:
+        """What the store holds of this span, and what it has yet to be given. Word of a source counts only
+        together with its readings, so both are cut off at the same moment."""
+        chunks = map(np.ndarray.tolist, self._store.readings_since(start_ms, self._deployment.width, end_ms))
+        for station, ts, *values in chain.from_iterable(chain(chunks, [self._new_readings])):
+            if ts < end_ms:
+                self.ledger.add_readings(station, [(ts, tuple(values))])
+        saved = map(_unpacked, self._store.evidence_since(start_ms, end_ms))
+        for spans, batches in chain(saved, [(self._new_spans, self._new_batches)]):
+            for station, span in spans:
+                if span.start_ms < end_ms:
+                    self.ledger.narrow(station, span._replace(end_ms=min(span.end_ms, end_ms)))
+            for coverage in batches:
+                if start_ms < coverage.end_ms <= end_ms:
+                    self._rounds.add(coverage)
+        self._views.clear()
+
+
+def _unpacked(record: bytes) -> tuple[list[tuple[int, Span]], list[Coverage]]:
+    spans, batches = json.loads(zlib.decompress(record))
+    return [
+        (station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
+        for station, (start_ms, end_ms, unseen, *marks) in spans
+    ], [Coverage.of_json(batch) for batch in batches]
 
 
 def _folded(join: Join, parts: Sequence[Partials]) -> Partials:

@@ -42,18 +42,18 @@ class Finding(NamedTuple):
 
 
 class _Saved:
-    """The store as the dossier is to see it."""
+    """The store as the dossier is to see it. It ends with the question's span, whatever is asked for."""
 
     def __init__(self, store: Store, end_ms: int, sources: np.ndarray) -> None:
         self._store, self._end_ms, self._sources = store, end_ms, sources
 
-    def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]:
+    def readings_since(self, since_ms: int, width: int, until_ms: int) -> Iterator[np.ndarray]:
         if self._sources.any():
             for rows in self._store.readings_between(since_ms, self._end_ms, width):
                 yield rows[self._sources[rows[:, 0]] & (since_ms <= rows[:, 1]) & (rows[:, 1] < self._end_ms)]
 
-    def evidence_since(self, since_ms: int) -> Iterator[bytes]:
-        yield from self._store.evidence_since(since_ms)
+    def evidence_since(self, since_ms: int, until_ms: int) -> Iterator[bytes]:
+        yield from self._store.evidence_since(since_ms, self._end_ms)
         yield from self._store.recalled_evidence(since_ms, self._end_ms)
 
 

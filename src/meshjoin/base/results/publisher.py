@@ -58,6 +58,7 @@ class Evidence:
     readings: Readings  # in any order. They are kept for good: see `Store.readings_since`
     records: tuple[tuple[int, bytes], ...]  # (last_ms, whatever a restart needs): see `Store.evidence_since`
     floor_ms: int  # records whose `last_ms` is below this are let go
+    first_ms: int = 0  # the records say nothing of any earlier time
 
 
 @dataclass
@@ -87,7 +88,7 @@ class Publisher:
         with store.transaction():
             if len(evidence.readings.ts):
                 store.add_readings(np.column_stack(evidence.readings).astype(np.int64))
-            store.add_evidence(evidence.records, evidence.floor_ms)
+            store.add_evidence(evidence.records, evidence.floor_ms, evidence.first_ms)
         upto_chunk = store.last_chunk
         self._jobs |= {each: _Job(self._start(each), now_ms, upto_chunk) for each in statements}
 

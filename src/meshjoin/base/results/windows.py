@@ -4,13 +4,16 @@ A window is published as soon as it is complete, or as soon as everything that i
 out of reach, and in any case by its deadline. If it is incomplete it stays open, and is revised when its
 sources come back. While its answer is being worked out it is left alone: what is learnt meanwhile goes into
 the next revision.
+
+No window is ever given up. An old one whose sources are out of reach leaves memory for the `Shelf`, and is
+reopened from the store when one of them is back.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass, field
-from itertools import compress
+from dataclasses import dataclass, field, replace
+from itertools import chain, compress
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +32,7 @@ from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import View
 from meshjoin.base.results.publisher import Publisher, Statement
+from meshjoin.base.results.shelf import Shelf
 from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -38,8 +42,8 @@ from meshjoin.query.join import Join
 from meshjoin.query.logical import Totals
 
 HORIZON_MS = 24 * 3_600_000
-"""An incomplete window is kept open for as long as its sources' logs can hold it, and for at least this long:
-the log of a source that is down does not wrap."""
+"""An incomplete window stays in memory for as long as a running source's log can hold it, and for at least
+this long."""
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
@@ -81,12 +85,13 @@ class Windows:
         self.back_ms = now_ms  # when the base last began to run: no deadline counts from before
         self._deployment: Deployment = workload.deployment
         self._workload, self._catalog, self._publisher = workload, catalog, publisher
+        self._store, self._shelf = store, Shelf(store)
+        self._reopened: set[Window] = set()  # of the open windows, those that are back from the shelf
         self._live: dict[Entry, list[Window]] = {}
         longest_ms = self._horizon_ms(self._deployment.settings.tables)
-        reports = store.open_reports(min(now_ms, store.last_reported_ms()) - longest_ms - KEPT_MS)
-        self._open = {
-            Window(catalog.entry(r.query_id), r.window_start, r.window_end, r): None for r in reports
-        }
+        recent_ms = min(now_ms, store.last_reported_ms()) - longest_ms - KEPT_MS
+        reports = store.open_reports(min(recent_ms, self._shelf.held_from_ms))
+        self._open = dict.fromkeys(map(self._window_of, reports))
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
         self._lacking: tuple[list[tuple], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
@@ -98,6 +103,10 @@ class Windows:
     @property
     def incomplete_windows(self) -> int:
         return len(self._open)
+
+    @property
+    def has_backlog(self) -> bool:
+        return bool(self._open or self._shelf.spans)
 
     @property
     def is_answering(self) -> bool:
@@ -121,7 +130,7 @@ class Windows:
         return (self._lacking[1] if any(self._live.values()) else NOTHING_LACKING).deadline_ms
 
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
-        """Opens those that ended by `end_ms`, and gives those past the horizon their last word."""
+        """Opens those that ended by `end_ms`, shelves those past the horizon, and reopens shelved ones."""
         self._catalog.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
         for entry, windows in self._live.items():
@@ -130,15 +139,52 @@ class Windows:
             while start_ms + size_ms <= end_ms and self._catalog.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + size_ms))
                 start_ms += advance_ms
+        with suppress(StoreError):
+            self._note_held(now_ms)
+            self._shelve(now_ms, standing)
+        self._reopened.intersection_update(self._open)
+        if not self._reopened:
+            self.dossier.forget_recalled()
+        self.dossier.forget_before(self._floor_ms(now_ms))
+        with suppress(StoreError):
+            if not self._reopened and (starts_ms := self._shelf.take_down(standing.reachable)):
+                self._reopen(*starts_ms)
+
+    def _note_held(self, now_ms: int) -> None:
+        held = chain(self._open.keys() - self._reopened, *self._live.values())
+        self._shelf.note_held(min((w.end_ms for w in held if w.end_ms <= now_ms - HORIZON_MS), default=NEVER))
+
+    def _shelve(self, now_ms: int, standing: Standing) -> None:
+        """An old window leaves once all that is known has been published, if nobody can be asked."""
         oldest_ms = {
             entry: now_ms - self._horizon_ms(name for block in entry.query.blocks for name in block.tables)
             for entry in {window.entry for window in self._open}
         }
-        expired = [w for w in self._open if w.end_ms <= oldest_ms[w.entry]]
-        for window in expired:
-            self._judge(window, standing)
-        self._publish(now_ms, expired, standing, is_last_word=True)
-        self.dossier.forget_before(self._floor_ms(now_ms))
+        old = [w for w in self._open if w.end_ms <= oldest_ms[w.entry] and not w.is_answering]
+        for window in old:
+            if window in self._unrevised or self._has_news(window, list(window.needs)):
+                self._unrevised[window] = None
+                self._judge(window, standing)
+        stuck = [window for window in old if not standing.reachable[list(window.needs)].any()]
+        self._publish(now_ms, [w for w in stuck if w in self._unrevised], standing, is_last_word=True)
+        leaving = [w for w in stuck if w in self._open and w not in self._unrevised]
+        self._shelf.put((station, window.start_ms) for window in leaving for station in window.needs)
+        for window in leaving:
+            del self._open[window]
+            self._index(window, is_waiting=False)
+
+    def _reopen(self, from_ms: int, until_ms: int) -> None:
+        held = {window.latest.report for window in self._open if window.latest}
+        reports = self._store.open_reports_starting(from_ms, until_ms)
+        windows = dict.fromkeys(self._window_of(report) for report in reports if report.report not in held)
+        if windows:
+            self.dossier.recall(from_ms - KEPT_MS, max(window.end_ms for window in windows) + KEPT_MS)
+        self._open |= windows
+        self._unrevised |= windows
+        self._reopened = set(windows)
+
+    def _window_of(self, report: Report) -> Window:
+        return Window(self._catalog.entry(report.query_id), report.window_start, report.window_end, report)
 
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
@@ -189,7 +235,12 @@ class Windows:
             if not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS:
                 ready.append(window)
         self._publish(now_ms, ready, standing)
-        needs, changed_at = {}, self.dossier.changed_at
+        changed_at = self.dossier.changed_at
+        needs = {  # any answer will show that it is back
+            station: Need(first_ms, first_ms + 1, frozenset())
+            for station, (first_ms, _) in self._shelf.spans.items()
+            if not standing.reachable[station]
+        }
         for station, windows in self._waiting_for.items():
             if not standing.reachable[station]:
                 needs[station] = next(reversed(windows)).needs[station]
@@ -299,7 +350,9 @@ class Windows:
         idle = (window for window in windows if not window.is_answering)
         if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
             with suppress(StoreError):
-                self._publisher.submit(now_ms, list(statements), self.dossier.unsaved())
+                evidence = self.dossier.unsaved()
+                floor_ms = min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
+                self._publisher.submit(now_ms, list(statements), replace(evidence, floor_ms=floor_ms))
                 self.dossier.mark_saved()
                 self._answering |= statements
                 for window in statements.values():
@@ -337,7 +390,7 @@ class Windows:
             },
             excluded=tuple(stations[station].node for station in excluded),
             no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
-            final=is_last_word or not window.needs,
+            final=not window.needs,
             readings=joins[0][1].readings if joins else self.dossier.ledger.readings(*span),
             partials=self.dossier.partials(key, joins[0][0], *span, excluded)
             if query.over_partials
@@ -386,7 +439,8 @@ class Windows:
 
     def _floor_ms(self, now_ms: int) -> int:
         owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
-        return min([now_ms, *owing, *(window.start_ms for window in self._open)]) - KEPT_MS
+        open_ = (window.start_ms for window in self._open if window not in self._reopened)
+        return min([now_ms, *owing, *open_]) - KEPT_MS
 
 
 def _lacking(waiting: list[tuple[int, Needs, list[bool]]]) -> Lacking:
