@@ -89,3 +89,15 @@ def test_a_log_that_had_no_power_for_longer_than_the_horizon_is_still_joined(mon
     assert mesh.run_to(2_780).base.windows.dossier.ledger.floor_ms > 1_000_000
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [(0, {3: "unreachable"}), (9, {})]
+
+
+def test_a_dormant_partner_is_fetched_before_it_overwrites_what_an_absent_source_will_match(monkeypatch):
+    monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
+    hardware = Hardware(flash_bytes=1_200)
+    mesh = columns_of("base", "relay", "rain soil soil soil", seconds=3_000, hardware=hardware)
+    mesh.running(FLASH_FLOOD).run_to(295).fault("sleep", 2, for_s=100)
+    mesh.measure(**STORM)
+    mesh.run_to(390).fault("crash", 2, for_s=2_400)
+    assert not mesh.has_reached_base(3, 330, 360)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(330) == [(0, {2: "unreachable"}), (27, {})]

@@ -24,7 +24,6 @@ import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.deployment import Lookup
-from meshjoin.net.ports import NEVER
 
 SCHEMA_VERSION = 3
 SCHEMA = """
@@ -57,6 +56,7 @@ INSERT INTO clock VALUES (NULL);
 """
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
+LATEST_MS = 2**62  # no span ends later
 RECENT_NOTICES = 10
 RECENT_QUESTIONS = 100
 CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
@@ -373,7 +373,7 @@ class Store:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
         self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
-    def readings_since(self, since_ms: int, width: int, until_ms: int = NEVER) -> Iterator[np.ndarray]:
+    def readings_since(self, since_ms: int, width: int, until_ms: int = LATEST_MS) -> Iterator[np.ndarray]:
         """Whole chunks, so some of the readings may lie outside the span."""
         sql = "SELECT data FROM readings WHERE last_ms >= ? AND first_ms < ?"
         for (data,) in self._db.execute(sql, [since_ms, until_ms]):
@@ -387,7 +387,7 @@ class Store:
             )
             self._db.execute("DELETE FROM evidence WHERE last_ms < ?", [floor_ms])
 
-    def evidence_since(self, since_ms: int, until_ms: int = NEVER) -> Iterator[bytes]:
+    def evidence_since(self, since_ms: int, until_ms: int = LATEST_MS) -> Iterator[bytes]:
         """In the order in which it was added."""
         sql = "SELECT data FROM evidence WHERE last_ms >= ? AND first_ms < ? ORDER BY +rowid"  # by the index
         return (data for (data,) in self._db.execute(sql, [since_ms, until_ms]))

@@ -44,6 +44,7 @@ from meshjoin.query.logical import Totals
 HORIZON_MS = 24 * 3_600_000
 """An incomplete window stays in memory for as long as a running source's log can hold it, and for at least
 this long."""
+AGEING_STEP_MS = 3_600_000  # windows age together, so that one request to a partner serves many
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
@@ -76,6 +77,7 @@ class Window:
     judged_at: int = -1  # the dossier's version
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
+    is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
 
 
 class Windows:
@@ -139,6 +141,7 @@ class Windows:
             while start_ms + size_ms <= end_ms and self._catalog.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + size_ms))
                 start_ms += advance_ms
+        self._note_ageing(now_ms)
         with suppress(StoreError):
             self._note_held(now_ms)
             self._shelve(now_ms, standing)
@@ -149,6 +152,19 @@ class Windows:
         with suppress(StoreError):
             if not self._reopened and (starts_ms := self._shelf.take_down(standing.reachable)):
                 self._reopen(*starts_ms)
+
+    def _note_ageing(self, now_ms: int) -> None:
+        """A pair waits on its missing source alone, which spares the partner. But a partner's log goes on
+        wrapping, so it is asked after all, once a burst could have filled two thirds of it."""
+        settings = self._deployment.settings
+        logs_ms = (horizon_ms(t, settings.hardware.flash_bytes) // t.burst for t in settings.tables.values())
+        safe_ms = min(logs_ms, default=0) * 2 // 3
+        aged_ms = now_ms - safe_ms - now_ms % max(min(AGEING_STEP_MS, safe_ms // 8), 1)
+        for window in self._open:
+            if window.start_ms <= aged_ms and not window.is_ageing and not window.is_answering:
+                window.is_ageing = True
+                if any(gaps and len(np.union1d(*gaps[:2])) > len(gaps.wanted) for gaps in window.gaps):
+                    window.involved, self._unrevised[window] = None, None
 
     def _note_held(self, now_ms: int) -> None:
         held = chain(self._open.keys() - self._reopened, *self._live.values())
@@ -305,7 +321,7 @@ class Windows:
         for join, view in joins:
             window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
             only = frozenset([join])
-            for station in gaps.wanted.tolist() if gaps else ():
+            for station in _to_ask(gaps, view, window.is_ageing) if gaps else ():
                 if span := view.span_to_ask_for(station):
                     # No band settles a source that has lost part of the window, so it must send its readings.
                     needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
@@ -445,6 +461,16 @@ class Windows:
         owing = (e.next_start_ms for e in self._catalog.owing if self._catalog.owes(e, e.next_start_ms))
         open_ = (window.start_ms for window in self._open if window not in self._reopened)
         return min([now_ms, *owing, *open_]) - KEPT_MS
+
+
+def _to_ask(gaps: Gaps, view: View, with_partners: bool) -> list[int]:
+    """A partner is worth asking only if the source that the pair waits on may yet answer."""
+    if not with_partners:
+        return gaps.wanted.tolist()
+    is_open = (gaps.waits_on_left & view.askable[gaps.left]) | (
+        gaps.waits_on_right & view.askable[gaps.right]
+    )
+    return np.union1d(gaps.wanted, [*gaps.left[is_open], *gaps.right[is_open]]).astype(int).tolist()
 
 
 def _lacking(waiting: list[tuple[int, Needs, list[bool]]]) -> Lacking:
