@@ -10,7 +10,8 @@ from itertools import count
 
 import pytest
 
-from meshjoin.emulator import disk, run_folder
+from meshjoin import disk
+from meshjoin.emulator import run_folder
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
@@ -73,7 +74,8 @@ def flickering_disk(monkeypatch):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(disk, "RETRY_EVERY_S", 0)
-    return lambda: monkeypatch.setattr(os, "pwrite", write)
+    yield lambda: monkeypatch.setattr(os, "pwrite", write)
+    assert next(turns) > 100
 
 
 def test_every_record_is_whole_though_every_write_fails_at_first(tmp_path, flickering_disk, monkeypatch):
