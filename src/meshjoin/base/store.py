@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
+from meshjoin.base.store_file import count_commit
 from meshjoin.deployment import Lookup
 
 SCHEMA_VERSION = 3
@@ -32,18 +33,18 @@ CREATE TABLE queries (
     submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT);
 CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
-    report INTEGER PRIMARY KEY, query_id INT, query TEXT, window_start INT, window_end INT,
+    report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
-    provisional_rows INT, failure TEXT, UNIQUE (query_id, window_start, revision));
+    provisional_rows INT, failure TEXT, follows_in_query INT, UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
     query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
 CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
-CREATE TABLE evidence (last_ms INT, data BLOB);
-CREATE INDEX evidence_by_time ON evidence (last_ms);
+CREATE TABLE evidence (first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX evidence_by_time ON evidence (last_ms, first_ms);
 CREATE TABLE batches (first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX batches_by_time ON batches (last_ms);
 CREATE TABLE questions (id INTEGER PRIMARY KEY, unfinished INT, record TEXT, answer BLOB);
@@ -56,8 +57,12 @@ INSERT INTO clock VALUES (NULL);
 """
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
+LATEST_MS = 2**62  # no span ends later
 RECENT_NOTICES = 10
 RECENT_QUESTIONS = 100
+CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
+
+Row = tuple[Any, ...]
 
 
 class QueryRecord(NamedTuple):
@@ -104,6 +109,7 @@ class Report(NamedTuple):
     follows: int = 0  # the number of the report before it in the store, of any query
     provisional_rows: int | None = None  # of a summary's rows, those that the excluded could change
     failure: str | None = None  # why its answer could not be worked out. It then brings no rows
+    follows_in_query: int = 0  # the number of the report before it under the same name
 
     @property
     def status(self) -> str:
@@ -143,6 +149,17 @@ class TableVersion(NamedTuple):
     lookup: Lookup
 
 
+class CatalogCopy(NamedTuple):
+    """All or part of the queries and lookup tables, in plain values, as an operator keeps them elsewhere."""
+
+    version: int = 0  # rises with every change
+    tables_version: int = 0
+    queries: Sequence[Row] = ()
+    tables: Sequence[Row] = ()
+    wiped_ms: int = 0  # when the base last came back from a wipe
+    reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
+
+
 class Notice(NamedTuple):
     """Tells the operator what the store has lost, or may have."""
 
@@ -178,6 +195,17 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
         TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
         for version, name, at_ms, data in rows
     ]
+
+
+def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
+    [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
+    return CatalogCopy(
+        _state(db, CATALOG_VERSION) or 0,
+        tables_version,
+        [tuple(record) for record in query_records(db)],
+        db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
+        *(_state(db, WIPE) or ()),
+    )
 
 
 def recent_notices(db: sqlite3.Connection) -> list[Notice]:
@@ -225,11 +253,14 @@ class Store:
         try:
             with db:
                 db.execute("BEGIN IMMEDIATE")
+                changes = db.total_changes
                 db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
                 if now_ms is not None:
                     self._now_ms = now_ms
                     db.execute("UPDATE clock SET written_ms = ?", [now_ms])
                 yield
+                if db.total_changes > changes:
+                    count_commit(db)
         except sqlite3.OperationalError as error:
             self.failure = f"the base's store cannot be written: {error}"
             raise StoreError(self.failure) from error
@@ -269,6 +300,31 @@ class Store:
     def add_table(self, table: TableVersion) -> None:
         self._put("INSERT INTO lookups", (*table[:3], json.dumps(table.lookup.as_json())))
 
+    def raise_catalog_version(self) -> None:
+        self.put_state(CATALOG_VERSION, max(self.catalog_version + 1, self.first_number))
+
+    @property
+    def catalog_version(self) -> int:
+        return self.state(CATALOG_VERSION) or 0
+
+    @property
+    def wipe(self) -> tuple[int, dict[int, int]]:
+        """`wiped_ms` and `reported_ms` of the latest `CatalogCopy`."""
+        wiped_ms, reported_ms = self.state(WIPE) or (0, ())
+        return wiped_ms, dict(reported_ms)
+
+    def restore(self, now_ms: int, copy: CatalogCopy) -> None:
+        """Takes only what is newer than its own."""
+        with self.transaction(now_ms):
+            if copy.version > self.catalog_version:
+                self.put_state(CATALOG_VERSION, copy.version)
+                for row in copy.queries:
+                    self.put_query(QueryRecord._make(row))
+                for row in copy.tables:
+                    self._put("INSERT OR REPLACE INTO lookups", row)
+            if copy.wiped_ms > self.wipe[0]:
+                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms))
+
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
             self._put("INSERT INTO reports", report.as_row())
@@ -283,6 +339,10 @@ class Store:
     def answer(self, report: int) -> bytes | None:
         [data] = self._db.execute("SELECT data FROM answers WHERE report = ?", [report]).fetchone() or [None]
         return data
+
+    def last_report_of(self, query: str) -> int:
+        sql = "SELECT max(report) FROM reports WHERE query = ?"
+        return self._db.execute(sql, [query]).fetchone()[0] or 0
 
     def last_window_start(self, query_id: int) -> int | None:
         return self._db.execute(
@@ -304,25 +364,37 @@ class Store:
         sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
         return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
 
+    def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
+        """The same, of the windows that start in this span, however long ago."""
+        latest = (
+            "SELECT max(report) FROM reports WHERE query_id IN (SELECT id FROM queries) "
+            "AND window_start >= ? AND window_start < ? GROUP BY query_id, window_start"
+        )
+        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY window_start, report"
+        return [Report.of_row(row) for row in self._db.execute(sql, [from_ms, until_ms])]
+
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
         self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
-    def readings_since(self, since_ms: int, width: int) -> Iterator[np.ndarray]:
-        """Whole chunks, so some of the readings may be older."""
-        for (data,) in self._db.execute("SELECT data FROM readings WHERE last_ms >= ?", [since_ms]):
+    def readings_since(self, since_ms: int, width: int, until_ms: int = LATEST_MS) -> Iterator[np.ndarray]:
+        """Whole chunks, so some of the readings may lie outside the span."""
+        sql = "SELECT data FROM readings WHERE last_ms >= ? AND first_ms < ?"
+        for (data,) in self._db.execute(sql, [since_ms, until_ms]):
             yield unpack_readings(data, width)
 
-    def add_evidence(self, records: Sequence[tuple[int, bytes]], floor_ms: int) -> None:
+    def add_evidence(self, records: Sequence[tuple[int, bytes]], floor_ms: int, first_ms: int = 0) -> None:
         """Each is kept until the time that stands beside it falls below a floor."""
         with self.transaction():
-            self._db.executemany("INSERT INTO evidence VALUES (?, ?)", records)
+            self._db.executemany(
+                "INSERT INTO evidence VALUES (?, ?, ?)", [(first_ms, *each) for each in records]
+            )
             self._db.execute("DELETE FROM evidence WHERE last_ms < ?", [floor_ms])
 
-    def evidence_since(self, since_ms: int) -> Iterator[bytes]:
+    def evidence_since(self, since_ms: int, until_ms: int = LATEST_MS) -> Iterator[bytes]:
         """In the order in which it was added."""
-        sql = "SELECT data FROM evidence WHERE last_ms >= ? ORDER BY rowid"
-        return (data for (data,) in self._db.execute(sql, [since_ms]))
+        sql = "SELECT data FROM evidence WHERE last_ms >= ? AND first_ms < ? ORDER BY +rowid"  # by the index
+        return (data for (data,) in self._db.execute(sql, [since_ms, until_ms]))
 
     def add_batches(self, first_ms: int, last_ms: int, data: bytes) -> None:
         """See `results.batches`."""
@@ -370,8 +442,7 @@ class Store:
         self._put("INSERT OR REPLACE INTO state", (key, data))
 
     def state(self, key: str) -> Any:
-        [data] = self._db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone() or [None]
-        return json.loads(data) if isinstance(data, str) else data
+        return _state(self._db, key)
 
     def note_lost(self, text: str) -> None:
         """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""
@@ -393,18 +464,23 @@ class Store:
         return self._db.execute(f"SELECT coalesce(max({column}), 0) FROM {table}").fetchone()[0]
 
 
+def _state(db: sqlite3.Connection, key: str) -> Any:
+    [data] = db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone() or [None]
+    return json.loads(data) if isinstance(data, str) else data
+
+
 def _start_notice(now_ms: int, written_ms: int | None) -> str:
     """A restored backup looks just like a long outage, so this says only what is true of both."""
     if written_ms is None:
         return (
             f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
-            "If it has run before, they are all lost, and so are its questions about the past: "
-            "load the lookup tables again, and then submit the queries"
+            "If it has run before, its reports are lost, and so are its questions about the past. "
+            "Its lookup tables and queries are put back from the run folder"
         )
     return (
         f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
         f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
-        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: repeat the changes to lookup tables "
-        "and queries in their order, and any questions about the past. Those windows are reported again, "
-        "by the tables and queries that the store then holds for them"
+        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: the changes to lookup tables and "
+        "queries are put back from the run folder, and those windows are reported again, but any "
+        "questions about the past must be asked again"
     )

@@ -5,13 +5,15 @@ any restart of the base, and the command line needs only the folder to find them
 """
 
 import json
-import os
 import secrets
 import socket
+from collections.abc import Mapping
 from dataclasses import asdict, dataclass
 from enum import StrEnum
 from pathlib import Path
 from typing import Self
+
+from meshjoin import disk
 
 ACCESS_NAME = "api.json"
 LOOPBACK = "127.0.0.1"
@@ -41,10 +43,7 @@ class Access:
         return cls(**json.loads(path.read_text()))
 
     def save(self, run_folder: Path) -> None:
-        draft = run_folder / f"{ACCESS_NAME}.new"
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            json.dump(asdict(self), file, indent=1)
-        draft.replace(run_folder / ACCESS_NAME)
+        disk.put(run_folder / ACCESS_NAME, json.dumps(asdict(self), indent=1).encode(), mode=0o600)
 
     @property
     def url(self) -> str:
@@ -55,20 +54,34 @@ class Access:
         """Browsers never send the part after `#`, so the token reaches no log."""
         return f"{self.url}/#token={self.operator_token}"
 
-    def role_of(self, token: str) -> Role | None:
+    def role_in(self, headers: Mapping[str, str]) -> Role | None:
+        scheme, _, token = headers.get("authorization", "").partition(" ")
         for role, known in ((Role.OPERATOR, self.operator_token), (Role.VIEWER, self.viewer_token)):
-            if secrets.compare_digest(token.encode(), known.encode()):
+            if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
                 return role
         return None
 
 
 def reserve_port(host: str, port: int) -> socket.socket:
-    """Bound but not listening: the port stays ours while the base is down, and the base can still take it."""
-    reserved = socket.socket()
-    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    """Bound but not listening: the port stays ours while the base is down, and the base can still take it.
+
+    Linux lets anyone listen beside a socket that has SO_REUSEADDR, but only its owner beside one that has
+    SO_REUSEPORT. Listening for a moment first proves that nobody has the port, not even another run.
+    """
     try:
-        reserved.bind((host, port))
-    except OSError as error:
-        reserved.close()
-        raise OSError(f"cannot serve on {host}:{port}: {error.strerror}") from None
+        with socket.create_server((host, port)) as first:
+            first.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+            reserved = take_port(*first.getsockname())
+    except (OSError, TypeError) as error:  # the latter for a name that cannot be encoded
+        raise OSError(f"cannot serve on {host}:{port}: {str(error).partition(' (while')[0]}") from None
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
     return reserved
+
+
+def take_port(host: str, port: int) -> socket.socket:
+    """One that this user has reserved."""
+    taken = socket.socket()
+    for option in (socket.SO_REUSEADDR, socket.SO_REUSEPORT):
+        taken.setsockopt(socket.SOL_SOCKET, option, 1)
+    taken.bind((host, port))
+    return taken

@@ -10,7 +10,10 @@ from dataclasses import replace
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.store import QueryRecord
 from meshjoin.deployment import Column, History, Lookup, Radio
+from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.run_log import RunLog
@@ -98,16 +101,16 @@ def test_an_operators_faults_and_storms_go_on_and_other_outages_end(tmp_path):
     assert [row["ts"] // 1000 for row in measured if row["mm"] > 9] == [22, 32, 42, 52, 62]
 
 
-@pytest.mark.parametrize(
-    ("kind", "submitted_ms", "kept_s"), [("wipe", 720_000, 0), ("rollback", 300_000, 100)]
-)
+@pytest.mark.parametrize(("kind", "wiped_ms", "kept_s"), [("wipe", 720_000, 0), ("rollback", 0, 100)])
 def test_a_kill_while_a_disk_is_being_restored_loses_no_order_and_no_more_data(
-    tmp_path, kind, submitted_ms, kept_s
+    tmp_path, kind, wiped_ms, kept_s
 ):
     scenario = line(1, 750, [fault(kind, 700, 720, 0, 1)], [ScheduledQuery("a", "A", 300_000)])
     kill(scenario, tmp_path, 708.5)
     LiveRun(scenario, tmp_path, RESUME).run()
-    assert noted(tmp_path, "submit") == [(720_000, "A", submitted_ms)]
+    record = QueryRecord("a", "a", "A", True, None, None, 300_000)
+    assert noted(tmp_path, "restore") == [(720_000, 1, [list(record)], wiped_ms)]
+    assert noted(tmp_path, "submit") == []
     kept_ms = [*range(1_000, kept_s * 1000, 10_000), 721_000, 731_000, 741_000]
     assert [ts for _, _, ts, _ in noted(tmp_path, "reading")] == kept_ms
     with closing(Chip.in_file(tmp_path / "nodes" / "1.flash", 4096)) as chip:
@@ -160,10 +163,33 @@ def test_nor_with_its_own_scenario_once_that_has_been_edited(tmp_path, edit):
 def test_a_log_that_has_lost_what_was_synced_is_refused_and_nothing_is_changed(tmp_path, kept):
     kill(line(), tmp_path, 45.5)
     os.truncate(log := tmp_path / "resume.log", int(log.stat().st_size * kept))
-    before = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
-    with pytest.raises(OSError, match="damaged"):
-        LiveRun(line(), tmp_path, RESUME)
-    assert {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()} == before
+    is_refused_untouched(tmp_path, OSError, "damaged")
+
+
+def test_so_is_a_log_of_another_version(tmp_path):
+    kill(line(), tmp_path, 3)
+    (tmp_path / "resume.synced").unlink()
+    (tmp_path / "resume.log").write_bytes(b"\4\0\0\0with no checksum")
+    is_refused_untouched(tmp_path, OSError, "another version")
+
+
+def test_so_is_a_store_of_another_version(tmp_path):
+    live = LiveRun(line(), tmp_path, FAST)
+    live.world.agenda.at(3_000_000, live.stop)
+    live.run()
+    is_refused_untouched(tmp_path, UnreadableStore, "schema version", replace(RESUME, software=MESHJOIN))
+
+
+def is_refused_untouched(run, error, reason, options=RESUME):
+    def contents():
+        """But for the files that SQLite makes in order to read."""
+        files = (path for path in run.rglob("*") if path.is_file() and not path.name.endswith("-shm"))
+        return {path: data for path in files if (data := path.read_bytes())}
+
+    before = contents()
+    with pytest.raises(error, match=reason):
+        LiveRun(line(), run, options)
+    assert contents() == before
 
 
 def test_zeros_that_a_power_cut_has_left_at_the_end_of_the_log_are_cut_off(tmp_path):

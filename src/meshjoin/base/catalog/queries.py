@@ -10,16 +10,24 @@ from functools import cached_property
 from weakref import WeakValueDictionary
 
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.base.store import QueryRecord, Store, TableVersion
+from meshjoin.base.store import CatalogCopy, QueryRecord, Store, TableVersion
 from meshjoin.deployment import Deployment, Lookup
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
-from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.driver import as_refusals, plan_query
+from meshjoin.query.sandbox.process import allowance
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""
+
+PLANNING_S = 8.0
+"""Of the sandbox's processor time, for planning and pricing one query. The base's loop waits for it."""
+
+MOST_FURTHER_PAIRS = 400_000
+"""Of stations, in a query's blocks other than its largest. Placing so many takes some three seconds."""
 
 
 @dataclass(eq=False)
@@ -50,13 +58,24 @@ class Catalog:
     def __init__(self, deployment: Deployment, store: Store) -> None:
         self._deployment = deployment
         self._store = store
-        self._records = {record.id: record for record in store.queries()}
-        self._tables = store.table_versions()
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
+        self._load()
+
+    def _load(self) -> None:
+        self._records = {record.id: record for record in self._store.queries()}
+        self._tables = self._store.table_versions()
+        self._wiped_ms, self._reported_before_wipe_ms = self._store.wipe
+        for query_id, entry in self._entries.items():
+            entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted)
         self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
         """The queries that have windows still to report, in the order of their admission."""
+
+    @property
+    def installed_ms(self) -> int:
+        """No deadline counts from before this: after a wipe, every query has to be installed anew."""
+        return self._wiped_ms and self._wiped_ms + INSTALL_MS
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -96,9 +115,24 @@ class Catalog:
             self._deployments[version] = deployment
         query = plan_query(record.sql, deployment)
         reported_ms = self._store.last_window_start(record.id)
+        if reported_ms is None:
+            reported_ms = self._reported_before_wipe_ms.get(record.id)
         start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
         start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
         return Entry(record, query, start_ms, deployment)
+
+    def candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
+        """A draft of a text that has yet to be admitted, with its cost known. Raises QueryError.
+
+        Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
+        with as_refusals(record.sql), allowance(PLANNING_S):
+            entry = self.draft(record, table)
+            if sum(sorted(len(join.left) for join in entry.joins)[:-1]) > MOST_FURTHER_PAIRS:
+                raise QueryError.at(
+                    record.sql, 0, "its joins pair too many stations to plan; join only nearby ones"
+                )
+            _ = entry.cost
+        return entry
 
     def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
         return (
@@ -115,7 +149,9 @@ class Catalog:
 
     def owes(self, entry: Entry, start_ms: int) -> bool:
         record, end_ms = entry.record, start_ms + entry.query.size_ms
-        is_dropped = record.dropped_ms is not None and record.dropped_ms < end_ms
+        is_dropped = record.dropped_ms is not None and (
+            record.dropped_ms < end_ms or self._went_with_the_wipe(record)
+        )
         return end_ms <= self._deployment.settings.duration_ms and not is_dropped
 
     def retire(self, now_ms: int) -> None:
@@ -137,6 +173,7 @@ class Catalog:
                 self._store.put_query(record)
             if table:
                 self._store.add_table(table)
+            self._store.raise_catalog_version()
         if table:
             self._tables.append(table)
         if admitted:
@@ -146,6 +183,20 @@ class Catalog:
             self._records[record.id] = record
             if entry := self._entries.get(record.id):
                 entry.record = record
+
+    def restore(self, now_ms: int, copy: CatalogCopy) -> None:
+        """Puts back what the store has lost, as it was decided. Raises StoreError."""
+        self._store.restore(now_ms, copy)
+        self._load()
+
+    def _went_with_the_wipe(self, record: QueryRecord) -> bool:
+        """A query that was dropped before a wipe's end owes nothing more. One that was replaced goes on."""
+        if record.dropped_ms is None or record.dropped_ms > self._wiped_ms:
+            return False
+        for later in self.named(record.name):
+            if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
+                record = later
+        return record.state == "dropped" and (record.dropped_ms or 0) <= self._wiped_ms
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

@@ -7,8 +7,8 @@ from dataclasses import astuple
 from pathlib import Path
 from typing import Any
 
+from meshjoin import disk
 from meshjoin.deployment import BASE
-from meshjoin.emulator import disk
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.children import Child, note_pid
@@ -128,6 +128,9 @@ class RemoteBase(RemoteDevice):
         if end_ms is None:
             self._context.world.until_healed.append(number)
         return start_ms, end_ms
+
+    def _note_changes(self) -> None:
+        self._context.world.base.note_changes()
 
     def _heal(self) -> object:
         """With the same notice as a fault, so that none ends before it starts."""

@@ -19,12 +19,15 @@ from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
+from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal
 
-RESERVED_COLUMNS = ("report", "provisional")  # exported rows carry these around the select list
+RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
 LONGEST_PROBLEM = 300
+MOST_COLUMNS = 1_000
+LARGEST_TREE_BYTES = 1 << 20  # DuckDB copies the x of CASE x for each WHEN, so nesting multiplies its tree
 
 
 @dataclass(frozen=True)
@@ -63,6 +66,8 @@ class Sandbox:
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
             check_ordering(query, self._columns)
             empty = ask("run", select, self._tables(tables, self.no_readings, more))
+            if empty.num_columns > MOST_COLUMNS:
+                raise Refusal({}, f"an answer may have at most {MOST_COLUMNS:,} columns")
         except Refusal as refusal:
             raise _placed(select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
@@ -88,6 +93,19 @@ class Sandbox:
         answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
 
+    def check_spellings(self, listing: Prepared, statement: str) -> None:
+        """Of a DISTINCT listing. Raises QueryError."""
+        try:
+            check_collations(listing.tree)
+            if pa.string() in listing.schema.types:
+                select = f"SELECT typeof(any_value(COLUMNS(*))) FROM (\n{listing.select}\n)"
+                types = ask("run", select, self._tables(listing.tables, self.no_readings, None))
+                check_types(listing.schema, [column[0].as_py() for column in types.columns])
+        except Refusal as refusal:
+            raise _placed(listing.select, statement, refusal.offset_bytes, refusal.problem) from None
+        except QueryFailed as failure:
+            raise _placed(listing.select, statement, 0, failure.reason) from None
+
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""
         columns = Columns(self._sensors.keys(), (), ())
@@ -112,7 +130,9 @@ def parse(select: str) -> Node:
     """DuckDB's own tree. Raises Refusal or QueryFailed."""
     if odd := re.search("[\0\ud800-\udfff]", select):
         raise Refusal({"query_location": len(select[: odd.start()].encode())}, "this character is not text")
-    tree = json.loads(ask("parse", select))
+    if len(text := ask("parse", select)) > LARGEST_TREE_BYTES:
+        raise Refusal({}, "the query is too large once its CASEs and windows are written out")
+    tree = json.loads(text)
     if tree.get("error_type") == "parser":
         raise Refusal({"query_location": int(tree.get("position", 0))}, tree["error_message"])
     statements = tree.get("statements", [])

@@ -12,6 +12,7 @@ import pickle
 import resource
 import signal
 import sys
+import time
 from typing import Any
 
 import duckdb
@@ -90,8 +91,10 @@ class Engine:
 
     def _answer(self, select: str) -> pa.Table:
         """A column that Parquet or JSON might not hold, such as an interval or a date, comes as text."""
-        answer: pa.Table = self._db.execute(select).to_arrow_table()
-        plain = [_is_plain(kind) for kind in answer.schema.types]
+        result = self._db.execute(select)
+        wraps = ["UHUGEINT" in str(column[1]) for column in result.description]  # Arrow gives it a sign
+        answer: pa.Table = result.to_arrow_table()
+        plain = [_is_plain(kind) and not bad for kind, bad in zip(answer.schema.types, wraps, strict=True)]
         if all(plain):
             return answer
         items = (f"#{n}" if is_plain else f"#{n}::VARCHAR" for n, is_plain in enumerate(plain, start=1))
@@ -113,13 +116,14 @@ def serve() -> None:
             limit_s, verb, arguments = pickle.load(sys.stdin.buffer)
         except (EOFError, pickle.UnpicklingError):
             return
+        began_s = time.process_time()
         signal.setitimer(signal.ITIMER_PROF, limit_s)
         try:
             result, failure = getattr(engine, verb)(*arguments), None
         except Exception as error:
             result, failure = None, _describe(error)
         signal.setitimer(signal.ITIMER_PROF, 0)
-        _reply(result, failure)
+        _reply(result, failure, time.process_time() - began_s)
 
 
 def _is_plain(kind: pa.DataType) -> bool:
@@ -150,8 +154,8 @@ def _describe(error: Exception) -> dict[str, Any]:
         return {"exception_message": text, "fatal": fatal}
 
 
-def _reply(result: object, failure: dict[str, Any] | None) -> None:
-    pickle.dump((result, failure), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
+def _reply(result: object, failure: dict[str, Any] | None, used_s: float = 0.0) -> None:
+    pickle.dump((result, failure, used_s), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
     sys.stdout.buffer.flush()
 
 

@@ -10,17 +10,19 @@ import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
 from meshjoin.base import store
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
+from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
-from meshjoin.serve.routes.needs import Served, problems
+from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
+from meshjoin.serve.turns import Download
 
 router = APIRouter(tags=["reports"])
 
@@ -85,7 +87,9 @@ def stream_reports(
         backend.tally.catch_up()
     if after and not backend.archive.report(after) and not backend.may_have_lost(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
-    return StreamingResponse(_events(backend, after, query or None, follow), media_type="text/event-stream")
+    return StreamingResponse(
+        _events(backend, after, query.lower() or None, follow), media_type="text/event-stream"
+    )
 
 
 @router.get("/reports/{number}", responses=UNKNOWN)
@@ -104,23 +108,24 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
     return backend.results.matches(report.report)
 
 
-@router.get("/reports/{number}/rows", responses=UNKNOWN)
+@router.get("/reports/{number}/rows", response_model=Rows, responses=UNKNOWN)
 def get_rows(
     backend: Served,
     report: Numbered,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
-) -> Rows:
+) -> Response:
     """The rows of a report never change, and nor does their order."""
     table = backend.results.table(report.report, scope)
-    return Rows(
+    page = Rows(
         report=backend.results.describe(report),
         columns=table.column_names,
         rows=plain_rows(table.slice(min(offset, len(table)), limit)),
         total=len(table),
         next_offset=offset + limit if offset + limit < len(table) else None,
     )
+    return exact(page)
 
 
 @router.get(
@@ -129,12 +134,17 @@ def get_rows(
     responses={200: {"content": {writer.media_type: {} for writer in WRITERS.values()}}} | UNKNOWN,
 )
 def download_rows(
-    backend: Served, report: Numbered, format: Format = "csv", scope: ScopeOfRows = "window"
-) -> StreamingResponse:
+    backend: Served,
+    role: Annotated[Role, ANY_TOKEN],
+    report: Numbered,
+    format: Format = "csv",
+    scope: ScopeOfRows = "window",
+) -> Response:
     results, writer = backend.results, WRITERS[format]
     described = results.describe(report)
-    return StreamingResponse(
-        writer.write(results, described, results.table(report.report, scope)),
+    return Download(
+        backend.downloads[role],
+        lambda: writer.write(results, described, results.table(report.report, scope)),
         media_type=writer.media_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name(described, format)}"'},
     )
@@ -145,7 +155,7 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
     spoke_s = time.monotonic()
     while (head := backend.tally.last_report) > after or follow:
         if fresh := backend.tally.following(after, STREAMED_AT_ONCE):
-            events = "".join(_event(backend, r) for r in fresh if query in (None, r.query))
+            events = "".join(_event(backend, r) for r in fresh if query in (None, r.query.lower()))
             after = fresh[-1].report
         elif head > after:
             events, last = await run_in_threadpool(_next_events, backend, after, query)
