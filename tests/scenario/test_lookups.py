@@ -119,3 +119,11 @@ def test_polygons_that_no_query_could_read_are_refused(tables, text):
     (tables / "t.geojson").write_text(text)
     with pytest.raises(ScenarioError, match=r"t\.geojson: "):
         read_scenario(tables.parent)
+
+
+def test_a_geometry_keeps_nothing_that_a_query_could_fail_to_read(tables):
+    (tables / "zones.geojson").write_text(
+        collection((SQUARE | {"area": float("nan"), "note": "\ud83d"}, None))
+    )
+    [(shape,)] = read_scenario(tables.parent).deployment.lookups["zones"].rows
+    assert json.loads(shape) == SQUARE

@@ -34,15 +34,11 @@ def read_text(path: Path) -> str:
 
 def read_json(path: Path) -> Any:
     try:
-        document = json.loads(read_text(path))
-        json.dumps(document, ensure_ascii=False).encode()
+        return json.loads(read_text(path))
     except json.JSONDecodeError as error:
         raise ScenarioError.at(path, error.lineno, error.msg) from None
-    except UnicodeEncodeError:
-        raise ScenarioError.at(path, None, "has an escape that stands for no character") from None
     except (RecursionError, ValueError):
         raise ScenarioError.at(path, None, TOO_LARGE) from None
-    return document
 
 
 @dataclass(frozen=True)
