@@ -49,3 +49,9 @@ def test_repeated_frames_are_shown_apart_from_rejected_ones(flooded, client):
     figures = scrape(flooded)
     assert figures[("repeated_frames_total",)] == client.status().repeated_frames > 0
     assert figures[("rejected_frames_total",)] == 0
+
+
+def test_the_counts_of_frames_outlive_the_base(flooded):
+    before = scrape(flooded)[("repeated_frames_total",)]
+    flooded.strike_base("crash", for_s=1)
+    assert scrape(flooded)[("repeated_frames_total",)] >= before > 0

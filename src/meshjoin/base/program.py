@@ -115,6 +115,7 @@ class Base:
         self._is_commissioning = now_ms < self._timing.surveyed_ms
         self._step_at_ms = self.wake_at_ms = now_ms
         self._replan_effort: Effort | None = None
+        self._frames_before = np.array(self.stored_frames)
         self._failed_ms, self._given_up_ms, self._away_ms, self._reached_ms = np.full((4, size), -1)
 
     @property
@@ -124,6 +125,12 @@ class Base:
     @property
     def repeated_frames(self) -> int:
         return self._radio.repeated_frames
+
+    @property
+    def stored_frames(self) -> tuple[int, int]:
+        """Rejected and repeated, in all its lives, until this round began. So no restart makes them fall."""
+        rejected, repeated = self.store.state("frames") or (0, 0)
+        return rejected, repeated
 
     @property
     def catalog_version(self) -> int | None:
@@ -285,6 +292,8 @@ class Base:
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
             self.store.put_state("harsh air", self.monitor.air.state)
+            counted = self._frames_before + np.array([self.rejected_frames, self.repeated_frames])
+            self.store.put_state("frames", counted.tolist())
             if joined:
                 self.store.add_batches(min(joined).start_ms, round_.end_ms, pack_batches(joined))
             if not self.topology.is_saved and self._roll_call.called_ms is None:

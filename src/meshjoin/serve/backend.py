@@ -176,10 +176,11 @@ class Backend:
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     status, store = base.desk.status(now_ms), base.store
     stopped = [f"{store.failure}. Nothing is published until it can be"] if store.failure else []
+    rejected, repeated = base.stored_frames
     return status | {
         "incomplete_windows": base.windows.incomplete_windows,
-        "rejected_frames": base.rejected_frames,
-        "repeated_frames": base.repeated_frames,
+        "rejected_frames": rejected,
+        "repeated_frames": repeated,
         "warnings": [*stopped, *status["warnings"]],
         "notices": [notice._asdict() for notice in store.notices()],
     }
