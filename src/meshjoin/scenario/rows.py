@@ -14,7 +14,7 @@ from typing import Any
 from meshjoin.scenario.model import LARGEST_SETTING, ScenarioError
 
 csv.field_size_limit(2**31 - 1)  # one cell may hold a polygon of many thousand corners
-TOO_LARGE = "is nested too deeply, or has a number of too many digits"
+TOO_LARGE = "is nested too deeply, or has too long a number"
 
 
 def warn(path: Path, line: int | None, problem: str) -> None:
