@@ -15,8 +15,8 @@ argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
 
 **Cost.** No byte of the format changes. A node sends full waves for 150 s after it reboots or the round's length changes. A relative wave that is
 still queued at such a change is dropped, and the base asks for its sources.
-With [the mend for long answers](many-reboots-never-answered.md), the first battery lasts 612 days on `creek` and 548 on `tarrow`, as before, and 183 on
-`scatter`, where it was 187 (one seed, and differences under 3% are noise).
+With [the mend for long answers](many-reboots-never-answered.md), the first battery lasts 612 days on `creek` and 548 on `tarrow`, as before. On
+`scatter` it lasts 183, 181 and 188 days with three seeds, where it lasted 187, 180 and 184.
 
 **Tried and failed.** Naming plan and round in 32 more bits is plainer, but took 12% more radio energy on `creek`. Comparing frame counters lets a
 reboot through 6 times in 100,000. Binding the context into the frame's tag makes a wave that needs a poll look like a forgery, after the radio has
