@@ -3,20 +3,27 @@ explanations and the state of the mesh. Answers are plain data.
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Protocol
 
+import numpy as np
+
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
 from meshjoin.base.explanation import Explainer, Study
+from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview, describe_mesh
-from meshjoin.planner.admission import Objection, objections
+from meshjoin.base.store import StoreError
+from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
+
+FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -26,6 +33,8 @@ class Knowledge(Protocol):
     """What the base knows of the mesh, as values that it will not change."""
 
     def surveyed_mesh(self) -> Mesh | None: ...
+
+    def wear(self) -> Wear: ...
 
     def snapshot(self, now_ms: int) -> Snapshot: ...
 
@@ -40,11 +49,15 @@ class Desk(CatalogApi):
         strategy: Strategy,
         knowledge: Knowledge,
         explainer: Explainer,
+        has_survey: bool,
     ) -> None:
         enforces_season = workload.deployment.settings.must_last_season and strategy == Strategy.AUTO
         super().__init__(catalog, self._objections, enforces_season)
         self._workload, self._strategy = workload, strategy
         self._knowledge, self._explainer = knowledge, explainer
+        # A store that holds no survey has queries that were judged without one.
+        self._judged_on_the_map = {each.query for each in catalog.running if not has_survey}
+        self._is_judging_each = False
 
     def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
         """What `submit` would decide, and at what cost. Changes nothing."""
@@ -52,7 +65,7 @@ class Desk(CatalogApi):
         try:
             self.check_spelling(record)
             entry = self.catalog.candidate(record)
-            overruns = base_objections(entry, self.beside(record.name))
+            overruns = base_objections(entry, [*self.beside(record.name), *self.catalog.ending(now_ms)])
         except QueryError as error:
             mistake = {"problem": error.problem, "line": error.line, "column": error.column}
             refusal = Decision(record.name, False, str(error))
@@ -65,6 +78,32 @@ class Desk(CatalogApi):
         record = self.admitted(name)
         return self._begin(now_ms, self.catalog.entry(record.id), decision_on(record))
 
+    def confirm_on_real_links(self, now_ms: int, topology: Topology) -> None:
+        """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
+        not fit all together, they are judged in the order of their admission, one at each call."""
+        if not self._judged_on_the_map or not self.enforces_season:
+            return
+        if not topology.is_mostly_known or (surveyed := self._knowledge.surveyed_mesh()) is None:
+            return
+        # The links of a node that missed the survey look poorer than they are, so the map still stands in.
+        counted = topology.has_counted
+        quality = np.where(counted & counted[:, None], surveyed.quality, self._mapped_mesh.quality)
+        admit = partial(self._objections, mesh=Mesh(self._workload.deployment, quality))
+        running = self.catalog.running
+        first = next((each for each in running if each.query in self._judged_on_the_map), None)
+        if first and self._is_judging_each:
+            earlier = [each.query for each in running[: running.index(first)]]
+            found = [
+                Objection(budget, f"{why}. {FOUND_LATER}") for budget, why in admit(first.query, earlier)
+            ]
+            with suppress(StoreError):
+                self.judge_again(now_ms, first, found)
+                self._judged_on_the_map.remove(first.query)
+        elif first and admit(running[-1].query, [each.query for each in running[:-1]]):
+            self._is_judging_each = True
+        else:
+            self._judged_on_the_map.clear()
+
     def status(self, now_ms: int) -> dict[str, Any]:
         return describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
 
@@ -75,14 +114,19 @@ class Desk(CatalogApi):
     def _mapped_mesh(self) -> Mesh:
         return Mesh.mapped(self._workload.deployment)
 
-    def _objections(self, query: Query, others: Sequence[Query]) -> list[Objection]:
-        mesh = self._knowledge.surveyed_mesh() or self._mapped_mesh
-        return objections(self._workload, mesh, [*others, query], self._strategy)
+    def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
+        if (mesh := mesh or self._knowledge.surveyed_mesh()) is None:
+            mesh = self._mapped_mesh
+            self._judged_on_the_map.add(query)
+        ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
+        lasting = [*(each for each in others if id(each) not in ended), query]
+        ending = [each for each in others if id(each) in ended]
+        return objections(self._workload, mesh, lasting, self._strategy, self._knowledge.wear(), ending)
 
     def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
         queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
-        study = Study(
-            snapshot, entry.record.id, decision, self.enforces_season, entry in self.catalog.running
-        )
+        is_running, ending = entry in self.catalog.running, [e.query for e in self.catalog.ending(now_ms)]
+        wear = self._knowledge.wear()
+        study = Study(snapshot, entry.record.id, decision, self.enforces_season, is_running, wear, ending)
         return partial(self._explainer.finish, study)

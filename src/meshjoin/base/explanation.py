@@ -6,7 +6,7 @@ another process.
 """
 
 import threading
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
@@ -15,7 +15,7 @@ from typing import Any, Protocol
 from meshjoin.base.catalog import Decision, decide
 from meshjoin.base.control.runner import new_pool, with_workload
 from meshjoin.deployment import Deployment
-from meshjoin.planner.admission import objections
+from meshjoin.planner.admission import UNWORN, Wear, objections
 from meshjoin.planner.explain import (
     describe_blocks,
     describe_paths,
@@ -40,6 +40,8 @@ class Study:
     decision: Decision | None  # if it has been made already
     enforces_season: bool
     is_running: bool
+    wear: Wear = UNWORN
+    ending: Sequence[Query] = ()  # texts that have been replaced, and still run
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
@@ -49,7 +51,9 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     others = dict(snapshot.queries)
     query = others.pop(study.query_id)
     decision = study.decision or decide(
-        query.name, objections(workload, mesh, [*others.values(), query], strategy), study.enforces_season
+        query.name,
+        objections(workload, mesh, [*others.values(), query], strategy, study.wear, study.ending),
+        study.enforces_season,
     )
     plan = make_plan(workload, replace(snapshot, quality=mesh.quality))
     assert plan.parent

@@ -39,6 +39,7 @@ from meshjoin.base.store import CatalogCopy, Store, StoreError
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import Timing, next_multiple
+from meshjoin.planner.admission import Wear
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
 from meshjoin.planner.rounds import time_left_ms
@@ -75,7 +76,8 @@ class Base:
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
-        self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer)
+        has_survey = bool(store.state("hellos") and store.state("parents"))
+        self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer, has_survey)
         self.orders = Orders(self.desk)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         publisher = Publisher(store, self.catalog, self._workers)
@@ -178,6 +180,10 @@ class Base:
     def surveyed_mesh(self) -> Mesh | None:
         return self.topology.mesh if self.controller.parent and self.topology.hellos else None
 
+    def wear(self) -> Wear:
+        end_ms = max(self._round.end_ms, 0)
+        return Wear(end_ms, self.batteries.used_j(end_ms))
+
     def snapshot(self, now_ms: int) -> Snapshot:
         mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)
         return self.controller.snapshot(now_ms, self._round.end_ms, mesh, Effort.KEEP)
@@ -195,6 +201,7 @@ class Base:
         self.monitor.note_healing(now_ms)
         self._call_roll(now_ms)
         self._plan(now_ms)
+        self.desk.confirm_on_real_links(now_ms, self.topology)
         if now_ms // controller.round_ms * controller.round_ms > round_.end_ms:
             self._begin_round(now_ms)
         round_.note_part_of_batch(self._radio.batch_frame_ms)

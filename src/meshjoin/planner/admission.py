@@ -6,24 +6,23 @@ that would fit. The limits below were fitted to runs: see journal/admission.md.
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import Table
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget
 from meshjoin.node.log import horizon_ms, most_records_per_period, record_bytes
 from meshjoin.node.source import PIECE_VALUES
-from meshjoin.planner import rounds
 from meshjoin.planner.compiler import plan_bytes
-from meshjoin.planner.forecast import Traffic, mixtures, season_days, senders_of
+from meshjoin.planner.demand import Cluster, Demand
+from meshjoin.planner.energy import days_left
+from meshjoin.planner.forecast import Traffic, mixtures
 from meshjoin.planner.load import VALUE_BITS
-from meshjoin.planner.mesh import Mesh, depths, positions, route
-from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, place
-from meshjoin.planner.sizes import Sizer
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.placement import BlockKey, Placement
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -42,34 +41,34 @@ class Objection(NamedTuple):
     reason: str
 
 
-class _Cluster(NamedTuple):
-    table: Table
-    route: list[int]  # from its centre to the last node before the base
-    members: np.ndarray
-    burst_bits: float  # of one of them, in the round in which its tuple is longest
+class Wear(NamedTuple):
+    """How much of the season has gone, and by station how much of the battery."""
+
+    elapsed_ms: int
+    used_j: np.ndarray | float
+
+
+UNWORN = Wear(0, 0.0)
 
 
 def objections(
-    workload: Workload, mesh: Mesh, queries: Sequence[Query], strategy: Strategy
+    workload: Workload,
+    mesh: Mesh,
+    queries: Sequence[Query],
+    strategy: Strategy,
+    wear: Wear = UNWORN,
+    ending: Sequence[Query] = (),
 ) -> list[Objection]:
-    """The last query is the one that is asking to be admitted."""
-    numbered, settings = dict(enumerate(queries)), workload.deployment.settings
-    round_ms = rounds.round_ms(settings, queries)
-    placed = place(workload, numbered, strategy, round_ms)
-    senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
-    sizer = Sizer(workload, numbered, placed, round_ms)
-    due = senders.traffic(sizer.cautious(is_due=True))
-    clusters = list(_worst_clusters(mesh, due, placed))
-    bursting = [station for cluster in clusters for station in cluster.members.tolist()]
-    season = senders.traffic(sizer.cautious(is_due=False, bursting=bursting))
-    left_ms = rounds.time_left_ms(settings, queries, round_ms)
-    is_blind = not all(workload.season.shows(workload.join(each.block)) for each in placed.values())
+    """The last query is the one that is asking to be admitted. Those that are `ending` have been replaced,
+    and have windows still to come: they take memory and air meanwhile, but will not run for the season."""
+    lasting = Demand(workload, mesh, queries, strategy)
+    meanwhile = Demand(workload, mesh, [*ending, *queries], strategy) if ending else lasting
     found = (
         _log(workload, queries[-1]),
-        _query_plan(workload, placed, round_ms),
-        _ram(mesh, queries[-1], clusters),
-        _energy(mesh, season.usual(), is_blind),
-        _air(mesh, due.worst(), clusters, min(round_ms, left_ms)),
+        _query_plan(workload, meanwhile.placed, meanwhile.round_ms),
+        _ram(mesh, queries[-1], meanwhile.clusters),
+        _energy(mesh, lasting.season().usual(), wear, lasting.has_no_history),
+        _air(mesh, meanwhile.due.worst(), meanwhile.clusters, meanwhile.available_ms),
     )
     return [objection for objection in found if objection]
 
@@ -111,23 +110,7 @@ def _query_plan(workload: Workload, placed: Mapping[BlockKey, Placement], round_
     )
 
 
-def _worst_clusters(mesh: Mesh, season: Traffic, placed: Mapping[BlockKey, Placement]) -> Iterator[_Cluster]:
-    """For each table that can burst: the sources in range of one of them that have most to carry home."""
-    deployment, settings = mesh.deployment, mesh.deployment.settings
-    for table in (table for table in settings.tables.values() if table.burst > 1):
-        hops = depths(np.array(mesh.shortest))
-        senders = (season.shipped_bits + season.held_bits).any(axis=1) & (hops > 0)
-        members = np.flatnonzero(senders & [station.kind == table.name for station in deployment.stations])
-        if len(members):
-            places = positions(deployment)[members]
-            near = np.hypot(*(places[:, None] - places).T) <= settings.radio.range_m
-            worst = int((near.sum(axis=1) * hops[members]).argmax())
-            readings = table.burst * longest_tuple_ms(placed, table.name, season.round_ms) / table.period_ms
-            way = route(mesh.shortest, int(members[worst]))[:-1]
-            yield _Cluster(table, way, members[near[worst]], VALUE_BITS * len(table.columns) * readings)
-
-
-def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster]) -> Objection | None:
+def _ram(mesh: Mesh, query: Query, clusters: Sequence[Cluster]) -> Objection | None:
     """Tuples that do not fit a node go on unjoined, so what must fit is one cluster's burst in the queues."""
     stations, ram_bytes = mesh.deployment.stations, mesh.deployment.settings.hardware.ram_bytes
     available_bytes = Budget.of(ram_bytes).queue_bytes
@@ -152,30 +135,35 @@ def _ram(mesh: Mesh, query: Query, clusters: Sequence[_Cluster]) -> Objection | 
     return None
 
 
-def _energy(mesh: Mesh, traffic: Traffic, is_blind: bool) -> Objection | None:
-    settings, days = mesh.deployment.settings, np.zeros(mesh.size)
-    for cost in mixtures(mesh, traffic):
-        days = max(days, season_days(mesh, ENERGY_MARGIN * cost.energy_mj, traffic.round_ms), key=np.min)
-        if days.min() >= settings.season_days:
+def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> Objection | None:
+    """What is left of each battery must last what is left of the season. An empty one is past helping."""
+    deployment, settings, days = mesh.deployment, mesh.deployment.settings, np.full(mesh.size, -1.0)
+    battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
+    used_j, gone_days = np.broadcast_to(wear.used_j, mesh.size), wear.elapsed_ms / 86_400_000
+    for cost in mixtures(mesh, traffic, used_j):
+        lasts = days_left(deployment, ENERGY_MARGIN * cost.energy_mj / traffic.round_ms * 1000, used_j)
+        days = max(days, np.where(used_j < battery_j, lasts, np.inf), key=np.min)
+        if days.min() >= settings.season_days - gone_days:
             return None
-    station = mesh.deployment.stations[int(days.argmin())]
-    available_j = mesh.deployment.battery_j(station)
-    needed_j = available_j * settings.season_days / days.min()
-    idle_j = settings.hardware.idle_mw * settings.season_days * 86.4
-    change = f"A season of {int(days.min())} days would fit"
-    if is_blind:
-        change += ". With no history/, every reading is taken to pass its filters and to match"
-    elif idle_j < available_j:
-        cut = 1 - (available_j - idle_j) / (needed_j - idle_j)
+    worst, left_days = int(days.argmin()), settings.season_days - gone_days
+    left_j = battery_j[worst] - used_j[worst]
+    needed_j, idle_j = left_j * left_days / days[worst], settings.hardware.idle_mw * left_days * 86.4
+    change = f"A season of {int(gone_days + days[worst])} days would fit"
+    if idle_j < left_j:
+        cut = 1 - (left_j - idle_j) / (needed_j - idle_j)
         change += f", and so would predicates or sources that send {math.ceil(100 * cut)}% less"
+    if used_j[worst] >= battery_j[worst] / 100:
+        change += f". It has spent {used_j[worst] / battery_j[worst]:.0%} of its battery already"
+    if has_no_history:
+        change += ". With no history/, every reading is taken to pass its filters and to match"
     return Objection(
         "energy",
-        f"energy: node {station.node} would need {needed_j:,.0f} J to last {settings.season_days:g} days, "
-        f"and has {available_j:,.0f} J. {change}",
+        f"energy: node {deployment.stations[worst].node} would need {used_j[worst] + needed_j:,.0f} J "
+        f"to last {settings.season_days:g} days, and has {battery_j[worst]:,.0f} J. {change}",
     )
 
 
-def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[_Cluster], available_ms: int) -> Objection | None:
+def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: int) -> Objection | None:
     """A round of the worst weather, with a cluster of each table in a burst, must be home before the next
     one ends and before its first deadline."""
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()

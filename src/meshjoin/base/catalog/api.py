@@ -9,7 +9,7 @@ that start at or after the new one's first. So no two texts of a name ever owe w
 from collections.abc import Sequence
 from string import whitespace
 
-from meshjoin.base.catalog.admission import Admit, Decision, decide
+from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
 from meshjoin.base.catalog.tables import TableChange
@@ -88,6 +88,21 @@ class CatalogApi:
         self.catalog.commit(now_ms, records, entries, table)
         return TableChange(table.version, {entry.record.name: entry.next_start_ms for entry in entries})
 
+    def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection]) -> None:
+        """It is refused after all if it does not fit, unless its first window has ended or an earlier text
+        has made way for it: then it runs on, with a warning. An override stands."""
+        record, query = entry.record, entry.query
+        first_end_ms = self.catalog.first_start_ms(record.submitted_ms, query.advance_ms) + query.size_ms
+        has_replaced = any(
+            old.admitted and old.id < record.id and record.submitted_ms < (old.dropped_ms or 0)
+            for old in self.catalog.named(record.name)
+        )
+        decision = decide(record.name, objections, self.enforces_season, bool(record.overridden))
+        if not decision.admitted and (now_ms >= first_end_ms or has_replaced):
+            decision = decision_on(record)._replace(warning=decision.reason)
+        if decision != decision_on(record):
+            self.catalog.commit(now_ms, [_decided(record, decision)])
+
     def admitted(self, name: str) -> QueryRecord:
         """The last query that was admitted under this name."""
         record = self.catalog.latest(name)
@@ -119,6 +134,7 @@ class CatalogApi:
         override_energy: bool,
         table: TableVersion | None = None,
     ) -> tuple[Entry | None, Decision]:
+        others = [*others, *self.catalog.ending(record.submitted_ms)]
         try:
             self.check_spelling(record)
             entry = self.catalog.candidate(record, table)

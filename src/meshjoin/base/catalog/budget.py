@@ -30,7 +30,11 @@ def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:
     if cost.memory_bytes > WINDOW_BYTES:
         needed = f"{cost.memory_bytes / 1e6:,.0f} MB for one window, and has {WINDOW_BYTES / 1e6:,.0f} MB"
         found.append(Overrun(MEMORY, f"memory: the base (node 0) would need {needed}. {_ADVICE}"))
-    share = sum(each.cost.time_s * 1000 / each.query.advance_ms for each in (entry, *others))
+    shares: dict[str, float] = {}  # by name, as one text's windows follow those of the text before
+    for each in (entry, *others):
+        name = each.record.name.lower()
+        shares[name] = max(shares.get(name, 0), each.cost.time_s * 1000 / each.query.advance_ms)
+    share = sum(shares.values())
     if cost.time_s > WINDOW_S:
         work = f"{cost.combinations:,.0f} combinations of readings in one window"
         needed = f"{cost.time_s:,.1f} s for {work}, and has {WINDOW_S:g} s"

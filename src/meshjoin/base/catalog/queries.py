@@ -86,6 +86,10 @@ class Catalog:
     def running(self) -> list[Entry]:
         return [entry for entry in self.owing if entry.record.dropped_ms is None]
 
+    def ending(self, now_ms: int) -> list[Entry]:
+        """Texts that have been replaced, and still run for the windows that began before that took effect."""
+        return [entry for entry in self.owing if now_ms < (entry.record.dropped_ms or 0)]
+
     @property
     def next_id(self) -> int:
         return self._store.next_query_id
@@ -183,6 +187,7 @@ class Catalog:
             self._records[record.id] = record
             if entry := self._entries.get(record.id):
                 entry.record = record
+        self.owing = [entry for entry in self.owing if entry.record.admitted]
 
     def restore(self, now_ms: int, copy: CatalogCopy) -> None:
         """Puts back what the store has lost, as it was decided. Raises StoreError."""

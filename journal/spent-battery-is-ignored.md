@@ -1,0 +1,14 @@
+# A query was admitted as if every battery were full
+
+**How it showed.** A dear query ran by an override and was dropped. What it left of a relay just covered idling. A new
+query was admitted with no warning, and the relay died within the season.
+
+**Cause.** Admission set a whole season against a whole battery, whatever the base's own accounts said.
+
+**Fix.** It sets what is left of the season against what is left of each battery, and spares worn nodes in its trees. A
+battery that is already empty refuses nothing. A preview uses the same figures.
+
+**Test.** `tests/base/test_judging.py::test_a_query_is_judged_by_what_is_left_of_the_battery`, and
+`test_a_query_is_judged_for_what_is_left_of_the_season`
+
+**Cost.** The same text may be admitted one day and refused the next. Once the season is over, energy refuses nothing.

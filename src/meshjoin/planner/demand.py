@@ -1,0 +1,60 @@
+"""What some queries would ask of the mesh together, if all that history cannot show were at its worst."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.deployment import Table
+from meshjoin.planner import rounds
+from meshjoin.planner.forecast import Traffic, senders_of
+from meshjoin.planner.load import VALUE_BITS
+from meshjoin.planner.mesh import Mesh, depths, positions, route
+from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, place
+from meshjoin.planner.sizes import Sizer
+from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
+
+
+class Cluster(NamedTuple):
+    table: Table
+    route: list[int]  # from its centre to the last node before the base
+    members: np.ndarray
+    burst_bits: float  # of one of them, in the round in which its tuple is longest
+
+
+class Demand:
+    def __init__(self, workload: Workload, mesh: Mesh, queries: Sequence[Query], strategy: Strategy) -> None:
+        numbered, settings = dict(enumerate(queries)), workload.deployment.settings
+        self.round_ms = round_ms = rounds.round_ms(settings, queries)
+        self.available_ms = min(round_ms, rounds.time_left_ms(settings, queries, round_ms))
+        """For a round to come home in: before the next one ends, and before its first deadline."""
+        self.placed = placed = place(workload, numbered, strategy, round_ms)
+        self.has_no_history = not all(workload.season.shows(workload.join(p.block)) for p in placed.values())
+        self._senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
+        self._sizer = Sizer(workload, numbered, placed, round_ms)
+        self.due = self._senders.traffic(self._sizer.cautious(is_due=True))
+        """The season's rounds, if every window ended in each."""
+        self.clusters = list(_worst_clusters(mesh, self.due, placed))
+
+    def season(self) -> Traffic:
+        """Its rounds, if the clusters were in a burst whenever they sent."""
+        bursting = [station for cluster in self.clusters for station in cluster.members.tolist()]
+        return self._senders.traffic(self._sizer.cautious(is_due=False, bursting=bursting))
+
+
+def _worst_clusters(mesh: Mesh, season: Traffic, placed: Mapping[BlockKey, Placement]) -> Iterator[Cluster]:
+    """For each table that can burst: the sources in range of one of them that have most to carry home."""
+    deployment, settings = mesh.deployment, mesh.deployment.settings
+    for table in (table for table in settings.tables.values() if table.burst > 1):
+        hops = depths(np.array(mesh.shortest))
+        senders = (season.shipped_bits + season.held_bits).any(axis=1) & (hops > 0)
+        members = np.flatnonzero(senders & [station.kind == table.name for station in deployment.stations])
+        if len(members):
+            places = positions(deployment)[members]
+            near = np.hypot(*(places[:, None] - places).T) <= settings.radio.range_m
+            worst = int((near.sum(axis=1) * hops[members]).argmax())
+            readings = table.burst * longest_tuple_ms(placed, table.name, season.round_ms) / table.period_ms
+            way = route(mesh.shortest, int(members[worst]))[:-1]
+            yield Cluster(table, way, members[near[worst]], VALUE_BITS * len(table.columns) * readings)

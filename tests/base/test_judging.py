@@ -1,0 +1,97 @@
+"""Admission judges by what the base knows: the real links, the batteries, and the texts that still run."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.deployment import Hardware
+from tests.planner.test_admission import DRY_SEASON, mesh_with, submit
+from tests.stories.mesh import Mesh, deployment_of, query, summary
+
+PROBES = summary("probes", "SELECT node, ts, saturation FROM soil")
+RAIN = summary("wet", "SELECT max(mm) FROM rain")
+SEASON_S = 1_500
+
+
+def with_one_weak_relay(battery_j):
+    """In a season of 25 minutes, idling takes half a joule."""
+    batteries_j = dict.fromkeys(range(27), 500) | {1: battery_j}
+    deployment = deployment_of(
+        "base", "relay", "rain", *["soil " * 12] * 2, seconds=SEASON_S, batteries_j=batteries_j
+    )
+    settings = replace(deployment.settings, must_last_season=True, season_days=SEASON_S / 86_400)
+    return Mesh(replace(deployment, settings=settings)).noisy(2_000).sampling_late(3_000).running()
+
+
+def decisions(mesh, sql):
+    """Of a preview, and then of a submission."""
+    preview = mesh.base.desk.begin_preview(mesh.simulation.now_ms, sql)()
+    return preview["admitted"], submit(mesh, sql).admitted
+
+
+def test_a_query_is_judged_by_what_is_left_of_the_battery():
+    mesh = with_one_weak_relay(battery_j=3)
+    assert decisions(mesh, PROBES) == (True, True)
+    mesh.base.drop(mesh.simulation.now_ms, "probes")
+    mesh.base.batteries.read_gauge(mesh.simulation.now_ms, 1, level_mj=700)
+    assert decisions(mesh, PROBES) == (False, False)
+    assert "% of its battery already" in submit(mesh, PROBES).reason
+
+
+def test_a_query_is_judged_for_what_is_left_of_the_season():
+    mesh = with_one_weak_relay(battery_j=1.2)
+    assert decisions(mesh, PROBES) == (False, False)
+    assert decisions(mesh.run_to(1_200), PROBES) == (True, True)
+
+
+def behind_six_gauges(heard):
+    """On the map, all six share the work of relaying. Only the first few really hear the probes."""
+    columns, hardware = ("base", "rain " * 6, *["soil " * 12] * 3), Hardware(battery_j=14_000)
+    deployment = deployment_of(*columns, seconds=120, hardware=hardware)
+    deployment = replace(deployment, settings=replace(deployment.settings, must_last_season=True))
+    pairs = [(gauge, probe) for gauge in range(1 + heard, 7) for probe in range(7, 19)]
+    return Mesh(deployment).with_links({link: 0 for pair in pairs for link in (pair, pair[::-1])})
+
+
+def states(mesh):
+    return {record.name: record.state for record in mesh.archive.queries()}
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_query_that_fitted_the_map_is_refused_before_its_first_window_if_it_does_not_fit_the_links(restart):
+    mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
+    assert states(mesh) == {"probes": "running", "wet": "running"}
+    if restart:
+        mesh.fault("crash", 0, for_s=5)
+    assert states(mesh.run_to(240)) == {"probes": "refused", "wet": "running"}
+    assert mesh.archive.queries()[0].reason.startswith("energy: node 1 ")
+    mesh.scenario = replace(mesh.scenario, may_refuse=frozenset({"probes"}))
+    mesh.keeps_every_promise()
+    assert {report.query for report in mesh.reports()} == {"wet"}
+
+
+@pytest.mark.parametrize("late", [range(37, 43), range(1, 43)], ids=["some", "all"])
+def test_a_query_that_fits_the_links_too_stays_though_nodes_are_switched_on_late(late):
+    mesh = behind_six_gauges(heard=6).switched_on_late(*late, at_s=150).running(PROBES, RAIN)
+    assert states(mesh) == {"probes": "running", "wet": "running"}
+
+
+def test_a_query_whose_first_window_ends_before_the_survey_runs_on_with_a_warning():
+    mesh = behind_six_gauges(heard=1).running(PROBES, until_s=5)
+    mesh.fault("crash", 0, for_s=275)
+    [record] = mesh.run_to(479).archive.queries()
+    assert record.state == "running" and record.warning.startswith("energy: node 1 ")
+
+
+def test_a_replaced_text_keeps_its_room_in_the_plan_until_its_last_window_ends():
+    mesh = mesh_with(DRY_SEASON, "rain soil", must_last=False, hardware=Hardware(flash_bytes=1_200))
+    mesh.running(until_s=1)
+    texts = [query(f"over_{mm}", where=f"r.mm > {mm} AND s.saturation >= 95") for mm in range(40)]
+    hopping = texts[0].replace("TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 4 MINUTES, ADVANCE BY 1 MINUTE)")
+    refused = next(sql for sql in [hopping, *texts[1:]] if not submit(mesh, sql).admitted)
+    mesh.run_to(300)
+    assert mesh.base.desk.replace(
+        300_000, texts[1].replace("over_1", "over_0")
+    ).admitted  # it shares its plan
+    assert decisions(mesh.run_to(480), refused) == (False, False)
+    assert decisions(mesh.run_to(605), refused) == (True, True)
