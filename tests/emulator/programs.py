@@ -183,10 +183,13 @@ class Archive:
     def text(self):
         if not self.store_path.exists():
             return ""
-        with closing(sqlite3.connect(self.store_path)) as store:
+        with closing(sqlite3.connect(f"file:{self.store_path}?mode=ro", uri=True)) as store:
             if not store.execute("SELECT 1 FROM sqlite_master").fetchall():
                 return ""
             return "".join(f"{line}\n" for (line,) in store.execute("SELECT line FROM notes"))
+
+    def require_sound(self):
+        pass
 
     def catalog(self, after_table):
         """Here a query's text is its name in capitals, and its name is its id."""
@@ -209,10 +212,11 @@ class Archive:
         return None
 
     def export(self, run_folder):
-        (run_folder / "exported").write_text(self.text())
+        (run_folder / "rows").mkdir(exist_ok=True)
+        (run_folder / "rows" / "notes").write_text(self.text())
 
 
 def noted(run_folder: Path, kind: str) -> list[tuple]:
     """What the base wrote down, as its archive exported it."""
-    entries = map(json.loads, (run_folder / "exported").read_text().splitlines())
+    entries = map(json.loads, (run_folder / "rows" / "notes").read_text().splitlines())
     return [tuple(entry[1:]) for entry in entries if entry[0] == kind]

@@ -10,17 +10,19 @@ import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
 from meshjoin.base import store
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
+from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
-from meshjoin.serve.routes.needs import Served, problems
+from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
+from meshjoin.serve.turns import Download
 
 router = APIRouter(tags=["reports"])
 
@@ -106,23 +108,24 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
     return backend.results.matches(report.report)
 
 
-@router.get("/reports/{number}/rows", responses=UNKNOWN)
+@router.get("/reports/{number}/rows", response_model=Rows, responses=UNKNOWN)
 def get_rows(
     backend: Served,
     report: Numbered,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
-) -> Rows:
+) -> Response:
     """The rows of a report never change, and nor does their order."""
     table = backend.results.table(report.report, scope)
-    return Rows(
+    page = Rows(
         report=backend.results.describe(report),
         columns=table.column_names,
         rows=plain_rows(table.slice(min(offset, len(table)), limit)),
         total=len(table),
         next_offset=offset + limit if offset + limit < len(table) else None,
     )
+    return exact(page)
 
 
 @router.get(
@@ -131,12 +134,17 @@ def get_rows(
     responses={200: {"content": {writer.media_type: {} for writer in WRITERS.values()}}} | UNKNOWN,
 )
 def download_rows(
-    backend: Served, report: Numbered, format: Format = "csv", scope: ScopeOfRows = "window"
-) -> StreamingResponse:
+    backend: Served,
+    role: Annotated[Role, ANY_TOKEN],
+    report: Numbered,
+    format: Format = "csv",
+    scope: ScopeOfRows = "window",
+) -> Response:
     results, writer = backend.results, WRITERS[format]
     described = results.describe(report)
-    return StreamingResponse(
-        writer.write(results, described, results.table(report.report, scope)),
+    return Download(
+        backend.downloads[role],
+        lambda: writer.write(results, described, results.table(report.report, scope)),
         media_type=writer.media_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name(described, format)}"'},
     )
