@@ -77,6 +77,8 @@ def has_only_listing_clauses(tree: exp.Query) -> bool:
 
 def with_a_bare_column(tree: exp.Query) -> str:
     """DuckDB refuses one beside an aggregate, so this finds any without a list of their names."""
+    if isinstance(tree, exp.Select) and not tree.find(exp.From):
+        tree = tree.from_("range(1)", dialect="duckdb")
     return tree.select(f"#1 AS {hidden('bare')}", dialect="duckdb").sql(_CallsAsWritten)
 
 

@@ -121,8 +121,7 @@ class Truth:
 
     def meaning_of(self, question: Question) -> Meaning:
         sql, tree = question.select, shape.parse(question.select)
-        if not (sides := shape.tables_in(tree, self._tables)):
-            raise NotAQuestion("it reads no sensor table")
+        sides = shape.tables_in(tree, self._tables)
         views = {name: self.readings(name, "false") for name in sides}
         with _errors_as_no_answer():
             if tree.find(exp.Interval):
@@ -202,7 +201,7 @@ class Truth:
         """`sql`, in which these names stand for these views, and the others in `tree` for lookup tables."""
         views = {name: self._lookups[name] for name in shape.tables_in(tree, self._lookups)} | dict(views)
         definitions = ", ".join(f"{quoted(name)} AS ({view})" for name, view in views.items())
-        return f"WITH {definitions} SELECT {items} FROM ({sql})"
+        return f"{'WITH' if views else ''} {definitions} SELECT {items} FROM ({sql})"
 
 
 def _as_written(meaning: Meaning, after: int) -> list[str]:

@@ -1,0 +1,21 @@
+"""A query may read no sensor table at all. Every window then has the same answer, and is judged by it."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.verify.verdict import verify
+from meshjoin.verify.violation import Promise
+from tests.stories.mesh import line_of, summary
+
+SELECTS = "SELECT count(*) AS n FROM nodes", "SELECT node FROM nodes", "SELECT 1 AS one"
+
+
+@pytest.mark.parametrize("select", SELECTS)
+def test_its_true_rows_pass_and_others_do_not(select):
+    mesh = line_of("base", "rain", "soil", seconds=60).running(summary("q", select))
+    mesh.keeps_every_promise()
+
+    rows = pq.read_table(path := mesh.folder / "rows" / "q.parquet")
+    wrong = [[value + 7 for value in rows[1].to_pylist()]]
+    pq.write_table(rows.set_column(1, rows.column_names[1], wrong), path)
+    assert Promise.EXACT in verify(mesh.scenario, mesh.folder).broken()
