@@ -8,6 +8,7 @@ parts of the scenario, and left out static columns, lookup tables, types, the or
 
 **Fix.** The fingerprint covers the whole scenario, and names the few things that it leaves out: the folder, the name, the
 seed and `may_refuse`.
+`run.json` keeps it too, for a finished run whose reports are sent to an MQTT broker later.
 
 **Test.** `tests/emulator/processes/test_run_log.py::test_nor_with_its_own_scenario_once_that_has_been_edited`
 

@@ -127,6 +127,10 @@ def test_a_run_that_ends_while_the_broker_is_away_fails_and_can_send_its_reports
 
         (run / CURSOR_NAME).write_bytes(b"\0\0")  # as a power cut may leave it
         broker.start()
+        (edit := scenario / "tables" / "added.csv").parent.mkdir(exist_ok=True)
+        edit.write_text("mm\n1\n")
+        assert "edited" in meshjoin(*words, "--resume").stderr
+        edit.unlink()
         assert meshjoin(*words, "--resume").returncode == 0
         eventually(lambda: len(consumer.reports()) == len(numbers))
         assert [report["report"] for report in consumer.reports()] == numbers

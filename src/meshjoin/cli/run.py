@@ -164,11 +164,13 @@ def run(
 def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
     """Of a run that has finished, so that its base no longer can. True if no report is left."""
     from meshjoin.base.results.archive import Archive
-    from meshjoin.emulator.run_folder import STORE_NAME
+    from meshjoin.emulator.processes.run_log import require_scenario
+    from meshjoin.emulator.run_folder import STORE_NAME, facts_of
     from meshjoin.serve.logs import log_to
     from meshjoin.serve.mqtt import Publisher
     from meshjoin.serve.results import Results
 
+    require_scenario(out, facts_of(out).get("fingerprint"), scenario)
     deployment, stop = scenario.deployment, threading.Event()
     archive, run_id = Archive(out / STORE_NAME, deployment), Access.load(out).run_id
     publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)

@@ -84,7 +84,7 @@ def clear(path: Path) -> None:
     """Remove an earlier run that is over, and refuse to remove anything else."""
     if _is_vacant(path):
         return
-    if not {"strategy", "seed", "speed", "finished"} <= _facts_of(path).keys():
+    if not {"strategy", "seed", "speed", "finished"} <= facts_of(path).keys():
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
     with closing(FolderLock(path)):
         for entry in sorted(path.iterdir()):
@@ -109,7 +109,7 @@ def _claim_vacant(path: Path) -> FolderLock:
 
 def stopped_run(path: Path) -> dict[str, Any]:
     """What run.json says of a run that can be resumed."""
-    facts = _facts_of(path)
+    facts = facts_of(path)
     if facts.get("finished"):
         raise FileExistsError(f"the run in {path} has finished, so there is nothing to resume")
     if not (facts and (path / LOG_NAME).exists()):
@@ -118,10 +118,10 @@ def stopped_run(path: Path) -> dict[str, Any]:
 
 
 def is_finished(path: Path) -> bool:
-    return bool(_facts_of(path).get("finished"))
+    return bool(facts_of(path).get("finished"))
 
 
-def _facts_of(path: Path) -> dict[str, Any]:
+def facts_of(path: Path) -> dict[str, Any]:
     """Empty unless the folder has a run.json that can be read."""
     with suppress(FileNotFoundError, NotADirectoryError, ValueError):
         if isinstance(facts := json.loads((path / "run.json").read_text()), dict):

@@ -40,7 +40,7 @@ from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.pace import Account, Pace
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, RemoteBase
-from meshjoin.emulator.processes.run_log import Past, RunLog
+from meshjoin.emulator.processes.run_log import Past, RunLog, fingerprint
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
@@ -325,6 +325,7 @@ class LiveRun:
 
     def _facts(self) -> dict[str, object]:
         return {
+            "fingerprint": fingerprint(self.world.scenario),
             "machines": self._machines,
             "start_up_s": round(self._start_up_s, 1),
             "memory_mib": self._memory_bytes >> 20,

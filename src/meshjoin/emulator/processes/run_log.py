@@ -59,7 +59,7 @@ class RunLog:
         self._written: dict[str, Any] = {}  # the last value of each part of the state
         self._frames = self._saved = self._confirmed = 0
         self._accounts_due_ms = 0
-        self._claim(_fingerprint(scenario))
+        self._claim(scenario)
 
     def restore(self, world: World) -> Past:
         """Put a new world where the log ends."""
@@ -138,7 +138,7 @@ class RunLog:
         self._path.unlink()
         self._mark_path.unlink()
 
-    def _claim(self, fingerprint: str) -> None:
+    def _claim(self, scenario: Scenario) -> None:
         self._path.touch()
         mark = self._mark_path.read_bytes() if self._mark_path.exists() else b""
         synced_bytes = _MARK.unpack(mark)[0] if len(mark) == _MARK.size else 0
@@ -148,13 +148,11 @@ class RunLog:
                 f"{self._path} is damaged after {end} bytes, or is of another version. "
                 "Resuming would set the mesh's clock back, so put back a whole copy of the run's folder"
             )
-        if end and marshal.loads(next(self._entries()))["scenario"] != fingerprint:
-            raise FileExistsError(
-                f"the run in {self._path.parent} is of another scenario, or of this one before it was edited"
-            )
+        if end:
+            require_scenario(self._path.parent, marshal.loads(next(self._entries()))["scenario"], scenario)
         os.truncate(self._path, end)
         if not end:
-            self._add({"scenario": fingerprint})
+            self._add({"scenario": fingerprint(scenario)})
             self._spool.flush()
         self._mark_path.touch()
         self._sync()
@@ -185,7 +183,13 @@ class RunLog:
                 yield data
 
 
-def _fingerprint(scenario: Scenario) -> str:
+def require_scenario(run: Path, noted: str | None, scenario: Scenario) -> None:
+    """Rows are worked out again from the store and the scenario, so another would change published rows."""
+    if noted != fingerprint(scenario):
+        raise FileExistsError(f"the run in {run} is of another scenario, or of this one before it was edited")
+
+
+def fingerprint(scenario: Scenario) -> str:
     """Of all that a scenario holds, but for where it lies and what cannot bear on a run that has begun."""
     deployment = scenario.deployment
     plain = replace(deployment, settings=replace(deployment.settings, name=""), history={})
