@@ -13,3 +13,6 @@ first, so a request is read before a flood can push it out.
 
 **Cost.** Under the usual limit of 1,024 files, 256 viewers and 128 operators can be connected at once. Beyond that,
 streams are closed in turn, and resume from their cursor.
+
+**Tried and failed.** The shares alone. Requests for the console's files outlived their connections, each with a file
+open, so a flood of them still reached the limit. Those files are now served from memory.

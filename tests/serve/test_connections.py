@@ -1,12 +1,14 @@
 """Clients that hold connections, and say or read nothing."""
 
 import resource
+import shutil
 import socket
 import threading
 from contextlib import ExitStack, suppress
 
 import pytest
 
+from meshjoin.serve.app import CONSOLE
 from meshjoin.serve.logs import LOG_NAME
 from tests.serve.meshes import PATIENCE_S, eventually
 
@@ -78,3 +80,13 @@ def test_a_service_that_stops_gives_no_false_answer_and_ends_its_streams_quietly
         stack.callback(stopping.join)
         stack.callback(released.set)
         assert waiting.recv(100) == b""
+
+
+def test_what_needs_no_token_opens_no_file(mesh, tmp_path, monkeypatch):
+    """A request can outlive its connection, so the bound on connections would not bound these."""
+    mesh.stop_service()
+    monkeypatch.setattr("meshjoin.serve.app.CONSOLE", shutil.copytree(CONSOLE, tmp_path / "console"))
+    mesh.start_service()
+    shutil.rmtree(tmp_path / "console")
+    assert mesh.http("GET", "/console/main.js", "").content == (CONSOLE / "main.js").read_bytes()
+    assert [mesh.http("GET", path, "").status_code for path in ("/", "/console/x.js")] == [200, 404]

@@ -3,13 +3,13 @@ check are open; everything else needs a token, and every failure has the same bo
 """
 
 from importlib.metadata import version
+from mimetypes import guess_type
 from pathlib import Path
 from typing import Any
 
 from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
-from fastapi.responses import FileResponse, PlainTextResponse
-from fastapi.staticfiles import StaticFiles
+from fastapi.responses import PlainTextResponse
 from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
@@ -48,12 +48,29 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
     for subject in (queries, tables, reports, past, mesh, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
-    app.add_api_route("/", lambda: FileResponse(CONSOLE / "index.html"), include_in_schema=False)
-    app.mount("/console", StaticFiles(directory=CONSOLE))
+    app.include_router(_console())
     for kind in (HTTPException, RequestValidationError, NoSuchQuery, StoreError, Exception):
         app.add_exception_handler(kind, _explain_failure)
     app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
+
+
+def _console() -> APIRouter:
+    """From memory, so that a request with no token takes neither an open file nor a thread."""
+    router = APIRouter(include_in_schema=False)
+    paths = {f"/console/{path.relative_to(CONSOLE)}": path for path in CONSOLE.rglob("*.*")}
+    paths["/"] = CONSOLE / "index.html"
+    files = {url: (path.read_bytes(), guess_type(path)[0]) for url, path in paths.items()}
+
+    @router.api_route("/", methods=["GET", "HEAD"])
+    @router.api_route("/console/{name:path}", methods=["GET", "HEAD"])
+    async def get_file(request: Request) -> Response:
+        if request.scope["path"] not in files:
+            raise HTTPException(404, "the console has no such file")
+        content, media_type = files[request.scope["path"]]
+        return Response(content, media_type=media_type)
+
+    return router
 
 
 def _operations(backend: Backend, metrics: Metrics) -> APIRouter:

@@ -81,7 +81,7 @@ def test_a_malformed_table_is_refused_with_a_reason_and_changes_nothing(mesh, cl
         (areas(corner=[9, 0, 1, 2]), "geojson", "two or three numbers"),
         ("[" * 50_000, "geojson", "nested too deeply"),
         ("9" * 5_000, "geojson", "too long a number"),
-        ("a\0b\n1\n", "csv", "cannot be the name of a column"),
+        ("a\0b\n1\n", "csv", "areas.csv:1: holds a NUL"),
     ]:
         body = {"text": text, "format": format}
         answer = mesh.http("PUT", "/api/v1/tables/areas", mesh.access.operator_token, json=body)
