@@ -19,10 +19,12 @@ import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.results.answers import Answer, failed, listing, reason_for, summary
+from meshjoin.base.results.overruns import PASSED_OVER, Overruns
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.base.store import Report, Store
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
+from meshjoin.query.sandbox.process import QueryFailed
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 
@@ -75,6 +77,7 @@ class Publisher:
         self._workers = workers or AtOnce()
         self._jobs: dict[Statement, _Job] = {}  # oldest first
         self._took_ms: dict[int, int] = {}  # by query id: from its latest first statement to the report
+        self._overruns: dict[int, Overruns] = {}  # by query id
 
     def lead_ms(self, entry: Entry) -> int:
         """How long before a deadline the query's statement must be submitted."""
@@ -132,24 +135,11 @@ class Publisher:
 
     def _start(self, statement: Statement) -> Future[Answer | None]:
         stored = self._store.answer(statement.previous.report) if statement.previous else None
-        return self._workers.start(statement.lane, lambda: self._answer(statement, stored))
-
-    def _answer(self, statement: Statement, stored: bytes | None) -> Answer | None:
-        """On any thread. Raises only OSError, which is no fault of the query."""
-        entry, before, readings = statement.entry, statement.previous, statement.readings
-        if before and before.final:
-            return None
-        try:
-            partials = statement.partials() if statement.partials else None
-            if entry.query.is_summary:
-                return summary(entry.answerer, readings, partials, statement.excluded, stored)
-            return listing(entry.answerer, readings, partials, stored)
-        except OSError:
-            raise
-        except Exception as error:  # even one that nobody foresaw must not reach the base's loop
-            return failed(
-                reason_for(error), entry.query.is_summary, before.total_rows if before else 0, stored
-            )
+        overruns = Overruns(statement.entry.query.advance_ms)  # a revision is always tried
+        if not statement.previous:
+            overruns = self._overruns.setdefault(statement.entry.record.id, overruns)
+            overruns.newest_ms = max(overruns.newest_ms, statement.start_ms)
+        return self._workers.start(statement.lane, lambda: _answer(statement, stored, overruns))
 
     def _report(self, now_ms: int, statement: Statement, answer: Answer) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
@@ -178,6 +168,29 @@ class Publisher:
             failure=answer.failure,
         )
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
+
+
+def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> Answer | None:
+    """On any thread. Raises only OSError, which is no fault of the query."""
+    entry, before, readings = statement.entry, statement.previous, statement.readings
+    is_summary, rows_before = entry.query.is_summary, before.total_rows if before else 0
+    if before and before.final:
+        return None
+    if overruns.passes_over(statement.start_ms):
+        return failed(PASSED_OVER, is_summary, rows_before, stored)
+    try:
+        partials = statement.partials() if statement.partials else None
+        if is_summary:
+            answer = summary(entry.answerer, readings, partials, statement.excluded, stored)
+        else:
+            answer = listing(entry.answerer, readings, partials, stored)
+    except OSError:
+        raise
+    except Exception as error:  # even one that nobody foresaw must not reach the base's loop
+        overruns.note_try(isinstance(error, QueryFailed) and error.is_overrun)
+        return failed(reason_for(error), is_summary, rows_before, stored)
+    overruns.note_try(has_overrun=False)
+    return answer
 
 
 def _news(report: Report) -> tuple[object, ...]:

@@ -39,6 +39,11 @@ class QueryFailed(Exception):
         super().__init__(reason)
         self.reason, self.details = reason, details or {}
 
+    @property
+    def is_overrun(self) -> bool:
+        """Of a limit. DuckDB gives each error of the SQL itself a type."""
+        return "exception_type" not in self.details
+
 
 class Overdrawn(Exception):
     """An `allowance` has run out. It is no QueryFailed, after which a planner would try something else."""
