@@ -189,3 +189,8 @@ def test_no_advice_is_given_where_the_mistake_is_another():
     select = "SELECT time_bucket(INTERVAL 1 MINUTE, epoch_ms(ts)) AS window_start, {} FROM river"
     assert answer(select.format("node")) == [("1970-01-01 00:00:00", 6)]
     assert "did you mean node?" in refusal(select.format("nod")).problem
+
+
+@pytest.mark.parametrize("item", ["mm.first()", "r.mm.list()", "first(mm.abs())", "max(rowid.abs())"])
+def test_a_chained_call_is_screened_like_any_other(item):
+    assert "order of rows" in refusal(f"SELECT catchment, {item} FROM rain r GROUP BY catchment").problem

@@ -22,7 +22,7 @@ from meshjoin.query.sandbox.screening import screen
 from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
-from meshjoin.query.sandbox.tree import Node, Refusal
+from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
 
 RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
 LONGEST_PROBLEM = 300
@@ -132,7 +132,7 @@ def parse(select: str) -> Node:
         raise Refusal({"query_location": len(select[: odd.start()].encode())}, "this character is not text")
     if len(text := ask("parse", select)) > LARGEST_TREE_BYTES:
         raise Refusal({}, "the query is too large once its CASEs and windows are written out")
-    tree = json.loads(text)
+    tree = json.loads(text, object_hook=with_receiver)
     if tree.get("error_type") == "parser":
         raise Refusal({"query_location": int(tree.get("position", 0))}, tree["error_message"])
     statements = tree.get("statements", [])

@@ -88,7 +88,7 @@ class _Steadiness:
                 and all(part is not call for part in walk(item))
             ):
                 inexact.append(fold_case(item["alias"]))
-        return self.has_exact_columns and all(_is_exact(each, inexact) for each in call["arguments"])
+        return self.has_exact_columns and all(_is_exact(each, inexact) for each in call.get("arguments", []))
 
     def _settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
         """Under any join, a table's node and ts fix its other columns."""

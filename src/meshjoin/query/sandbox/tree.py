@@ -12,6 +12,7 @@ from meshjoin.query.model import fold_case
 Node = dict[str, Any]
 
 _NOWHERE = 2**64 - 1
+_SCHEMAS = ("main", "system", "pg_catalog")
 
 
 class Refusal(Exception):
@@ -22,6 +23,15 @@ class Refusal(Exception):
         self.problem = problem
         places = (part.get("query_location", _NOWHERE) for part in walk(node))
         self.offset_bytes: int = next((place for place in places if place != _NOWHERE), 0)
+
+
+def with_receiver(node: Node) -> Node:
+    """DuckDB's parser takes the mm of `mm.sum()` for a schema. Here it becomes the first argument."""
+    path = node.get("qualified_name", {}).get("path", [])[:-1] if "function_name" in node else []
+    if not path or fold_case(path[-1]) in _SCHEMAS:
+        return node
+    receiver = {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": path}
+    return node | {"arguments": [{"expression": receiver}, *node.get("arguments", [])]}
 
 
 def children(node: Node) -> Iterator[Node]:
