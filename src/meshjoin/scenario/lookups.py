@@ -14,7 +14,7 @@ from typing import Any
 from meshjoin.deployment import GEOMETRY_COLUMN, Lookup
 from meshjoin.scenario.manifest import NAME
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.scenario.rows import read_header, read_rows, read_text
+from meshjoin.scenario.rows import TOO_LARGE, read_header, read_rows, read_text
 from meshjoin.scenario.static_columns import typed_column
 
 MOST_COLUMNS = 500  # every feature gets a cell for each property that any other has
@@ -67,7 +67,7 @@ def _geojson_cells(path: Path) -> Mapping[str, Sequence[str]]:
     except json.JSONDecodeError as error:
         raise ScenarioError.at(path, error.lineno, error.msg) from None
     except (RecursionError, ValueError):
-        raise ScenarioError.at(path, None, "is nested too deeply, or has too long a number") from None
+        raise ScenarioError.at(path, None, TOO_LARGE) from None
 
 
 def _feature_cells(path: Path, document: object) -> Mapping[str, Sequence[str]]:
