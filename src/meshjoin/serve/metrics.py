@@ -37,7 +37,7 @@ class Metrics(Collector):
         yield _gauge("store_bytes", "The base's store, which only grows.", self._backend.archive.size_bytes())
         yield _gauge("disk_free_bytes", "What is left on the store's disk.", free_bytes)
         if publisher := self._publisher:
-            backlog = self._backend.archive.count_after(publisher.acknowledged)
+            backlog = publisher.backlog
             yield _gauge("mqtt_connected", "Whether the broker is connected.", publisher.connected)
             yield _gauge("mqtt_backlog_reports", "Reports that the broker has not acknowledged.", backlog)
 
