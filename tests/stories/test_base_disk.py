@@ -4,6 +4,7 @@ import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.verdict import verify
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query
 
 FIELD = "base", "relay relay relay", "rain soil soil rain", "soil rain soil soil", "rain soil rain soil"
@@ -117,3 +118,35 @@ def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_ha
     mesh.run_to(420).base.desk.pause(420_000, "flash_flood")
     wiped_at(mesh, 420, for_s=10)
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
+
+
+def rolled_back_while(kind):
+    """The window from 300 s is complete. Then the gauge is struck, and the base's store is rolled back."""
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    assert mesh.run_to(400).story_of(300) == [complete(rows=9)]
+    mesh.fault(kind, 3, for_s=200)
+    mesh.fault("rollback", 0, for_s=10)
+    mesh.keeps_every_promise()
+    return mesh
+
+
+def test_a_complete_window_that_a_rollback_took_is_complete_again_once_its_source_is_back():
+    assert rolled_back_while("sleep").story_of(300) == [(0, {3: "unreachable"}), complete(rows=9)]
+
+
+@known_issue("a lost store takes back complete windows")
+def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it():
+    story = rolled_back_while("wipe").story_of(300)
+    promised(story == [complete(rows=9)], story)
+
+
+@known_issue("a wipe ends the revisions of incomplete windows")
+def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(290).fault("sleep", 3, for_s=300)
+    assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    promised(mesh.story_of(300)[-1:] == [complete(rows=9)], mesh.story_of(300))

@@ -6,6 +6,7 @@ from itertools import takewhile
 
 import pytest
 
+from meshjoin.base.past.questions import Asked
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import Fault, ScheduledQuery
 from tests.base.disk import Disk
@@ -231,3 +232,27 @@ def test_scheduled_orders_that_wait_for_room_are_carried_out_once_after_a_pause_
             disk.make_room()
         times = [(r.name, r.submitted_ms, r.dropped_ms) for r in mesh.run_to(330).archive.queries()]
     assert times == [("flash_flood", 0, None), ("brief", 250_000, 260_000), ("last", 290_000, None)]
+
+
+@pytest.mark.parametrize(
+    ("kind", "back_s"), [("wipe", 0), ("rollback", 600), ("rollback", 355), ("rollback", 5)]
+)
+def test_questions_about_the_past_come_back_as_they_were_and_an_unfinished_one_goes_on(kind, back_s):
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
+
+    def ask(to_s):
+        asked = Asked("SELECT node, ts FROM rain", 0, 1000 * to_s)
+        return mesh.base.past.ask(mesh.simulation.now_ms, asked, override_energy=True).id
+
+    answered = ask(200)
+    before, rows = mesh.run_to(600).base.past.get(answered), mesh.archive.answer_to(answered)
+    unfinished, cancelled = ask(500), ask(400)
+    mesh.base.past.cancel(600_000, cancelled)
+    mesh.simulation.inject(Fault(600_000, 610_000, kind, (0,), 1000 * back_s))
+    past = mesh.run_to(1200).base.past
+    assert past.get(answered) == before and mesh.archive.answer_to(answered) == rows
+    assert [(each.id, each.state, each.rows) for each in past.recent()] == [
+        (answered, "complete", 20),
+        (unfinished, "complete", 50),
+        (cancelled, "cancelled", None),
+    ]

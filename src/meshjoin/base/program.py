@@ -147,7 +147,7 @@ class Base:
 
     def restore(self, now_ms: int, *copy: Any) -> None:
         """Takes the fields of a `CatalogCopy`."""
-        self.orders.restore(now_ms, CatalogCopy(*copy))
+        self.orders.restore(now_ms, CatalogCopy(*copy), self.past.load)
 
     def close(self) -> None:
         self.desk.close()

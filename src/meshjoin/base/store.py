@@ -150,7 +150,7 @@ class TableVersion(NamedTuple):
 
 
 class CatalogCopy(NamedTuple):
-    """All or part of the queries and lookup tables, in plain values, as an operator keeps them elsewhere."""
+    """All or part of the queries, lookup tables and questions, in plain values, as an operator keeps them."""
 
     version: int = 0  # rises with every change
     tables_version: int = 0
@@ -158,6 +158,8 @@ class CatalogCopy(NamedTuple):
     tables: Sequence[Row] = ()
     wiped_ms: int = 0  # when the base last came back from a wipe
     reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
+    open_question: int = 0  # every question with a lower id has ended, and so will never change
+    questions: Sequence[Row] = ()
 
 
 class Notice(NamedTuple):
@@ -197,14 +199,21 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
     ]
 
 
-def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
+def catalog_copy(db: sqlite3.Connection, after_table: int, from_question: int) -> CatalogCopy:
+    [(open_question,)] = db.execute(
+        "SELECT coalesce(min(id) FILTER (WHERE unfinished), max(id) + 1, 0) FROM questions"
+    )
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
+    wiped_ms, reported_ms = _state(db, WIPE) or (0, ())
     return CatalogCopy(
         _state(db, CATALOG_VERSION) or 0,
         tables_version,
         [tuple(record) for record in query_records(db)],
         db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
-        *(_state(db, WIPE) or ()),
+        wiped_ms,
+        reported_ms,
+        open_question,
+        db.execute("SELECT * FROM questions WHERE id >= ?", [from_question]).fetchall(),
     )
 
 
@@ -322,6 +331,8 @@ class Store:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:
                     self._put("INSERT OR REPLACE INTO lookups", row)
+                for row in copy.questions:
+                    self._put("INSERT OR REPLACE INTO questions", row)
             if copy.wiped_ms > self.wipe[0]:
                 self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms))
 
@@ -407,7 +418,9 @@ class Store:
         return max(self._highest("id", "questions") + 1, self.first_number)
 
     def put_question(self, number: int, unfinished: bool, record: object, answer: bytes | None) -> None:
-        self._put("INSERT OR REPLACE INTO questions", (number, unfinished, json.dumps(record), answer))
+        with self.transaction():
+            self._put("INSERT OR REPLACE INTO questions", (number, unfinished, json.dumps(record), answer))
+            self.raise_catalog_version()
 
     def question(self, number: int) -> Any:
         row = self._db.execute("SELECT record FROM questions WHERE id = ?", [number]).fetchone()
@@ -474,13 +487,12 @@ def _start_notice(now_ms: int, written_ms: int | None) -> str:
     if written_ms is None:
         return (
             f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
-            "If it has run before, its reports are lost, and so are its questions about the past. "
-            "Its lookup tables and queries are put back from the run folder"
+            "If it has run before, its reports are lost. Its lookup tables, queries and "
+            "questions about the past are put back from the run folder"
         )
     return (
         f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
         f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
-        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: the changes to lookup tables and "
-        "queries are put back from the run folder, and those windows are reported again, but any "
-        "questions about the past must be asked again"
+        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: those windows are reported again, and "
+        "lookup tables, queries and questions about the past are put back from the run folder"
     )

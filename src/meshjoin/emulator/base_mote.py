@@ -52,11 +52,13 @@ class BaseMote(Mote):
             self._give_orders()
 
     def note_changes(self) -> CatalogCopy:
-        """Returns what the store holds, but for the tables that were known. Without room on the disk it may
-        not open even for reading. It then counts as empty, which at worst repeats something."""
+        """Returns what the store holds, but for tables and questions that were known. On a full disk
+        it may not open even for reading. It then counts as empty, which at worst repeats something."""
         stored = CatalogCopy()
         with suppress(sqlite3.OperationalError):
-            stored = self._folder.archive().catalog(self.confirmed.tables_version)
+            stored = self._folder.archive().catalog(
+                self.confirmed.tables_version, self.confirmed.open_question
+            )
         self.confirmed.note(stored)
         records = self.confirmed.records
         self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))

@@ -39,9 +39,10 @@ class Confirmed:
     def __init__(self) -> None:
         self.news: list[tuple[Any, ...]] = []
         """All that has been added, in plain values. A resumed run adds it again."""
-        self._version = self._wiped_ms = 0
+        self._version = self._wiped_ms = self.open_question = 0
         self._queries: dict[int, Row] = {}  # by id
         self._tables: dict[int, Row] = {}  # by version
+        self._questions: dict[int, Row] = {}  # by id
         self._reported_ms: dict[int, int] = {}
 
     @property
@@ -58,12 +59,15 @@ class Confirmed:
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._reported_ms |= news.reported_ms
+        self._questions |= {row[0]: row for row in news.questions}
+        self.open_question = max(self.open_question, news.open_question)
 
     def note(self, stored: CatalogCopy) -> None:
         """An old store has nothing to tell."""
         if stored.version > self._version:
             changed = [row for row in stored.queries if row != self._queries.get(row[0])]
-            self.add(CatalogCopy(stored.version, stored.tables_version, changed, stored.tables))
+            questions = [row for row in stored.questions if row != self._questions.get(row[0])]
+            self.add(stored._replace(queries=changed, reported_ms=(), questions=questions))
 
     def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
         if stored.version >= self._version and stored.wiped_ms >= self._wiped_ms:
@@ -76,6 +80,8 @@ class Confirmed:
             [row for version, row in self._tables.items() if version > stored.tables_version],
             self._wiped_ms,
             tuple(self._reported_ms.items()),
+            self.open_question,
+            [row for number, row in self._questions.items() if number >= stored.open_question],
         )
 
 

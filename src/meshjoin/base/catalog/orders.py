@@ -37,9 +37,10 @@ class Orders:
 
         self._give(now_ms, drop)
 
-    def restore(self, now_ms: int, copy: CatalogCopy) -> None:
+    def restore(self, now_ms: int, copy: CatalogCopy, once_stored: Callable[[], None]) -> None:
         def restore(at_ms: int) -> None:
             self._api.catalog.restore(at_ms, copy)
+            once_stored()
             self.is_restoring = False
 
         self.is_restoring = True

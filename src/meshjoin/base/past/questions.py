@@ -93,7 +93,11 @@ class Questions:
     ) -> None:
         self._store, self._catalog, self._topology, self._batteries = store, catalog, topology, batteries
         self._intake_for, self._enforces_season, self._workers = intake_for, enforces_season, workers
-        self._unfinished = [_loaded(record) for record in store.questions(unfinished=True)]
+        self.load()
+
+    def load(self) -> None:
+        """Takes up the unfinished questions that the store holds."""
+        self._unfinished = [_loaded(record) for record in self._store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
     def preview(
