@@ -6,9 +6,11 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
+import pyarrow as pa
 import pytest
 
 from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Store
 from meshjoin.emulator.backups import Backups
@@ -87,3 +89,11 @@ def test_whichever_page_is_damaged_the_store_is_refused_and_left_alone(tmp_path)
         with pytest.raises(UnreadableStore, match=r"base\.sqlite is (damaged|not a store)"):
             require_sound(path)
         assert path.read_bytes() == damaged
+
+
+def test_damage_inside_a_stored_answer_is_noticed(tmp_path):
+    answer = packed(pa.table({"mm": [8.5]})).replace(b"mm", b"cm")
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.put_question(1, False, {}, answer)
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        Archive(path, deployment_of("base", "rain")).answer_to(1)

@@ -8,6 +8,7 @@ A stored answer has one more column, which is true for a summary's rows that are
 a listing's rows that its report adds.
 """
 
+import zlib
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from hashlib import blake2b
@@ -23,6 +24,7 @@ from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import LONGEST_PROBLEM
 
 PROVISIONAL = "provisional"
+CHECKSUM_BYTES = 4
 ADDED = "report"  # like `provisional`, a name that no select list can have
 VALUES_AT_ONCE = 100_000  # as Python's objects, which take many times Arrow's memory
 DIGEST_BYTES = 16
@@ -91,7 +93,10 @@ def failed(reason: str, is_summary: bool, rows_before: int, before: bytes | None
 
 
 def unpacked(stored: bytes | None) -> pa.Table:
-    return pa.ipc.open_stream(stored).read_all()
+    """Arrow trusts what it reads, so damage that nobody had noticed could crash the process."""
+    if stored is None or _checksum(stream := stored[:-CHECKSUM_BYTES]) != stored[-CHECKSUM_BYTES:]:
+        raise zlib.error("a stored answer fails its checksum")
+    return pa.ipc.open_stream(stream).read_all()
 
 
 def _packed(rows: pa.Table) -> bytes | None:
@@ -102,7 +107,11 @@ def packed(rows: pa.Table) -> bytes:
     sink, options = pa.BufferOutputStream(), pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
     with pa.ipc.new_stream(sink, rows.schema, options=options) as writer:
         writer.write_table(rows)
-    return bytes(sink.getvalue())
+    return (stream := bytes(sink.getvalue())) + _checksum(stream)
+
+
+def _checksum(stream: bytes) -> bytes:
+    return zlib.crc32(stream).to_bytes(CHECKSUM_BYTES)
 
 
 def _parts(rows: pa.Table) -> Iterator[pa.Table]:

@@ -89,7 +89,8 @@ class Archive:
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
-        return unpacked(stored)
+        with damage_explained(self._path):
+            return unpacked(stored)
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
@@ -197,7 +198,8 @@ class Archive:
             flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
             return pa.schema([*answerer.schema, *flags]).empty_table()
         [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report])
-        rows = unpacked(stored)
+        with damage_explained(self._path):
+            rows = unpacked(stored)
         if answerer.query.is_summary:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
