@@ -1,4 +1,4 @@
-"""No text can hang or crash the base, whether it is submitted, previewed or asked of the past."""
+"""No text can hang or crash the base. Previews and questions are planned as these submissions are."""
 
 import pytest
 from sqlglot.parser import Parser
