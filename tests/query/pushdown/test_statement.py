@@ -174,3 +174,9 @@ def test_binary_junk_is_refused():
 )
 def test_deep_nesting_is_refused_or_runs(opening, closing, repeats):
     assert_refused_or_runnable(f"{HEAD} WHERE {opening * repeats}mm{closing * repeats} > 1{WINDOW}")
+
+
+@pytest.mark.parametrize("kind", ["right_semi", "right_anti", "mark", "single", "left", "anti"])
+def test_a_join_by_type_is_refused(kind):
+    with pytest.raises(QueryError, match="JOIN BY"):
+        plan(f"SELECT * FROM rain r JOIN /* so */ by (TYPE {kind}) soil ON r.mm > 1")

@@ -194,3 +194,9 @@ def test_no_advice_is_given_where_the_mistake_is_another():
 @pytest.mark.parametrize("item", ["mm.first()", "r.mm.list()", "first(mm.abs())", "max(rowid.abs())"])
 def test_a_chained_call_is_screened_like_any_other(item):
     assert "order of rows" in refusal(f"SELECT catchment, {item} FROM rain r GROUP BY catchment").problem
+
+
+def test_only_the_joins_of_sql_reach_the_engine():
+    assert "a join must be" in refusal("FROM rain r JOIN BY (TYPE right_semi) soil s ON r.x = s.x").problem
+    for kind in ("LEFT", "RIGHT", "FULL", "FULL OUTER", "SEMI", "ANTI"):
+        assert answer(f"SELECT r.node FROM rain r {kind} JOIN soil s ON r.x = s.x")

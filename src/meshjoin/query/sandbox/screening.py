@@ -13,6 +13,7 @@ from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, fu
 
 _QUERIES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 _TABLES = {"BASE_TABLE", "JOIN", "SUBQUERY", "TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT", "EMPTY"}
+_JOINS = {"INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"}
 _TABLE_FUNCTIONS = {"range", "generate_series", "unnest"}
 
 _CLOCK = r"now|today|ago|age|transaction_timestamp|(get_)?current_(local)?(date|time|timestamp)|localtime\w*"
@@ -82,6 +83,10 @@ def _check_table(table: Node) -> None:
         raise Refusal(table, "a query sees only its own window, and no earlier version of a table")
     if table.get("ref_type") == "POSITIONAL":
         raise Refusal(table, "POSITIONAL JOIN depends on the order of rows, and readings have none")
+    if table.get("join_type", "INNER") not in _JOINS:
+        raise Refusal(
+            table, "a join must be INNER, LEFT, RIGHT, FULL, SEMI or ANTI; the others are DuckDB's own"
+        )
     if table.get("nearest_approx"):
         raise Refusal(table, "an approximate join would give a window no single answer")
 

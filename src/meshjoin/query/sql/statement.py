@@ -7,6 +7,7 @@ it serves only to find what can be pushed down, as far as `pushdown.fidelity` tr
 
 import re
 from dataclasses import dataclass
+from itertools import pairwise
 
 from sqlglot import exp
 from sqlglot.errors import ParseError, SqlglotError, TokenError
@@ -78,6 +79,11 @@ def _tokenize(sql: str) -> list[Token]:
 
 def _parse(sql: str, tokens: list[Token]) -> exp.Query:
     _check_parentheses(sql, tokens)
+    for token, following in pairwise(tokens):
+        if token.token_type == TokenType.JOIN and _written(sql, following).upper() == "BY":
+            raise QueryError.at(
+                sql, token.start, "JOIN BY is for testing DuckDB; write LEFT JOIN or the like"
+            )
     try:
         tree = DIALECT.parser().parse(tokens, sql)[0]
     except TooIntricate as error:

@@ -1,0 +1,16 @@
+# A join of one of DuckDB's internal types was admitted, and returned corrupt values
+
+**How it showed.** `JOIN BY (TYPE right_semi)` gave the invalid text of
+[corrupt-answer-crashes-base](corrupt-answer-crashes-base.md). Corruption that happened to be valid would have been
+published.
+
+**Cause.** The screening allowed kinds of table by name, but any type of join. DuckDB has this syntax to test its own
+joins.
+
+**Fix.** The syntax is refused, whatever the type. The screening also allows types of join only by name, on DuckDB's own
+tree.
+
+**Test.** `tests/query/pushdown/test_statement.py::test_a_join_by_type_is_refused` and
+`tests/query/sandbox/test_session.py::test_only_the_joins_of_sql_reach_the_engine`
+
+**Cost.** None.
