@@ -23,5 +23,5 @@ real time. Without these two, [an independent check](../docs/checks.md) at `--sp
 In virtual time the same code runs with answers that are ready at once, so a seed still gives one run.
 
 **Not solved.** Eight slow queries at once do hold up a ninth, for up to 15 s. A query that is suddenly far dearer than its
-last window, and has also waited until its deadline, is itself late. Admission still checks and prices a query on the loop,
-within 3 s for each call to the sandbox.
+last window, and has also waited until its deadline, is itself late. Admission still judges a query on the loop,
+though a client's text is planned beside it: see [parser-hangs-base](parser-hangs-base.md).

@@ -14,7 +14,16 @@ comments are searched once. Submissions, previews and questions all go through `
 the sandbox's processor time in all. That is the only budget that is timed, and it does not apply when an admitted query
 is planned again.
 
-**Test.** `tests/base/catalog/test_hard_texts.py::test_the_parser_has_a_budget_of_steps`, and the five tests after it
+Within those budgets a text could still hold the loop for some ten seconds, again and again, and one join of all
+with all held it for minutes, while its conditions were tried on the past season. So pairs times conditions now have a
+budget too. The service plans and prices a text, and goes through the season, on the request's own thread, and hands the outcome to `Catalog.candidate`. The loop only judges it, and
+then rests from judging for as long. What is left is in
+[scheduled-query-holds-the-loop](scheduled-query-holds-the-loop.md).
 
-**Cost.** Such texts are refused. The worst of them still holds the base's loop for some ten seconds. A worker's reply
-now says how much time it used.
+**Test.** `tests/base/catalog/test_hard_texts.py::test_the_parser_has_a_budget_of_steps`, and the six tests after it;
+`tests/serve/test_backend.py::test_no_text_is_planned_on_the_loop`, and the four tests after it
+
+**Cost.** Such texts are refused. A worker's reply now says how much time it used. A client's text may wait for
+another's, and after each the next waits for as long as that held the loop.
+
+**Independent check.** 26 long everyday texts were all admitted on 900 nodes, among them 900 items of `IN`, 450 of `OR` and 400 of `CASE`; the dearest used 1.5 s of the 8 s, but held the loop for 5 s, and an admitted join of 600 probes with each other held it for 29 s. So that work was moved off the loop.

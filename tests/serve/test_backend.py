@@ -6,9 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from meshjoin.base import explanation
+from meshjoin.base import desk, explanation
+from meshjoin.base.catalog import queries
+from meshjoin.deployment import Lookup
+from meshjoin.planner.season import Season
 from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
+from meshjoin.serve.questions import Asking
+from tests.known_issues import known_issue, promised
 from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
 
 
@@ -45,6 +50,87 @@ def test_reports_are_published_while_a_plan_is_being_worked_out(mesh, client, mo
         assert begun.wait(PATIENCE_S)
         mesh.advance(WARMUP_S + 170)
         assert answer.result().plan.place == "mesh"
+
+
+ONCE = Asking(sql="SELECT count(*) FROM rain", from_ms=0, to_ms=500)
+
+
+def noting_threads(monkeypatch, module, name):
+    """Those on which that function is called from now on."""
+    threads, function = [], getattr(module, name)
+
+    def noted(*arguments):
+        threads.append(threading.get_ident())
+        return function(*arguments)
+
+    monkeypatch.setattr(module, name, noted)
+    return threads
+
+
+@pytest.mark.parametrize(
+    "ask",
+    [
+        lambda c: c.preview(flood("other")),
+        lambda c: c.preview(flood("other", mm="no_such_column")),
+        lambda c: c.submit(flood("other")),
+        lambda c: c.replace("flood", flood(mm=9)),
+        lambda c: (c.pause("flood"), c.resume("flood")),
+        lambda c: c.preview_question(ONCE),
+        lambda c: c.ask(ONCE),
+    ],
+    ids=["preview", "mistake", "submit", "replace", "resume", "preview_question", "ask"],
+)
+def test_no_text_is_planned_on_the_loop(mesh, client, monkeypatch, ask):
+    threads = noting_threads(monkeypatch, queries, "plan_query")
+    ask(client)
+    assert threads and mesh.call(lambda *_: threading.get_ident()) not in threads
+
+
+def test_after_judging_a_text_the_loop_is_left_alone_for_as_long(mesh, client, monkeypatch):
+    spans_s, objections = [], desk.objections
+
+    def slowly(*arguments):
+        began_s = time.monotonic()
+        time.sleep(0.5)
+        spans_s.append((began_s, time.monotonic()))
+        return objections(*arguments)
+
+    monkeypatch.setattr(desk, "objections", slowly)
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(client.submit, [flood("one"), flood("two")]))
+    assert spans_s[1][0] - spans_s[0][1] >= 0.5
+
+
+def test_nor_are_the_readers_of_a_new_table(mesh, client, monkeypatch):
+    client.load_table("limits", "most\n8\n")
+    client.submit(flood("limited", mm="(SELECT max(most) FROM limits)"))
+    threads = noting_threads(monkeypatch, queries, "plan_query")
+    client.load_table("limits", "most\n9\n")
+    assert threads and mesh.call(lambda *_: threading.get_ident()) not in threads
+
+
+def test_a_plan_over_tables_that_have_changed_meanwhile_is_not_used(mesh, client, monkeypatch):
+    client.load_table("limits", "most\n8\n")
+
+    def overtaken(sql, deployment):
+        mesh.call(lambda base, now_ms: base.desk.load_table(now_ms, "limits", Lookup(("other",), ((1,),))))
+        return queries.plan_and_price(sql, deployment)
+
+    monkeypatch.setattr(desk, "plan_and_price", overtaken)
+    assert "no column most" in client.preview(flood("limited", mm="(SELECT max(most) FROM limits)")).reason
+
+
+def test_the_past_season_of_a_submitted_query_is_not_gone_through_on_the_loop(mesh, client, monkeypatch):
+    threads = noting_threads(monkeypatch, Season, "profile")
+    client.submit(flood("other", mm=9))
+    assert threads and mesh.call(lambda *_: threading.get_ident()) not in threads
+
+
+@known_issue("scheduled-query-holds-the-loop")
+def test_nor_is_that_of_a_scheduled_one(mesh, monkeypatch):
+    threads = noting_threads(monkeypatch, Season, "profile")
+    mesh.call(lambda base, now_ms: base.orders.submit(now_ms, flood("other", mm=9)))
+    promised(mesh.call(lambda *_: threading.get_ident()) not in threads, "it held the loop")
 
 
 def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):

@@ -11,10 +11,12 @@ from typing import Any, Protocol
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
+from meshjoin.base.catalog.budget import fits_a_window
+from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.explanation import Explainer, Study
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview, describe_mesh
-from meshjoin.base.store import StoreError
+from meshjoin.base.store import StoreError, TableVersion
 from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import Snapshot
@@ -27,6 +29,9 @@ FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
+
+Planning = Callable[[], dict[str, Planned]]
+"""Likewise, the slow part of judging some texts. What it gives is for `Catalog.planned`."""
 
 
 class Knowledge(Protocol):
@@ -58,6 +63,24 @@ class Desk(CatalogApi):
         # A store that holds no survey has queries that were judged without one.
         self._judged_on_the_map = {each.query for each in catalog.running if not has_survey}
         self._is_judging_each = False
+
+    def begin_planning(
+        self, texts: Sequence[str], is_to_run: bool, table: TableVersion | None = None
+    ) -> Planning:
+        """If they are to run, admission will also ask what the past season says of each block, the running
+        queries' too. That takes seconds for a large join, and the workload remembers it."""
+        deployment, running = self.catalog.deployment_with(table), [e.query for e in self.catalog.owing]
+
+        def plan() -> dict[str, Planned]:
+            planned = {sql: plan_and_price(sql, deployment) for sql in texts}
+            priced = (each.outcome for each in planned.values() if not isinstance(each.outcome, QueryError))
+            new = [answerer.query for answerer, cost in priced if fits_a_window(cost)]
+            for query in [*running, *new] if is_to_run and new else ():
+                for block in query.blocks:
+                    self._workload.profile(block)
+            return planned
+
+        return plan
 
     def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
         """What `submit` would decide, and at what cost. Changes nothing."""

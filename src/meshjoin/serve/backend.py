@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
 
-from meshjoin.base.desk import Unfinished
+from meshjoin.base.desk import Planning, Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Notice, QueryRecord
@@ -24,6 +24,8 @@ from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
 
 T = TypeVar("T")
+Texts = Callable[[Base, int], Planning]
+"""On the base's loop, begins to plan the statements that a request will have judged."""
 
 FOLLOW_EVERY_S = 0.1
 STATUS_KEPT_S = 1.0
@@ -67,7 +69,8 @@ class Backend:
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
-        self._previewing = threading.Lock()
+        self._previewing, self._judging = threading.Lock(), threading.Lock()
+        self._rested_s = 0.0
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:
@@ -108,23 +111,42 @@ class Backend:
     def explain(self, query: schemas.Query) -> schemas.Explanation:
         return self._plans.get(
             query.query_id,
-            lambda: self._work_out(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name)),
+            lambda: _finished(
+                self.host.call(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
+            ),
         )
 
     def preview(self, sql: str) -> schemas.Explanation:
         """One at a time, like explanations, which take a core for a second or two."""
         with self._previewing:
-            return self._work_out(lambda base, now_ms: base.desk.begin_preview(now_ms, sql))
+            return _finished(self.judge(text(sql), lambda base, now_ms: base.desk.begin_preview(now_ms, sql)))
 
-    def change(self, function: Callable[[Base, int], T]) -> T:
-        """Changes queries on the base's loop. Whoever reads them next sees the change."""
+    def judge(self, texts: Texts, function: Callable[[Base, int], T]) -> T:
+        """Plans statements here, which may take long, and then calls what judges them on the base's loop.
+
+        One request at a time, and after each the loop is left alone for as long as it was held."""
+
+        def with_the_plans(base: Base, now_ms: int) -> T:
+            base.catalog.planned, began_s = planned, time.monotonic()
+            try:
+                return function(base, now_ms)
+            finally:
+                base.catalog.planned, self._rested_s = {}, 2 * time.monotonic() - began_s
+
+        with self._judging:
+            planned = self.host.call(texts)()
+            time.sleep(max(self._rested_s - time.monotonic(), 0))
+            return self.host.call(with_the_plans)
+
+    def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
+        """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
 
         def in_its_turn(base: Base, now_ms: int) -> T:
             base.orders.carry_out(now_ms)
             return function(base, now_ms)
 
         try:
-            return self.host.call(in_its_turn)
+            return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
         finally:
             self._queries.forget()
 
@@ -135,11 +157,6 @@ class Backend:
     def matches(self) -> list[schemas.Matches]:
         newest = [query.latest for query in self.queries() if query.state == "running" and query.latest]
         return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
-
-    def _work_out(self, begin: Callable[[Base, int], Unfinished]) -> schemas.Explanation:
-        """Begun on the base's loop, and finished here."""
-        finish = self.host.call(begin)
-        return schemas.Explanation.of(finish())
 
     def _read_queries(self) -> list[schemas.Query]:
         records = self.archive.queries()
@@ -171,6 +188,15 @@ class Backend:
                 "delay": self.tally.delay(),
             }
         )
+
+
+def text(sql: str, is_to_run: bool = False) -> Texts:
+    return lambda base, _: base.desk.begin_planning([sql], is_to_run)
+
+
+def _finished(finish: Unfinished) -> schemas.Explanation:
+    """Begun on the base's loop, and finished here."""
+    return schemas.Explanation.of(finish())
 
 
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:

@@ -78,6 +78,14 @@ def test_so_are_many_joins_of_every_station_with_every_other(api, monkeypatch):
     assert api.submit(0, statement(" UNION ".join(joins[:2]))).admitted
 
 
+def test_and_one_such_join_under_very_many_conditions(api, monkeypatch):
+    monkeypatch.setattr(queries, "MOST_PAIR_TERMS", 1_000)
+    join = "SELECT a.node FROM rain a, rain b WHERE "
+    conditions = [f"a.mm * {n} < b.mm + a.x" for n in range(2, 100)]
+    assert "too many stations" in api.submit(0, statement(join + " OR ".join(conditions))).reason
+    assert api.submit(0, statement(join + conditions[0])).admitted
+
+
 def test_a_long_sum_is_not_written_out_for_each_item_of_a_long_list():
     listed = ", ".join(map(str, range(500)))
     long, short = (MEDIANS.format(f"{x} IN ({listed})") for x in (" + ".join(["mm"] * 20), "mm"))

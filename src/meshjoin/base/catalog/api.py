@@ -96,6 +96,11 @@ class CatalogApi:
         self.catalog.commit(now_ms, list(records.values()), entries, table)
         return TableChange(table.version, first_windows_ms)
 
+    def readers_of(self, now_ms: int, table: str) -> list[str]:
+        """The texts that `load_table` would plan."""
+        running = self.catalog.running
+        return [old.record.sql for query in running for old in self._texts_to_renew(now_ms, query, table)]
+
     def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection]) -> None:
         """It is refused after all if it does not fit, unless its first window has ended or an earlier text
         has made way for it: then it runs on, with a warning. An override stands."""

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from meshjoin.base.catalog.queries import Entry
+from meshjoin.query.answers.cost import Cost
 
 MEMORY, TIME = "the base's memory", "the base's time"
 
@@ -22,6 +23,10 @@ _ADVICE = "Shorten the window, join only nearby nodes, or filter each table by i
 class Overrun(NamedTuple):
     budget: str
     reason: str
+
+
+def fits_a_window(cost: Cost) -> bool:
+    return cost.memory_bytes <= WINDOW_BYTES and cost.time_s <= WINDOW_S
 
 
 def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:

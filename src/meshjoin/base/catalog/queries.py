@@ -7,11 +7,14 @@ so a write that fails leaves both as they were.
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from operator import mul
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.store import CatalogCopy, QueryRecord, Store, TableVersion
 from meshjoin.deployment import Deployment, Lookup
+from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.join import Join
@@ -24,10 +27,13 @@ INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""
 
 PLANNING_S = 8.0
-"""Of the sandbox's processor time, for planning and pricing one query. The base's loop waits for it."""
+"""Of the sandbox's processor time, for planning and pricing one query."""
 
 MOST_FURTHER_PAIRS = 400_000
-"""Of stations, in a query's blocks other than its largest. Placing so many takes some three seconds."""
+"""Of stations, in a query's blocks other than its largest. Placing so many takes several seconds."""
+
+MOST_PAIR_TERMS = 30_000_000
+"""Pairs of stations, times the columns that their conditions mention. So many take the planner a minute."""
 
 
 @dataclass(eq=False)
@@ -54,12 +60,43 @@ class Entry:
         return self.answerer.joins
 
 
+class Planned(NamedTuple):
+    deployment: Deployment
+    outcome: tuple[Answerer, Cost] | QueryError
+
+    def has_tables_of(self, deployment: Deployment) -> bool:
+        """The very same tables: one may have been loaded or restored while it was being planned."""
+        return [*map(id, self.deployment.lookups.values())] == [*map(id, deployment.lookups.values())]
+
+
+def plan_and_price(sql: str, deployment: Deployment) -> Planned:
+    """The slow part of judging a text. It needs nothing of the base, so any thread may do it.
+
+    Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
+    try:
+        with as_refusals(sql), allowance(PLANNING_S):
+            answerer = Answerer(plan_query(sql, deployment), deployment)
+            if _pairs_too_many(answerer.joins):
+                raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
+            return Planned(deployment, (answerer, cost_of(answerer, deployment)))
+    except QueryError as error:
+        return Planned(deployment, error)
+
+
+def _pairs_too_many(joins: Sequence[Join]) -> bool:
+    pairs = [len(join.left) for join in joins]
+    terms = [len([*fields(conjunction(*join.block.own, join.block.joint))]) for join in joins]
+    return sum(sorted(pairs)[:-1]) > MOST_FURTHER_PAIRS or sum(map(mul, pairs, terms)) > MOST_PAIR_TERMS
+
+
 class Catalog:
     def __init__(self, deployment: Deployment, store: Store) -> None:
         self._deployment = deployment
         self._store = store
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
+        self.planned: dict[str, Planned] = {}
+        """By their texts. They were planned beside the loop, so that `candidate` need not hold it."""
         self._load()
 
     def _load(self) -> None:
@@ -107,36 +144,28 @@ class Catalog:
         entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
         return entry
 
-    def draft(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
-        """An entry that the catalog does not hold, perhaps over a new table. Raises QueryError."""
-        version = record.tables_version
-        if table:
-            deployment = with_tables(self._deployment, [*self._tables, table], version)
-        else:
-            deployment = self._deployments.get(version) or with_tables(
-                self._deployment, self._tables, version
-            )
-            self._deployments[version] = deployment
-        query = plan_query(record.sql, deployment)
-        reported_ms = self._store.last_window_start(record.id)
-        if reported_ms is None:
-            reported_ms = self._reported_before_wipe_ms.get(record.id)
-        start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
-        start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
-        return Entry(record, query, start_ms, deployment)
+    def draft(self, record: QueryRecord) -> Entry:
+        """An entry that the catalog does not hold. Raises QueryError."""
+        deployment = self._deployment_at(record.tables_version)
+        return self._entry_of(record, plan_query(record.sql, deployment), deployment)
 
     def candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
-        """A draft of a text that has yet to be admitted, with its cost known. Raises QueryError.
-
-        Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
-        with as_refusals(record.sql), allowance(PLANNING_S):
-            entry = self.draft(record, table)
-            if sum(sorted(len(join.left) for join in entry.joins)[:-1]) > MOST_FURTHER_PAIRS:
-                raise QueryError.at(
-                    record.sql, 0, "its joins pair too many stations to plan; join only nearby ones"
-                )
-            _ = entry.cost
+        """A draft of a text that has yet to be admitted, perhaps over a new table. Raises QueryError."""
+        deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
+        planned = self.planned.pop(record.sql, None)
+        if not planned or not planned.has_tables_of(deployment):
+            planned = plan_and_price(record.sql, deployment)
+        if isinstance(planned.outcome, QueryError):
+            raise planned.outcome
+        answerer, cost = planned.outcome
+        entry = self._entry_of(record, answerer.query, planned.deployment)
+        entry.answerer, entry.cost = answerer, cost
         return entry
+
+    def deployment_with(self, table: TableVersion | None) -> Deployment:
+        """With the newest tables, and perhaps one that the catalog does not hold."""
+        newest = self._deployment_at(self.tables_version)
+        return with_tables(newest, [table], table.version) if table else newest
 
     def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
         return (
@@ -193,6 +222,19 @@ class Catalog:
         """Puts back what the store has lost, as it was decided. Raises StoreError."""
         self._store.restore(now_ms, copy)
         self._load()
+
+    def _deployment_at(self, tables_version: int) -> Deployment:
+        if tables_version not in self._deployments:
+            self._deployments[tables_version] = with_tables(self._deployment, self._tables, tables_version)
+        return self._deployments[tables_version]
+
+    def _entry_of(self, record: QueryRecord, query: Query, deployment: Deployment) -> Entry:
+        reported_ms = self._store.last_window_start(record.id)
+        if reported_ms is None:
+            reported_ms = self._reported_before_wipe_ms.get(record.id)
+        start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
+        start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
+        return Entry(record, query, start_ms, deployment)
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
         """A query that was dropped before a wipe's end owes nothing more. One that was replaced goes on."""

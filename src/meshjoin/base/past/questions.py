@@ -50,6 +50,12 @@ class Asked:
     to_ms: int
     patience_ms: int = PATIENCE_MS
 
+    @property
+    def statement(self) -> str:
+        """The question as a query with one window."""
+        window = f"WINDOW TUMBLING (SIZE {-(-(self.to_ms - self.from_ms) // 1000)} SECONDS)"
+        return f"CREATE QUERY {NAME} AS\n{self.sql.rstrip().rstrip(';')}\n{window}"
+
 
 @dataclass(frozen=True)
 class Question:
@@ -222,10 +228,7 @@ class Questions:
 
 
 def _as_query(asked: Asked, tables_version: int) -> QueryRecord:
-    """The question as a query with one window."""
-    window = f"WINDOW TUMBLING (SIZE {-(-(asked.to_ms - asked.from_ms) // 1000)} SECONDS)"
-    sql = f"CREATE QUERY {NAME} AS\n{asked.sql.rstrip().rstrip(';')}\n{window}"
-    return QueryRecord(0, NAME, sql, False, None, None, 0, tables_version=tables_version)
+    return QueryRecord(0, NAME, asked.statement, False, None, None, 0, tables_version=tables_version)
 
 
 def _problem_with_span(asked: Asked, now_ms: int) -> str | None:

@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any
 
 TIME_LIMIT_S = 3.0
-"""Of processor time, for checking or pricing a query, which the base's loop waits for."""
+"""Of processor time, for checking or pricing a query."""
 
 MOST_IDLE_WORKERS = 2
 TRIES = 2  # a worker may have been killed by another hand

@@ -7,6 +7,7 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Res
 
 from meshjoin.base.catalog import Decision
 from meshjoin.base.past import questions
+from meshjoin.serve.backend import text
 from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
@@ -30,8 +31,9 @@ Identified = Annotated[Question, Depends(_identified)]
 @router.post("/preview/question", dependencies=[OPERATOR])
 def preview_question(backend: Served, body: Asking) -> QuestionPreview:
     """The cost and the decision that a question would get. It changes nothing."""
-    decision, cost = backend.host.call(
-        lambda base, now_ms: base.past.preview(now_ms, _asked(body), body.override_energy)
+    asked = _asked(body)
+    decision, cost = backend.judge(
+        text(asked.statement), lambda base, now_ms: base.past.preview(now_ms, asked, body.override_energy)
     )
     return QuestionPreview.model_validate(decision._asdict() | {"cost": cost and cost._asdict()})
 
@@ -39,8 +41,9 @@ def preview_question(backend: Served, body: Asking) -> QuestionPreview:
 @router.post("/questions", status_code=201, dependencies=[OPERATOR], responses=REFUSED)
 def ask_question(request: Request, backend: Served, body: Asking) -> Question:
     """Safe to repeat: while a question is unfinished, asking it again gives the same one."""
-    outcome = backend.host.call(
-        lambda base, now_ms: base.past.ask(now_ms, _asked(body), body.override_energy)
+    asked = _asked(body)
+    outcome = backend.judge(
+        text(asked.statement), lambda base, now_ms: base.past.ask(now_ms, asked, body.override_energy)
     )
     if isinstance(outcome, Decision):
         raise HTTPException(409, f"{outcome.reason}{HOW_TO_OVERRIDE if outcome.can_override else ''}")

@@ -6,6 +6,7 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Request
 
 from meshjoin.base import catalog
 from meshjoin.query.statements import NAME, statement_name
+from meshjoin.serve.backend import text
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.schemas import Decision, Explanation, Override, Query, Sql, Submission
 
@@ -36,7 +37,10 @@ def list_queries(backend: Served) -> list[Query]:
 def submit_query(request: Request, backend: Served, body: Submission) -> Decision:
     """Safe to repeat: submitting the text of a running query changes nothing."""
     sql, override = body.sql, body.override_energy
-    decision = backend.change(lambda base, now_ms: base.desk.submit(now_ms, sql, override_energy=override))
+    decision = backend.change(
+        lambda base, now_ms: base.desk.submit(now_ms, sql, override_energy=override),
+        text(sql, is_to_run=True),
+    )
     return _admitted(request, decision)
 
 
@@ -66,7 +70,10 @@ def replace_query(request: Request, backend: Served, query: Named, body: Submiss
     """The old text runs until the first window of the new one, and for good if that is refused."""
     if (statement_name(body.sql) or "").lower() != query.name.lower():
         raise HTTPException(409, f"the new text must begin CREATE QUERY {query.name}")
-    decision = backend.change(lambda base, now_ms: base.desk.replace(now_ms, body.sql, body.override_energy))
+    decision = backend.change(
+        lambda base, now_ms: base.desk.replace(now_ms, body.sql, body.override_energy),
+        text(body.sql, is_to_run=True),
+    )
     return _admitted(request, decision)
 
 
@@ -92,7 +99,11 @@ def resume_query(request: Request, backend: Served, query: Named, body: Override
     _require(query, "running", "paused")
     override = body is not None and body.override_energy
     return _admitted(
-        request, backend.change(lambda base, now_ms: base.desk.resume(now_ms, query.name, override))
+        request,
+        backend.change(
+            lambda base, now_ms: base.desk.resume(now_ms, query.name, override),
+            text(query.sql, is_to_run=True),
+        ),
     )
 
 

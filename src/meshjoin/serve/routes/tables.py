@@ -8,7 +8,9 @@ from typing import Annotated
 from fastapi import APIRouter, HTTPException, Path, Response
 
 from meshjoin.base.catalog.tables import with_tables
+from meshjoin.base.desk import Planning
 from meshjoin.base.errors import StoreError
+from meshjoin.base.program import Base
 from meshjoin.deployment import Lookup
 from meshjoin.query.sandbox.tables import lookup_table
 from meshjoin.query.statements import NAME
@@ -67,7 +69,12 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
     """Each running query that reads the table is admitted anew, and uses it from the window that the answer
     states. Earlier windows, and all their revisions, keep the table that they had."""
     lookup = _parsed(backend, name, body)
-    change = backend.change(lambda base, now_ms: base.desk.load_table(now_ms, name, lookup))
+
+    def readers(base: Base, now_ms: int) -> Planning:
+        table = base.catalog.next_version(now_ms, name, lookup)
+        return base.desk.begin_planning(base.desk.readers_of(now_ms, name), is_to_run=True, table=table)
+
+    change = backend.change(lambda base, now_ms: base.desk.load_table(now_ms, name, lookup), readers)
     if change.reason:
         raise HTTPException(409, change.reason)
     return TableChange(name=name, version=change.version, first_windows_ms=change.first_windows_ms)
