@@ -303,6 +303,8 @@ def steady_rain(tenths: int) -> Readings:
         ("SELECT zone, sum(mm), avg(mm) AS mean FROM rain GROUP BY zone HAVING mean > 12.7", False),
         ("FROM (SELECT zone, avg(mm) AS mean, count(*) FROM rain GROUP BY 1) WHERE mean > 12.7", False),
         ("SELECT zone, max(mm) FROM rain GROUP BY zone HAVING avg(mm) > 12.7", True),
+        ("SELECT zone, avg(x) FROM rain GROUP BY zone HAVING avg(mm) > 12.7", False),
+        ("SELECT zone, avg(mm) FROM rain GROUP BY zone HAVING avg(mm) > 12.7", True),
         ("SELECT zone, count(DISTINCT node) FROM rain GROUP BY 1 HAVING avg(mm) = 12.7", True),
         ("SELECT zone, count(*) FROM rain r GROUP BY GROUPING SETS ((zone), (r.zone, name))", False),
         ("SELECT r.zone, count(*) FROM rain r GROUP BY zone, ROLLUP (r.zone)", False),

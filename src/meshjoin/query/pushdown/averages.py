@@ -22,9 +22,7 @@ def rounds_the_sum_first(average: Aggregate, value: Value, grouping: Grouping) -
     if not (group := select.args.get("group")) and not average.condition:
         return True
     if group and _has_plain_keys(select):
-        beside = [
-            a for a in grouping.aggregates if isinstance(a.call, exp.Sum | exp.Count) and not a.is_distinct
-        ]
+        beside = [each for each in grouping.aggregates if _may_share_a_part(each, average)]
         if not beside:
             return False
         is_measured = isinstance(average.argument, exp.Column) and isinstance(value.number.expr, Measured)
@@ -41,6 +39,12 @@ def rounds_the_sum_first(average: Aggregate, value: Value, grouping: Grouping) -
     if _is_only_shown(average, grouping):
         return False
     raise NotApplicable(f"the last digit of {printed(average.node)} could change the answer")
+
+
+def _may_share_a_part(other: Aggregate, average: Aggregate) -> bool:
+    """Its sum or its count. Averages of two columns with no NULL have one count."""
+    is_another_average = isinstance(other.call, exp.Avg) and other.node != average.node
+    return not other.is_distinct and (is_another_average or isinstance(other.call, exp.Sum | exp.Count))
 
 
 def _has_plain_keys(select: exp.Select) -> bool:
