@@ -11,7 +11,12 @@ of expression, and calls that the catalog shows to be scalar, through any number
 verifier finds an aggregate by asking DuckDB to bind a bare column beside it. It used to look for a row over no
 readings, which `unnest(quantile_cont(...))` does not give.
 
+At first that made a summary of `node = ANY([1, 2])`, which DuckDB writes as a subquery, and a listing of a query with an
+unused `WINDOW`. The verifier disagreed on both, and they are again what they were.
+
 **Test.** `tests/query/sandbox/test_kinds.py::test_the_engine_takes_for_a_summary_all_that_is_not_known_to_be_monotone`
 and `::test_so_does_the_verifier`
 
 **Cost.** A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be.
+
+**Independent check.** The engine's and the verifier's verdicts were compared on 194 texts. They differed on the two above, which were mended.

@@ -22,8 +22,14 @@ LISTINGS = [
     "SELECT extract(hour FROM epoch_ms(ts)), date(epoch_ms(ts)), trim(kind), position('a' IN kind) FROM rain",
     "SELECT mm FROM rain WHERE kind COLLATE NOCASE = 'RAIN' AND kind LIKE 'r%' ESCAPE '!' AND kind ~ '.*'",
     "SELECT mm, v FROM rain, unnest([x, y]) u(v), (VALUES (1), (2)) t(k) WHERE k IN (1, x)",
+    "SELECT mm FROM rain WHERE node = ANY([1, 2]) OR mm > ALL([x, y])",
 ]
 SUMMARIES = [
+    "SELECT x = ANY([max(mm)]) FROM rain GROUP BY x",
+    "SELECT 1 = ANY([max(mm)]) FROM rain",
+    "SELECT mm FROM rain WHERE x = ANY([(SELECT max(x) FROM soil)])",
+    "SELECT mm FROM rain WHERE x = ANY(SELECT 1)",
+    "SELECT mm FROM rain WINDOW unused AS ()",
     "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY mm) FROM rain",
     "SELECT percentile_disc([0.5]) WITHIN GROUP (ORDER BY mm DESC) FROM rain",
     "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY mm) FROM rain WHERE ts > INTERVAL 1 MINUTE",

@@ -67,7 +67,8 @@ def _plan(sql: str, deployment: Deployment) -> Query:
     statement, sandbox = read_statement(sql), Sandbox(deployment)
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
-    is_summary = not is_listing(prepared.tree) or bool(statement.tree.find(exp.Subquery))
+    inner = statement.tree.find_all(exp.Query, exp.Window)
+    is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)
     if not is_summary and is_distinct(prepared.tree):
         sandbox.check_spellings(prepared, statement.text)
     scopes, constants = Scopes(statement.tree, deployment), Constants(deployment, sandbox)

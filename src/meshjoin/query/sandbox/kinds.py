@@ -49,6 +49,9 @@ def _is_monotone_table(table: Node) -> bool:
 
 
 def _is_row_wise(expression: Node) -> bool:
-    return (
-        is_row_wise(expression) if expression["class"] == "FUNCTION" else expression["class"] in _EXPRESSIONS
-    )
+    match expression:
+        case {"class": "FUNCTION"}:
+            return is_row_wise(expression)
+        case {"subquery_type": "ANY", "subquery": {"node": {"from_table": {"type": "EMPTY"}}}}:
+            return True  # DuckDB wraps the list of x = ANY([1, 2]) in a SELECT of no table
+    return expression["class"] in _EXPRESSIONS
