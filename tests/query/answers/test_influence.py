@@ -98,6 +98,8 @@ SAME_CATCHMENT = "FROM rain r JOIN soil s USING (catchment)"
         f"SELECT r.node, sum(s.saturation / 10) > 5 {SAME_CATCHMENT} GROUP BY r.node",
         "SELECT catchment, sum(part) FROM (SELECT catchment, mm * 1e-1 AS part FROM rain) GROUP BY 1",
         "SELECT node, mm / 10 AS cm, sum(cm) OVER (PARTITION BY node) FROM rain",
+        "SELECT DISTINCT ON (node) node, * EXCLUDE (node) REPLACE (0 AS ts) FROM rain ORDER BY node, ts",
+        "SELECT DISTINCT ON (node) node, unnest([mm, 1]) FROM rain ORDER BY node, ts",
         "SELECT catchment, node.arg_max(mm) FROM rain GROUP BY catchment",
         "SELECT node, mm / 10 AS cm, sum(cm.abs()) OVER (PARTITION BY node) FROM rain",
         "SELECT catchment, arg_max(node, mm) FROM rain GROUP BY catchment",

@@ -61,7 +61,8 @@ class _Steadiness:
         order = keys_of(modifiers.pop("ORDER_MODIFIER", {}).get("orders", []))
         on = modifiers.pop("DISTINCT_MODIFIER", {}).get("distinct_on_targets", [])
         keys = [self.block.resolved(key) for key in [*on, *order]]
-        return not modifiers and (not on or self._settles(keys, self.block.outputs))
+        is_plain = not any(map(_renames_or_multiplies, own_parts(self.select)))
+        return not modifiers and (not on or (is_plain and self._settles(keys, self.block.outputs)))
 
     def _is_steady(self, call: Node) -> bool:
         name, values = function_name(call), [argument["expression"] for argument in call.get("arguments", [])]
@@ -110,6 +111,12 @@ def _aliases(table: Node, names: Collection[str]) -> Iterator[str]:
 
 def _path(node: Node) -> tuple[str, ...]:
     return tuple(map(fold_case, node.get("column_names", [])))
+
+
+def _renames_or_multiplies(part: Node) -> bool:
+    """Then a key called ts may be another column, or several rows may share it."""
+    is_renaming = bool(part.keys() & {"replace_list", "rename_list"} or part.get("columns"))
+    return is_renaming or function_name(part) in ("unnest", "unlist")
 
 
 def _picks_among_equals(part: Node) -> bool:
