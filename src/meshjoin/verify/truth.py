@@ -150,6 +150,8 @@ class Truth:
                 views[name] += (
                     f" UNION ALL {_extreme_readings(self._tables[name], end_ms - 1, variant.extra)}"
                 )
+        # A tie goes to the row that is met first, and docs/sql.md says in which order a table is read.
+        views = {name: f"FROM ({view}) ORDER BY node, ts" for name, view in views.items()}
         items = _as_written(meaning, after=0)
         with _errors_as_no_answer(), self.db.cursor() as cursor:
             return cursor.execute(self._over(views, meaning.sql, meaning.tree, ", ".join(items))).fetchall()
