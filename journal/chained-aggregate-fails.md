@@ -12,3 +12,5 @@ argument. The checks read the parser's tree.
 `tests/query/answers/test_influence.py::test_where_it_cannot_the_other_gauges_rows_stay_firm`
 
 **Cost.** None.
+
+**Independent check.** Chains on qualified columns, on expressions and on a table called `main` were exact with sleeping nodes.

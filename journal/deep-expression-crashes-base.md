@@ -13,3 +13,5 @@ which turns any such failure into a refusal.
 **Test.** `tests/base/catalog/test_hard_texts.py::test_a_long_chain_is_refused_or_answered`
 
 **Cost.** A query that is nested more deeply is refused.
+
+**Independent check.** 22 nested `CASE`s, a sum of 40 counts, 47 joined texts and 24 branches of `UNION` were all admitted.

@@ -16,3 +16,5 @@ base now ignores the sign of zero, as it did outside them.
 `::test_any_other_publishes_each_value_once`
 
 **Cost.** Those queries are refused, with what to write instead.
+
+**Independent check.** Collations in lists and in `FROM`, signed zeros and NaN were tried. Each was refused, or published once.

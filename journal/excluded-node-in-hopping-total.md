@@ -11,3 +11,5 @@ as batches or as logs. It fails if either the batches' or the readings' exclusio
 **Test.** `tests/base/evidence/test_dossier.py::test_an_excluded_source_is_left_out_of_every_pane_of_a_hopping_total`
 
 **Cost.** None.
+
+**Independent check.** Each of the two exclusions was removed in turn, and the test failed each time.

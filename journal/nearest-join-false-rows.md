@@ -14,3 +14,5 @@ provisional while a source is excluded.
 and `::test_so_does_the_verifier`
 
 **Cost.** None.
+
+**Independent check.** `NEAREST`, `ASOF`, semi, anti, lateral and nested joins were held against DuckDB or the verifier, and all were exact.

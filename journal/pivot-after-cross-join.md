@@ -12,3 +12,5 @@ readings stay at home.
 **Test.** `tests/query/pushdown/test_rules.py::test_no_condition_is_pushed_beneath_an_unpivot_of_the_whole_join`
 
 **Cost.** Such a query ships all its readings.
+
+**Independent check.** Some fifteen unusual `FROM` clauses, with nested, natural and lateral joins, lists of aliases and ordinality, were held against DuckDB. All that were admitted were exact.

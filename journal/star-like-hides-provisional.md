@@ -14,3 +14,5 @@ Two siblings went with it: a cast with no alias was taken to have its column's n
 `tests/query/answers/test_influence.py::test_a_total_that_lacks_a_gauge_is_provisional_wherever_its_key_stands`
 
 **Cost.** More rows of such queries are provisional while a source is missing.
+
+**Independent check.** Renamed columns, `UNION BY NAME` and aliases that shadow a key were run with sleeping nodes. No firm row was false.
