@@ -11,3 +11,7 @@ the base did not exclude it.
 survived: an overwritten past that is taken for a pause, and a pause of one sample that leaves no hole.
 
 **Cost.** A source with a damaged record is excluded from the summaries of that window.
+
+**Independent check.** 3,000 logs with random damage, pauses and reboots showed no false pause, and both planted faults are caught. But where a write
+to a wrapped log was lost, the intact record of the lap before made a pause of the whole lap. A record that is older than the next to be overwritten
+now counts as damaged: `tests/node/test_log.py::test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pause_of_the_lap`.

@@ -169,3 +169,14 @@ def test_damage_elsewhere_in_the_log_leaves_a_pause_a_pause():
     logger.wait(PERIOD_MS)
     logger.sample(4).chip.write(plan_area_bytes(logger.flash_bytes) + 5 * record_bytes(TABLE), b"\x5a")
     assert logger.log.hole_at(30_000, logger.now_ms) == (20_002, 40_001, False)
+
+
+@pytest.mark.parametrize("lost", [1, 3])
+def test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pause_of_the_lap(lost):
+    logger = Logger(records=20).sample(30)
+    at = plan_area_bytes(logger.flash_bytes) + 11 * record_bytes(TABLE)
+    stale = logger.chip.read(at, lost * record_bytes(TABLE))
+    logger.sample(5).chip.write(at, stale)
+    resumed_ms = 310_001 + lost * PERIOD_MS
+    assert logger.log.hole_at(310_001, logger.now_ms) == (300_002, resumed_ms, True)
+    assert logger.covered(200_000, 350_000) == [(200_000, 300_002), (resumed_ms, 350_000)]

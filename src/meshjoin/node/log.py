@@ -134,11 +134,13 @@ class Log:
         self._head = (self._head + 1) % self._ring.capacity
 
     def _newest_first(self) -> Iterator[_Record | None]:
+        """A record older than the one that is next to be overwritten was left by a write that got lost."""
+        oldest, _ = next(self._ring.read_back(self._head, self._head + 1))
         for stop, floor in ((self._head, 0), (self._ring.capacity, self._head)):
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
                 for record, _ in self._ring.read_back(first, stop):
-                    yield record
+                    yield None if record and oldest and record.ts < oldest.ts else record
                 stop = first
 
 
