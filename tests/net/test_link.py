@@ -234,3 +234,16 @@ def test_frames_that_wait_for_the_radio_are_charged_to_ram_and_are_lost_when_it_
     assert 0 < PAYLOAD_BYTES * len(pair.outboxes[SENDER]) < pair.held_bytes() < 4_096
     pair.settle()
     assert pair.held_bytes() == 0
+
+
+def test_a_packet_that_has_expired_behind_one_that_has_not_is_never_sealed():
+    link = (pair := Pair(lose=lambda number: number < 4)).links[SENDER]
+    pair.send(b"\1first")
+    link.send(pair.now_ms, RECEIVER, b"\1old", None, expires_ms=pair.now_ms + 1)
+    assert pair.settle() == [b"\1first"] and pair.held_bytes() == 0
+
+
+def test_no_part_of_a_broadcast_that_is_too_long_to_number_is_taken_for_a_packet():
+    pair = Pair()
+    pair.links[SENDER].send_once(pair.now_ms, BROADCAST, bytes(70 * PAYLOAD_BYTES))
+    assert pair.settle() == []

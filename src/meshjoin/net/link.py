@@ -119,7 +119,9 @@ class Link:
         return True
 
     def send_once(self, now_ms: int, dst: int, data: bytes) -> list[Frame]:
-        frames = self._frames(now_ms, dst, data, wants_ack=False)
+        """No frames if it does not fit: their numbers would wrap, and a part could pass for the whole."""
+        fits = len(data) <= longest_packet_bytes(self.payload_bytes)
+        frames = self._frames(now_ms, dst, data, wants_ack=False) if fits else []
         self.repeat(frames)
         return frames
 

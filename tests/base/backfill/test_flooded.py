@@ -7,11 +7,15 @@ from random import Random
 import numpy as np
 
 from meshjoin.base.backfill.flooded import INSISTENT_FLOODS, MOST_BYSTANDERS, MOST_PAGES, FloodedRequests
+from meshjoin.deployment import Radio
+from meshjoin.planner.workload import Workload
 from meshjoin.wire import codec
+from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Flood
 from meshjoin.wire.sets import members
-from tests.base.crowd import GAUGES, SIZE, WORKLOAD, monitor, needs
+from tests.base.crowd import COLUMNS, GAUGES, SIZE, WORKLOAD, monitor, needs
 from tests.base.offline import workload_of
+from tests.stories.mesh import FLASH_FLOOD, deployment_of, join_of
 
 END_MS, GAUGE = 300_000, GAUGES[0]
 NEVER_HEARD, NOBODY = np.full(SIZE, -1), np.zeros(SIZE, bool)
@@ -87,3 +91,12 @@ def test_a_source_that_has_ignored_several_is_called_once_in_a_round_until_it_is
     assert flooded.is_worth_calling(END_MS + 31_000, heard_ms, END_MS + 30_000)[GAUGE]
     heard_ms[GAUGE] = END_MS + 27_000
     assert flooded.is_worth_calling(END_MS + 28_000, heard_ms, END_MS)[GAUGE]
+
+
+def test_bands_that_would_fill_most_of_a_packet_are_left_out_of_a_page(monkeypatch):
+    workload = Workload(deployment_of("base", *COLUMNS, radio=Radio(payload_bytes=16)))
+    monkeypatch.setattr(workload, "failing_bands", lambda joins: [((-20_000, 20_000),) * 32] * SIZE)
+    joins = frozenset([join_of(FLASH_FLOOD, workload.deployment)])
+    lacking = {s: need._replace(joins=joins) for s, need in needs([GAUGE, SIZE - 1], 0, END_MS).items()}
+    pages = FloodedRequests(workload).pages(END_MS, Flood(END_MS // 1000), lacking, REACH, END_MS)
+    assert {page.bands for page in pages} == {(NOTHING, NOTHING)}

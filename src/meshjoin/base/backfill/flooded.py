@@ -13,6 +13,7 @@ import numpy as np
 
 from meshjoin.base.backfill.needs import FEW_SOURCES, MANY_SOURCES, Needs
 from meshjoin.base.health.monitor import Reach
+from meshjoin.net.link import longest_packet_bytes
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
@@ -94,10 +95,10 @@ class FloodedRequests:
             bands.append(
                 reduce(band.meet, own) if own else band.NOTHING if needs.keys() & set(table) else None
             )
-        wanted = self._numbered(needs)
-        pages = self._fewest_pages(
-            now_ms, FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), wanted, reach.reachable
-        )
+        blank, wanted = FloodedRequest(0, flood, 0, start_ms, end_ms, tuple(bands), 0), self._numbered(needs)
+        if 2 * len(codec.encode(blank, now_ms)) > longest_packet_bytes(self._frame_bytes):
+            blank = blank._replace(bands=tuple(each and band.NOTHING for each in bands))
+        pages = self._fewest_pages(now_ms, blank, wanted, reach.reachable)
         pages.sort(
             key=lambda page: self._called_ms[workload.station_of[members(page.sources & wanted)]].min()
         )
