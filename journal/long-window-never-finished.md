@@ -11,3 +11,5 @@ lacking. So the next request ended where the last had.
 **Test.** `tests/stories/test_long_answers.py::test_a_long_window_whose_newest_readings_lie_within_the_band_is_still_finished`
 
 **Cost.** In such a span, readings that could not have matched are fetched too.
+
+**Independent check.** Its tests fail without the fix, and no random backlog was left unfinished.

@@ -12,3 +12,6 @@ enrolment is not taken as given. The base counts wide bands when it fills a disp
 `tests/node/test_replies.py::test_a_reply_that_is_too_long_for_one_packet_still_reaches_the_base` with those beside it
 
 **Cost.** A span with many holes takes more requests. A node whose queue is quite full still drops facts, as the air does, and the base asks again.
+
+**Independent check.** Backlogs with dozens of reboots came through on the smallest nodes and frames. That holes and bounds are charged to an answer
+had no test, and now has: `tests/node/test_replies.py::test_an_answer_that_is_nothing_but_holes_and_short_stretches_is_cut_too`.

@@ -11,3 +11,6 @@ it was.
 **Test.** `tests/node/test_replies.py::test_to_ask_again_for_whatever_is_still_lacking_brings_every_reading_in_the_end`
 
 **Cost.** In such a span, readings that could not have matched are fetched too.
+
+**Independent check.** Its test fails without the fix. In questions about two hours with reboots in them, the requests worked back to the start. A
+source with a reboot in the span can still be called late, which is the known issue `question-calls-hole-late`.

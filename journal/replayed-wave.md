@@ -14,3 +14,7 @@ argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
 misdated in the same way: `tests/node/test_collection.py::test_an_old_order_that_is_replayed_while_its_frame_is_fresh_is_not_taken_for_a_new_one`
 
 **Cost.** With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s.
+
+**Independent check.** Random replays broke nothing. But the fix could be taken out of the real base, the real relay or the link's queue, and none of
+its tests failed. `tests/stories/test_relative_waves.py::test_a_lost_wave_that_is_replayed_four_rounds_later_is_not_read_by_either_kind_of_parent` and
+`tests/net/test_link.py::test_a_packet_that_has_expired_behind_one_that_has_not_is_never_sealed` now do.

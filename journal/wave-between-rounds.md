@@ -10,3 +10,5 @@ new plan. The inner one read the second as the round of 420 s, and vouched for t
 **Test.** `tests/stories/test_relative_waves.py::test_a_round_that_a_relay_closes_for_a_child_of_another_plan_is_not_taken_for_its_own`
 
 **Cost.** A few full waves, from a relay that has missed a change of plan.
+
+**Independent check.** As for [wave-of-another-plan](wave-of-another-plan.md): no wave was misread, and a test fails without the rule.

@@ -11,3 +11,5 @@ round's length was: see [the argument](../docs/protocol.md#why-a-relative-wave-i
 **Test.** `tests/stories/test_relative_waves.py::test_nor_if_the_child_has_rebooted_and_remembers_no_change`
 
 **Cost.** Five full waves after each reboot, with the default deadline.
+
+**Independent check.** As for [wave-of-another-plan](wave-of-another-plan.md): no wave was misread, and a test fails without the rule.

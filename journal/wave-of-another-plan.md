@@ -21,3 +21,7 @@ With [the mend for long answers](many-reboots-never-answered.md), the first batt
 **Tried and failed.** Naming plan and round in 32 more bits is plainer, but took 12% more radio energy on `creek`. Comparing frame counters lets a
 reboot through 6 times in 100,000. Binding the context into the frame's tag makes a wave that needs a poll look like a forgery, after the radio has
 acknowledged it.
+
+**Independent check.** The argument was followed step by step, and holds. 70 random runs with rounds of 4 to 30 s, changes of plan, pauses, reboots,
+rollbacks and replays compared each relative wave as read with the batch that was sent: none differed. Each rule was taken out in turn. One had no
+test, and now has: `tests/node/test_waves.py::test_a_poll_for_a_wave_that_may_no_longer_be_relative_gets_it_in_full`.

@@ -12,3 +12,5 @@ see [the argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).
 `tests/node/test_waves.py::test_after_a_change_of_the_round_none_is_closed_that_had_already_ended`
 
 **Cost.** See [wave-of-another-plan](wave-of-another-plan.md).
+
+**Independent check.** As for [wave-of-another-plan](wave-of-another-plan.md): no wave was misread, and a test fails without the rule.

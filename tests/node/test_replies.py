@@ -6,8 +6,10 @@ import pytest
 
 from meshjoin.deployment import Hardware
 from meshjoin.net.timing import usual_shape
+from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.wire import band, series
 from meshjoin.wire import messages as m
+from meshjoin.wire.facts import held_bytes
 from tests.net.air import Air
 from tests.node.basin import PERIOD_MS, SETTINGS
 
@@ -111,3 +113,12 @@ def test_a_relay_whose_queue_has_no_room_for_a_reply_to_wait_passes_it_on_at_onc
     (queue := air.programs[1].memory.queue).take(queue.capacity_bytes - queue.used_bytes)
     replies = air.run_for(5_000).root.replies
     assert [type(fact) for reply in replies for fact in reply.facts] == [m.Logged]
+
+
+def test_an_answer_that_is_nothing_but_holes_and_short_stretches_is_cut_too():
+    air = Air((0, 1))
+    air.measure = lambda node, now_ms: (0,)
+    for reboot in range(1, 100):
+        air.run_to(20_000 * reboot).boot(1)
+    facts = answer(air.run_for(60_000), 0, air.now_ms, ((0, 90),))
+    assert facts and sum(map(held_bytes, facts)) < 2 * ANSWER_BYTES

@@ -84,3 +84,10 @@ def test_after_a_reboot_waves_are_full_for_five_of_the_longest_rounds_and_then_s
     (air := in_step()).boot(GAUGE)
     air.run_for(3_000).order([GAUGE], m.Order(0)).run_for(60_000)
     assert END_MS + 5 * ROUND_MS <= min(relative_sealed_ms(air)) < END_MS + 7 * ROUND_MS
+
+
+def test_a_poll_for_a_wave_that_may_no_longer_be_relative_gets_it_in_full():
+    air = in_step().run_for(1_500)
+    (collection := air.programs[GAUGE].collection).follow(air.now_ms, SHORTER.plan)
+    collection.on_poll(air.now_ms, 0, packed=False)
+    assert air.run_for(500).said(m.Wave)[-1].message.packed.end_ms == END_MS

@@ -89,3 +89,23 @@ def test_a_lost_wave_that_is_replayed_into_a_new_plan_is_not_read(tmp_path, draw
     for frame in (frame for frame in recorded if frame.dst == 1):
         simulation.inject_frame(1, frame)
     totals.are_right()
+
+
+@pytest.mark.parametrize("parent", [0, 1], ids=["base", "relay"])
+def test_a_lost_wave_that_is_replayed_four_rounds_later_is_not_read_by_either_kind_of_parent(
+    tmp_path, parent
+):
+    """Rounds take 5 s, so its frame is still fresh when its two bits name the present round again."""
+    totals, recorded = Totals(tmp_path, LINE, size_s=5, period_ms=5_000), []
+    link = (simulation := totals.simulation).world.medium.transceivers[parent + 1].links
+    simulation.run_until(395_000 - 1)
+    link[parent] = 0
+    simulation.eavesdrop(recorded.append)
+    simulation.run_until(400_000, lambda: any(frame.src == parent + 1 for frame in recorded))
+    lost = recorded[-1]
+    simulation.eavesdrop(None)
+    simulation.run_until(396_800)
+    link[parent] = 1
+    simulation.run_until(415_001)
+    simulation.inject_frame(parent, lost)
+    totals.are_right()
