@@ -17,3 +17,10 @@ is admitted, and a window that overflows is reported as incomplete with the reas
 
 **Cost.** Up to one more call of the sandbox for each join when a query is submitted. `HAVING` is not counted, so a
 query with millions of groups is refused however few it keeps.
+
+**Independent check.** Of 85 odd statements none took a second to price. One, a subquery over `range()`, raised an error
+on the base's loop. `UNION`, `EXCEPT`, `INTERSECT`, `FETCH FIRST`, `LEFT JOIN ... IS NULL` and listings that tie two times
+were refused for rows that they do not have, and a summary with `r.ts <= s.ts` was priced at one partner a reading. All
+are mended and among the tests; conditions on times are now tried on a grid. Rows that come through a subquery that
+joins or groups are still not counted:
+`test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups` is an expected failure.

@@ -7,6 +7,7 @@ import pytest
 from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.store import Store
 from meshjoin.deployment import Deployment, History, Station
+from tests.known_issues import known_issue, promised
 from tests.query.sandbox.basin import BASIN
 
 STATIONS = (
@@ -144,6 +145,8 @@ def test_a_burst_counts_twice_in_a_join_of_a_table_with_itself(submit):
         f"SELECT {COLUMNS} FROM (SELECT node, ts, mm, pos FROM rain WHERE mm > 0) r JOIN soil s {NEAR}",
         f"WITH pairs AS (SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}) FROM pairs",
         f"SELECT r.ts, s.ts FROM rain r JOIN soil s {NEAR} UNION ALL SELECT node, ts FROM rain",
+        f"SELECT {COLUMNS} FROM rain r LEFT JOIN soil s {NEAR} AND r.ts <= s.ts",
+        f"SELECT {COLUMNS} FROM rain r LEFT JOIN soil s {NEAR} WHERE s.node IS NOT NULL",
     ],
 )
 def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(submit, select):
@@ -164,8 +167,42 @@ def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(su
         f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY mm = max(mm) OVER (PARTITION BY r.node)",
         "SELECT * FROM rain r WHERE NOT EXISTS (FROM soil s WHERE s.saturation > r.mm + 90)",
         "WITH a AS (SELECT node AS id, * FROM soil) SELECT a.ts, b.ts FROM a JOIN soil b ON a.id = b.node",
+        f"SELECT DISTINCT {COLUMNS} FROM rain r JOIN soil s {NEAR} AND abs(r.ts - s.ts) < 5000",
+        f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} ORDER BY ALL FETCH FIRST 10 ROWS ONLY",
+        f"SELECT r.node FROM rain r JOIN soil s {NEAR} UNION SELECT node FROM soil",
+        f"SELECT node FROM rain EXCEPT SELECT r.node FROM rain r JOIN soil s {NEAR}",
+        f"SELECT r.node, r.ts FROM rain r LEFT JOIN soil s {NEAR} WHERE s.node IS NULL",
     ],
 )
 def test_a_summary_of_the_same_readings_with_few_rows_is_admitted(submit, select):
     decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, pairs=12))
     assert decision.admitted, decision.reason
+
+
+def test_a_subquery_over_a_table_function_is_priced_like_any_other(submit):
+    select = "SELECT max(mm + step) FROM (SELECT range AS step FROM range(3)) steps, rain"
+    assert submit(select, "TUMBLING (SIZE 1 MINUTE)").admitted
+
+
+@known_issue("rows that admission cannot count")
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT {COLUMNS} FROM (SELECT DISTINCT * FROM rain) r JOIN soil s {NEAR}",
+        f"WITH r AS (SELECT node, ts, pos, max(mm) AS mm FROM rain GROUP BY ALL) FROM r JOIN soil s {NEAR}",
+        f"WITH p AS (SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}) FROM p WHERE mm >= 0",
+    ],
+)
+def test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups(
+    submit, select
+):
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, pairs=12))
+    promised(not decision.admitted, "admitted, with 4.7 million rows or more in each window")
+
+
+@known_issue("two clusters that burst at once")
+def test_a_join_whose_rows_would_overflow_if_two_clusters_burst_at_once_is_refused(submit):
+    """Each village then has 2.1 million rows, and a window may have four."""
+    select = f"SELECT r.node, r.ts, s.node, s.ts FROM rain r JOIN soil s {NEAR}"
+    stormy = with_burst(villages(2, pairs=6), "rain", 20)
+    promised(not submit(select, "TUMBLING (SIZE 9 MINUTES)", deployment=stormy).admitted, "admitted")

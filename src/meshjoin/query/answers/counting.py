@@ -19,14 +19,17 @@ import pyarrow as pa
 from sqlglot import exp, parse_one
 
 from meshjoin.deployment import Deployment, Table
-from meshjoin.query.answers.station_joins import StationJoin, Use
+from meshjoin.query.answers.station_joins import StationJoin, Use, qualified
 from meshjoin.query.answers.unnesting import query_behind
 from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.filters import conjuncts_in, required_of
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Sandbox
 from meshjoin.query.sql.dialect import DIALECT, call_name, printed
-from meshjoin.query.sql.scalars import is_scalar_step
+from meshjoin.query.sql.scalars import is_scalar, is_scalar_step
 from meshjoin.query.sql.scope import Reference, Scope, Scopes, Source
+
+MOST_TRIED_TIMES = 250_000  # combinations of them, on which a condition on times is tried
 
 
 class Count(NamedTuple):
@@ -46,7 +49,7 @@ class Counter:
     def __init__(self, scopes: Scopes, sandbox: Sandbox, deployment: Deployment, size_ms: int) -> None:
         self._scopes, self._sandbox, self._deployment, self._size_ms = scopes, sandbox, deployment, size_ms
         self._answers: dict[str, pa.Table] = {}
-        self._rows: dict[int, set[Count]] = {}  # by the identity of a query, which many may name
+        self._rows: dict[tuple[int, bool], set[Count]] = {}  # by the identity of a query, which many may name
 
     def combinations(self, are_tried: bool = False) -> Iterator[Count]:
         """For each join in the query: those that it keeps, or else those that DuckDB tries."""
@@ -57,13 +60,19 @@ class Counter:
                 for clauses in _with_one_strip(use.clauses) if are_tried else [use.clauses]:
                     yield from self._count(clauses, each_has)
 
-    def rows(self, query: exp.Expr | None, is_summary: bool) -> set[Count]:
-        """For each SELECT whose rows are the answer's. Nothing comes of one that is not understood."""
-        if query and id(query) not in self._rows:
+    def rows(self, query: exp.Expr | None, is_summary: bool, is_set: bool = False) -> set[Count]:
+        """For each SELECT whose rows are the answer's. Nothing comes of one that is not understood.
+        Where they go into a set, as of a UNION, rows that are alike count once."""
+        key = id(query), is_set
+        if query and key not in self._rows:
             most, inner = _limit(query), query.unnest()
-            counts = self.rows(inner, True) if inner is not query else self._unlimited_rows(query, is_summary)
-            self._rows[id(query)] = {count if count.passing(1) <= most else Count(most) for count in counts}
-        return self._rows.get(id(query), set())
+            counts = (
+                self._unlimited_rows(inner, is_summary, is_set)
+                if inner is query
+                else self.rows(inner, True, is_set)
+            )
+            self._rows[key] = {count if count.passing(1) <= most else Count(most) for count in counts}
+        return self._rows.get(key, set())
 
     def readings(self, table: Table | None) -> int:
         assert table
@@ -79,27 +88,31 @@ class Counter:
         centre = (near @ np.array([weights.get(each.node, 0) for each in stations])).argmax()
         return [each.node for each, is_near in zip(stations, near[centre], strict=True) if is_near]
 
-    def _unlimited_rows(self, query: exp.Expr, is_summary: bool) -> list[Count]:
+    def _unlimited_rows(self, query: exp.Expr, is_summary: bool, is_set: bool) -> list[Count]:
         counts: list[Count] = []
         if isinstance(query, exp.SetOperation):
-            counts = [count for side in (query.this, query.expression) for count in self.rows(side, True)]
+            is_set = is_set or bool(query.args.get("distinct"))
+            sides = [query.this] if isinstance(query, exp.Except) else [query.this, query.expression]
+            counts = [count for side in sides for count in self.rows(side, True, is_set)]
         elif scope := next((scope for scope in self._scopes if scope.select is query), None):
-            keys = _keys(scope, is_summary)
-            counts = list(self._own_rows(scope, keys, is_summary))
+            keys = _keys(scope, is_summary, is_set)
+            counts = list(self._own_rows(scope, keys))
             if keys is None and not scope.conjuncts:
                 counts += [c for each in scope.sources for c in self.rows(query_behind(each.node), True)]
         return counts
 
-    def _own_rows(self, scope: Scope, keys: list[Reference] | None, is_summary: bool) -> Iterator[Count]:
+    def _own_rows(self, scope: Scope, keys: list[Reference] | None) -> Iterator[Count]:
         join = StationJoin(scope, self._scopes)
         for use in join.uses():
-            if use.source not in scope.sources or use.source.filters_only:
+            if (
+                use.source not in scope.sources
+                or use.source.filters_only
+                or _must_be_absent(scope, use.source)
+            ):
                 continue
             each_has: dict[Source, float] = {s: self.readings(s.sensor) for s in _sensors(join, use)}
-            if is_summary and _ties_times(scope):
-                each_has = dict(list(each_has.items())[:1])
             if keys is None:
-                yield from self._count(use.clauses, each_has)
+                yield from self._count(use.clauses, self._tied(scope, each_has))
                 continue
             # A time tells readings apart. Measured values repeat, so that they tell only some apart.
             timed = {key.source for key in keys if key.name == "ts"} & each_has.keys()
@@ -107,8 +120,32 @@ class Counter:
             statics = [key for key in keys if key.is_static and key.source in (*join.firm, use.source)]
             shown = [_column(key.source, key.name) for key in statics]
             times = prod(sqrt(each_has[source]) for source in valued)
-            for count in self._count(use.clauses, {s: each_has[s] for s in each_has if s in timed}, shown):
+            each_has = self._tied(scope, {s: each_has[s] for s in each_has if s in timed})
+            for count in self._count(use.clauses, each_has, shown):
                 yield Count(*(times * each for each in count))
+
+    def _tied(self, scope: Scope, each_has: dict[Source, float]) -> dict[Source, float]:
+        """Less the combinations that fail the conditions on their times alone, as tried on a grid."""
+        conditions, tied = [], dict[Source, None]()
+        for each in [*required_of(scope), *(on for s in each_has for on in conjuncts_in(scope, s.on))]:
+            times = [r for r in each.references() if r and r.name == "ts" and r.source in each_has]
+            sources = dict.fromkeys(time.source for time in times)
+            if len(sources) > 1 and len(times) == len(each.references()) and is_scalar(each.node):
+                conditions.append(qualified(each))
+                tied |= sources
+        if not tied:
+            return each_has
+        steps = int(MOST_TRIED_TIMES ** (1 / len(tied)))
+        grid = f"(SELECT range * {self._size_ms} // {steps} AS ts FROM range({steps}))"
+        grids = ", ".join(f"{grid} AS {printed(exp.to_identifier(s.alias, quoted=True))}" for s in tied)
+        try:
+            passing = self._run(f"SELECT count(*) FROM {grids} WHERE {' AND '.join(conditions)}")[0][
+                0
+            ].as_py()
+        except (QueryError, QueryFailed):
+            return each_has
+        slowest = min(tied, key=each_has.__getitem__)  # of whose readings each of the others has one at least
+        return each_has | {slowest: max(each_has[slowest] * passing / steps ** len(tied), 1)}
 
     def _count(
         self, clauses: str, each_has: Mapping[Source, float], distinct: Sequence[str] | None = None
@@ -150,12 +187,13 @@ def _column(source: Source, name: str) -> str:
 def _limit(query: exp.Expr) -> float:
     limit = query.args.get("limit")
     with suppress(ValueError):
-        if isinstance(limit, exp.Limit) and not limit.args.get("limit_options"):
-            return int(limit.expression.name)
+        if limit and not any(each.args.get("percent") for each in limit.find_all(exp.LimitOptions)):
+            count = limit.args.get("expression") or limit.args.get("count")  # LIMIT or FETCH
+            return int(count.name) if count else 1
     return inf
 
 
-def _keys(scope: Scope, is_summary: bool) -> list[Reference] | None:
+def _keys(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | None:
     """The columns in which the SELECT's rows differ, or None if each combination may have a row."""
     select = scope.select
     distinct, group, qualify = map(select.args.get, ("distinct", "group", "qualify"))
@@ -171,7 +209,7 @@ def _keys(scope: Scope, is_summary: bool) -> list[Reference] | None:
         )
         return _references(scope, [column for part in parts for column in part.find_all(exp.Column)])
     is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
-    return _references(scope, shown) if (distinct or is_one_row) and not has_star else None
+    return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
 
 
 def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:
@@ -191,13 +229,18 @@ def _references(scope: Scope, columns: Collection[exp.Column]) -> list[Reference
     return found
 
 
-def _ties_times(scope: Scope) -> bool:
-    """Whether a condition compares two tables' times, which leaves each reading only a few partners."""
-    for condition in [*scope.conjuncts, *(each for source in scope.sources for each in source.on)]:
-        references = filter(None, map(scope.resolve, condition.find_all(exp.Column)))
-        if len({reference.source for reference in references if reference.name == "ts"}) > 1:
-            return True
-    return False
+def _must_be_absent(scope: Scope, source: Source) -> bool:
+    """As in `LEFT JOIN soil s ... WHERE s.node IS NULL`, which keeps only the rows that have no partner."""
+    tests = (
+        each for each in scope.conjuncts if isinstance(each, exp.Is) and isinstance(each.expression, exp.Null)
+    )
+    columns = (
+        each.this for each in tests if isinstance(each.this, exp.Column) and not each.args.get("negate")
+    )
+    return any(
+        r and r.source is source and (r.name == "node" or not r.is_static)
+        for r in map(scope.resolve, columns)
+    )
 
 
 def _with_one_strip(clauses: str) -> Iterator[str]:

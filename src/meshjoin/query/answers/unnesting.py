@@ -49,6 +49,8 @@ def _only_picks(item: exp.Expr, inner: exp.Expr | None) -> bool:
     source, outer = inner.args.get("from_"), item.parent_select
     if not source or not isinstance(source.this, exp.Table) or query_behind(source.this) or not outer:
         return False
+    if not isinstance(source.this.this, exp.Identifier):  # a function, such as range()
+        return False
     if any(join.args.get("using") for join in outer.args.get("joins") or ()) and _computed(inner):
         return False
     is_named = bool(item.alias_or_name) and not item.alias_column_names
