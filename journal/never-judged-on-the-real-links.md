@@ -16,8 +16,10 @@ taken from the map. A base that restarts before the survey does the same.
 **Cost.** An admission in the first two or three minutes is provisional. One more judgement on the base's loop, of about
 a second for 40 queries on 900 nodes. Links that fail later, or that belong to a node or a base that missed the survey,
 still only bring the warning of `meshjoin status`.
-A fault that spoils the survey's counts, as when a third of the nodes sleep through a third of it, can refuse a query that
-is near its limit and would have fitted.
 
 **Tried and failed.** Believing every hello. A node that boots late lists few links, so when all the nodes were switched
 on late, 8 of 24 queries that fitted were refused.
+
+**Independent check.** Sleep or a partition during the survey refused a fitting query in 21 of 40 trials. A wipe or a
+rollback before the survey escaped the second judgement, and `meshjoin run` never showed a late refusal. All are mended
+but for a mesh that sleeps as a whole: see [survey-fault-refuses-query](survey-fault-refuses-query.md).

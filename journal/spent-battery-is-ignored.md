@@ -12,3 +12,7 @@ battery that is already empty refuses nothing. A preview uses the same figures.
 `test_a_query_is_judged_for_what_is_left_of_the_season`
 
 **Cost.** The same text may be admitted one day and refused the next. Once the season is over, energy refuses nothing.
+
+**Independent check.** One node that was too worn to idle until the season's end refused every query until it died, even
+with a way round it. Such a node is now left out of the trees, unless others depend on it:
+`test_a_relay_that_is_nearly_empty_refuses_a_query_only_if_there_is_no_way_round_it`.

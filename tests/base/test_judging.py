@@ -4,7 +4,9 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.cli.run_display import RunDisplay
 from meshjoin.deployment import Hardware
+from tests.known_issues import known_issue, promised
 from tests.planner.test_admission import DRY_SEASON, mesh_with, submit
 from tests.stories.mesh import Mesh, deployment_of, query, summary
 
@@ -44,6 +46,16 @@ def test_a_query_is_judged_for_what_is_left_of_the_season():
     assert decisions(mesh.run_to(1_200), PROBES) == (True, True)
 
 
+@pytest.mark.parametrize(("relays", "admitted"), [("relay relay", True), ("relay", False)])
+def test_a_relay_that_is_nearly_empty_refuses_a_query_only_if_there_is_no_way_round_it(relays, admitted):
+    deployment = deployment_of("base", relays, "rain", "soil " * 6)
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, must_last_season=True))).running(
+        RAIN
+    )
+    mesh.base.batteries.read_gauge(mesh.simulation.now_ms, 1, level_mj=100_000)
+    assert decisions(mesh, PROBES) == (admitted, admitted)
+
+
 def behind_six_gauges(heard):
     """On the map, all six share the work of relaying. Only the first few really hear the probes."""
     columns, hardware = ("base", "rain " * 6, *["soil " * 12] * 3), Hardware(battery_j=14_000)
@@ -74,6 +86,47 @@ def test_a_query_that_fitted_the_map_is_refused_before_its_first_window_if_it_do
 def test_a_query_that_fits_the_links_too_stays_though_nodes_are_switched_on_late(late):
     mesh = behind_six_gauges(heard=6).switched_on_late(*late, at_s=150).running(PROBES, RAIN)
     assert states(mesh) == {"probes": "running", "wet": "running"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "nodes"),
+    [("sleep", range(1, 43, 3)), ("sleep", range(1, 6)), ("sleep", [0]), ("partition", range(7, 19))],
+    ids=["a third", "five gauges", "the base", "a partition"],
+)
+def test_a_fault_that_passes_during_the_survey_costs_no_query(kind, nodes):
+    mesh = behind_six_gauges(heard=6).running(PROBES, RAIN, until_s=2)
+    mesh.fault(kind, *nodes, for_s=11)
+    assert states(mesh.run_to(240)) == {"probes": "running", "wet": "running"}
+
+
+@known_issue("a whole mesh that sleeps through much of the survey")
+def test_nor_does_one_that_strikes_every_node_alike():
+    mesh = behind_six_gauges(heard=6).running(PROBES, RAIN, until_s=3)
+    mesh.fault("sleep", *range(1, 43), for_s=8)
+    promised(
+        states(mesh.run_to(240))["probes"] == "running", "it is taken for air that loses half of all frames"
+    )
+
+
+def test_air_that_loses_far_more_than_the_data_sheet_says_is_believed():
+    mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55)
+    assert states(mesh.running(PROBES, RAIN)) == {"probes": "refused", "wet": "running"}
+
+
+@pytest.mark.parametrize("kind", ["wipe", "rollback"])
+def test_a_base_that_loses_its_store_before_the_survey_still_judges_again(kind):
+    mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=26)
+    mesh.fault(kind, 0, for_s=5)
+    assert states(mesh.run_to(240)) == {"probes": "refused", "wet": "running"}
+
+
+def test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused(capsys):
+    mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
+    display = RunDisplay(mesh.deployment, mesh.folder)
+    for time_s in (5, 200, 210):
+        display.show_time_and_results(mesh.run_to(time_s).simulation.now_ms)
+    said = capsys.readouterr().out
+    assert said.count("Admitted probes") == said.count("Refused probes: energy") == 1
 
 
 def test_a_query_whose_first_window_ends_before_the_survey_runs_on_with_a_warning():

@@ -8,8 +8,6 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Protocol
 
-import numpy as np
-
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
 from meshjoin.base.explanation import Explainer, Study
 from meshjoin.base.health.topology import Topology
@@ -55,8 +53,7 @@ class Desk(CatalogApi):
         super().__init__(catalog, self._objections, enforces_season)
         self._workload, self._strategy = workload, strategy
         self._knowledge, self._explainer = knowledge, explainer
-        # A store that holds no survey has queries that were judged without one.
-        self._judged_on_the_map = {each.query for each in catalog.running if not has_survey}
+        self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each = False
 
     def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
@@ -81,14 +78,14 @@ class Desk(CatalogApi):
     def confirm_on_real_links(self, now_ms: int, topology: Topology) -> None:
         """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
         not fit all together, they are judged in the order of their admission, one at each call."""
+        if not self._has_survey:  # nor may the earlier life have had one, which admitted what it has left
+            self._judged_on_the_map.update(each.query for each in self.catalog.running)
+            self._has_survey = self._knowledge.surveyed_mesh() is not None
         if not self._judged_on_the_map or not self.enforces_season:
             return
-        if not topology.is_mostly_known or (surveyed := self._knowledge.surveyed_mesh()) is None:
+        if not topology.is_mostly_known or self._knowledge.surveyed_mesh() is None:
             return
-        # The links of a node that missed the survey look poorer than they are, so the map still stands in.
-        counted = topology.has_counted
-        quality = np.where(counted & counted[:, None], surveyed.quality, self._mapped_mesh.quality)
-        admit = partial(self._objections, mesh=Mesh(self._workload.deployment, quality))
+        admit = partial(self._objections, mesh=Mesh.at_best(self._workload.deployment, topology.hellos))
         running = self.catalog.running
         first = next((each for each in running if each.query in self._judged_on_the_map), None)
         if first and self._is_judging_each:

@@ -21,7 +21,8 @@ class RunDisplay:
     def __init__(self, deployment: Deployment, out: Path) -> None:
         self._settings, self._out = deployment.settings, out
         self._archive = Archive(out / STORE_NAME, deployment)
-        self._last_report = self._last_query = self._clock_line_due_ms = 0
+        self._last_report = self._clock_line_due_ms = 0
+        self._decisions: set[tuple[int, bool, str | None]] = set()
         self._said: set[str] = set()
         self._in_mesh: set[int] = set()
         self._console = Console(highlight=False, soft_wrap=True)
@@ -81,8 +82,9 @@ class RunDisplay:
         print(*lines, f"The run is in {self._out}", sep="\n")
 
     def _show_admissions(self) -> None:
-        records = [record for record in self._archive.queries() if record.id > self._last_query]
-        self._last_query = records[-1].id if records else self._last_query
+        decided = {(each.id, each.admitted, each.warning): each for each in self._archive.queries()}
+        records = [record for decision, record in decided.items() if decision not in self._decisions]
+        self._decisions.update(decided)  # one may change, when it is judged again after the survey
         for line in (f"Notice: {notice.text}" for notice in self._archive.notices()):
             if line not in self._said:
                 self._said.add(line)

@@ -136,18 +136,25 @@ def _ram(mesh: Mesh, query: Query, clusters: Sequence[Cluster]) -> Objection | N
 
 
 def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> Objection | None:
-    """What is left of each battery must last what is left of the season. An empty one is past helping."""
+    """What is left of each battery must last what is left of the season. An empty one is past helping, and
+    so is one that is too worn even to idle that long, if the others can do without it."""
     deployment, settings, days = mesh.deployment, mesh.deployment.settings, np.full(mesh.size, -1.0)
     battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
     used_j, gone_days = np.broadcast_to(wear.used_j, mesh.size), wear.elapsed_ms / 86_400_000
+    left_days = settings.season_days - gone_days
+    daily_j = settings.hardware.idle_mw * 86.4  # to idle
+    is_worn_out = (battery_j - used_j < daily_j * left_days) & (battery_j >= daily_j * settings.season_days)
+    is_lost = used_j >= battery_j
+    if is_worn_out.any() and (way_round := mesh.without(is_worn_out)):
+        mesh, is_lost = way_round, is_lost | is_worn_out
     for cost in mixtures(mesh, traffic, used_j):
         lasts = days_left(deployment, ENERGY_MARGIN * cost.energy_mj / traffic.round_ms * 1000, used_j)
-        days = max(days, np.where(used_j < battery_j, lasts, np.inf), key=np.min)
-        if days.min() >= settings.season_days - gone_days:
+        days = max(days, np.where(is_lost, np.inf, lasts), key=np.min)
+        if days.min() >= left_days:
             return None
-    worst, left_days = int(days.argmin()), settings.season_days - gone_days
+    worst = int(days.argmin())
     left_j = battery_j[worst] - used_j[worst]
-    needed_j, idle_j = left_j * left_days / days[worst], settings.hardware.idle_mw * left_days * 86.4
+    needed_j, idle_j = left_j * left_days / days[worst], daily_j * left_days
     change = f"A season of {int(gone_days + days[worst])} days would fit"
     if idle_j < left_j:
         cut = 1 - (left_j - idle_j) / (needed_j - idle_j)

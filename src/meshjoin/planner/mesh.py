@@ -11,7 +11,7 @@ from itertools import pairwise
 
 import numpy as np
 from scipy.sparse import csr_matrix
-from scipy.sparse.csgraph import dijkstra
+from scipy.sparse.csgraph import connected_components, dijkstra
 
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.discovery import MOST_LISTED
@@ -22,6 +22,7 @@ WEAK = 0.2  # the quality given to a link that only one end, or only the map, sp
 SOLICITED_TRUST = 0.85  # a few answers flatter a link
 CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
+GOOD_QUANTILE, SOUND_SHARE = 0.9, 0.8  # of links, that no fault has spoilt; of their quality, that is sound
 NO_PARENT = -1
 
 
@@ -49,16 +50,8 @@ class Mesh:
     def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
         """`hellos` is by station index."""
         size, length_m = len(deployment.stations), lengths_m(deployment)
-        heard, counted, solicited = (
-            np.zeros((size, size), np.float32),
-            np.zeros(size, bool),
-            np.zeros(size, bool),
-        )
-        for index, hello in hellos.items():
-            counted[index], solicited[index] = hello.surveyed, not hello.surveyed
-            for node, count in hello.heard:
-                if node in deployment.index_of:
-                    heard[deployment.index_of[node], index] = count / QUALITY_STEPS
+        heard, counted = _counts(deployment, hellos)
+        solicited = np.isin(np.arange(size), list(hellos)) & ~counted
         measured = (heard > 0) & counted
         heard[measured] = _shrink(heard[measured], length_m[measured])
         # An answer to a solicitation has crossed the link both ways. A count says nothing of the way back.
@@ -78,6 +71,26 @@ class Mesh:
             deployment,
             (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32),
         )
+
+    @classmethod
+    def at_best(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
+        """The survey, less what a passing fault could explain. Sleep, a pause or a partition thins the counts
+        between some stations and all the rest. So a link that was heard is as good as the mesh's good ones,
+        and one that was not is missing only if sound links join its ends by another way."""
+        mapped, (heard, counted) = cls.mapped(deployment).quality, _counts(deployment, hellos)
+        both_ways = (heard + heard.T) / 2 * ((heard > 0) & (heard.T > 0) & counted & counted[:, None])
+        is_heard = both_ways > 0
+        good = min(np.quantile(both_ways[is_heard], GOOD_QUANTILE) if is_heard.any() else 1, mapped.max())
+        part = connected_components(both_ways > SOUND_SHARE * good)[1]
+        may_be_good = (mapped > 0) & (is_heard | (part != part[:, None]))
+        return cls(deployment, np.maximum(cls.surveyed(deployment, hellos).quality, good * may_be_good))
+
+    def without(self, is_gone: np.ndarray) -> "Mesh | None":
+        """None if another station would lose its way to the base."""
+        stays = ~is_gone | (np.arange(self.size) == BASE)
+        rest = Mesh(self.deployment, self.quality * (stays & stays[:, None]))
+        is_cut_off = (np.array(rest.shortest) == NO_PARENT) & (np.array(self.shortest) != NO_PARENT)
+        return None if (is_cut_off & stays).any() else rest
 
     def usable(self, most_etx: float) -> list[list[int]]:
         """By station: its neighbours over links that are no worse than this."""
@@ -146,6 +159,18 @@ def sums_to_root(parent: np.ndarray, own: np.ndarray) -> np.ndarray:
 def depths(parent: np.ndarray) -> np.ndarray:
     """By station: hops to the root of its tree."""
     return sums_to_root(parent, np.ones(len(parent), int)) - 1
+
+
+def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray]:
+    """By [a, b], the share of a's frames that b says it heard. By station, whether it was in the survey."""
+    size = len(deployment.stations)
+    heard, counted = np.zeros((size, size), np.float32), np.zeros(size, bool)
+    for index, hello in hellos.items():
+        counted[index] = hello.surveyed
+        for node, count in hello.heard:
+            if node in deployment.index_of:
+                heard[deployment.index_of[node], index] = count / QUALITY_STEPS
+    return heard, counted
 
 
 def _shrink(heard: np.ndarray, length_m: np.ndarray) -> np.ndarray:

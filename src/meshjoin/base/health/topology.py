@@ -37,12 +37,6 @@ class Topology:
         return len(self.hellos) >= MOSTLY * len(self._deployment.stations)
 
     @property
-    def has_counted(self) -> np.ndarray:
-        """By station: it ran through the whole survey, so that its hello tells of all its links."""
-        counted = [station for station, hello in self.hellos.items() if hello.surveyed]
-        return np.isin(np.arange(len(self._deployment.stations)), counted)
-
-    @property
     def mesh(self) -> Mesh:
         if self._mesh is None:
             self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)
