@@ -1,0 +1,17 @@
+"""What is admitted of a drawn workload keeps every promise. journal/drawn-workloads.md has more."""
+
+import pytest
+
+from meshjoin.emulator.virtual import simulate
+from meshjoin.verify.verdict import verify
+from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, *range(FIRST_TIGHT_SEED, FIRST_TIGHT_SEED + 5)])
+def test_what_is_admitted_is_complete_in_time_and_lasts_the_season(seed, tmp_path):
+    scenario = drawn_workload(seed, tmp_path / "scenario", nodes=25, longest_s=120)
+    simulate(scenario, tmp_path / "run", "auto", seed)
+    verdict = verify(scenario, tmp_path / "run")
+    assert verdict.ok, "\n".join(map(str, verdict.violations))
+    assert verdict.delivery.complete_at_first == verdict.delivery.windows
+    assert verdict.delivery.windows or seed >= FIRST_TIGHT_SEED
