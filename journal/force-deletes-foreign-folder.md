@@ -12,3 +12,5 @@ deleted.
 after it
 
 **Cost.** Notes that are kept in a run's folder must be moved out before it can be replaced.
+
+**Independent check.** Names were matched too loosely, and subfolders not at all: a backup called `base.sqlite-monday`, an `mqtt.conf` and a file saved in `rows/` were still deleted. With `--out .` or a link, `--force` failed, in the first case after deleting everything. Every path is now matched, and the folder is emptied, with `run.json` last (`test_a_run_is_replaced_whatever_name_its_folder_goes_by`). A Parquet file that a user saves in `rows/` cannot be told from the run's own.

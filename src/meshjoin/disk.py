@@ -13,6 +13,7 @@ from typing import TypeVar
 
 RETRY_EVERY_S = 0.05
 LEAST_ROOM_BYTES = 1 << 20  # enough for the base to start
+DRAFT_SUFFIX = ".new"
 _NO_ROOM = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG}
 _NO_ROOM_FOR_SQLITE = {"SQLITE_FULL", "SQLITE_IOERR_SHMSIZE", "SQLITE_IOERR_WRITE"}
 
@@ -86,7 +87,7 @@ def sync(*paths: Path) -> None:
 
 def put(path: Path, data: bytes, mode: int = 0o666, durably: bool = True) -> None:
     """Create or replace a file."""
-    draft = path.with_name(f"{path.name}.new")
+    draft = path.with_name(path.name + DRAFT_SUFFIX)
     try:
         draft.unlink(missing_ok=True)
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:

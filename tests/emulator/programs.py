@@ -212,11 +212,12 @@ class Archive:
         return None
 
     def export(self, run_folder):
+        """Lines of JSON, under a name that a run may write."""
         (run_folder / "rows").mkdir(exist_ok=True)
-        (run_folder / "rows" / "notes").write_text(self.text())
+        (run_folder / "rows" / "notes.parquet").write_text(self.text())
 
 
 def noted(run_folder: Path, kind: str) -> list[tuple]:
     """What the base wrote down, as its archive exported it."""
-    entries = map(json.loads, (run_folder / "rows" / "notes").read_text().splitlines())
+    entries = map(json.loads, (run_folder / "rows" / "notes.parquet").read_text().splitlines())
     return [tuple(entry[1:]) for entry in entries if entry[0] == kind]

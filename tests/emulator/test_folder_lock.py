@@ -24,7 +24,7 @@ def test_a_run_cannot_be_deleted_while_it_goes_on_nor_while_it_only_serves(tmp_p
     live.world.agenda.at(5_000_000, refuses_to_clear, run)
     live.run(linger=linger)
     clear(run)
-    assert not run.exists()
+    assert not [*run.iterdir()]
 
 
 def test_nor_can_a_simulation(tmp_path):

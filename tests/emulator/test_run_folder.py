@@ -1,3 +1,5 @@
+from pathlib import Path
+
 import pytest
 
 from meshjoin.emulator.run_folder import clear
@@ -14,7 +16,10 @@ def test_a_folder_with_the_run_json_of_another_tool_is_left_alone(tmp_path, text
     assert (tmp_path / "run.json").exists()
 
 
-@pytest.mark.parametrize("name", ["notes.txt", "scenario/scenario.toml", "base.sqlite.bak"])
+LIKE_OURS = ["base.sqlite-monday", "mesh.key.old", "mqtt.conf", "rows/flood.csv", "base.backups/mine.sqlite"]
+
+
+@pytest.mark.parametrize("name", ["notes.txt", "scenario/scenario.toml", "base.sqlite.bak", *LIKE_OURS])
 def test_so_is_a_run_that_holds_anything_that_it_did_not_write(tmp_path, name):
     Simulation(line(), tmp_path, software=RELAYS).finish()
     (tmp_path / name).parent.mkdir(exist_ok=True)
@@ -22,3 +27,13 @@ def test_so_is_a_run_that_holds_anything_that_it_did_not_write(tmp_path, name):
     with pytest.raises(FileExistsError, match="left alone"):
         clear(tmp_path)
     assert (tmp_path / name).exists() and (tmp_path / "run.json").exists()
+
+
+@pytest.mark.parametrize("name", [".", "../link"])
+def test_a_run_is_replaced_whatever_name_its_folder_goes_by(tmp_path, monkeypatch, name):
+    Simulation(line(), run := tmp_path / "run", software=RELAYS).finish()
+    (tmp_path / "link").symlink_to(run)
+    monkeypatch.chdir(run)
+    clear(Path(name))
+    assert not [*run.iterdir()]
+    Simulation(line(), Path(name), software=RELAYS).finish()

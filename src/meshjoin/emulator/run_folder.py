@@ -11,6 +11,7 @@ import shutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from functools import partial
 from io import BytesIO
 from pathlib import Path
@@ -38,13 +39,16 @@ LOG_NAME = "resume.log"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
 OUR_FILES = (
-    *("run.json*", f"{KEY_NAME}*", LOG_NAME, "resume.synced", FAILURES_NAME, NODES_NAME, "found.bin"),
-    *("frames.parquet", "saved.parquet", "readings", "memory.csv", "energy.csv", "outages.csv"),
-    *(STORE_NAME, f"{STORE_NAME}-*", "base.backups"),
-    *("queries.json", "tables.json", "admission.json", "reports.parquet", "rows", "report.html"),
-    *("api.json*", "audit.jsonl", "service.jsonl*", "mqtt.*"),
+    *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin"),
+    *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv"),
+    *("readings", "readings/*.parquet", "rows", "rows/*.parquet"),
+    *(NODES_NAME, *(f"{NODES_NAME}/*.{part}" for part in ("flash", "undo", "undo/*", "pid", "away", "disk"))),
+    *(STORE_NAME, *(f"{STORE_NAME}-{part}" for part in ("wal", "shm", "journal"))),
+    *("base.backups", "base.backups/*.copy", "base.backups/*.log", "base.backups/draft*"),
+    *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
+    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.[0-9]", "mqtt.cursor"),
 )
-"""All that a run, its service and `meshjoin report` leave in the folder, and so all that may be deleted."""
+"""All that a run, its service and `meshjoin report` leave in the folder. With drafts, all that may go."""
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
 FRAMES = pa.schema(
@@ -81,16 +85,22 @@ class Summary:
 
 
 def clear(path: Path) -> None:
-    """Remove an earlier run that is over, and refuse to remove anything else."""
+    """Empty the folder of a run that is over, and refuse to remove anything else."""
     if _is_vacant(path):
         return
     if not {"strategy", "seed", "speed", "finished"} <= facts_of(path).keys():
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
     with closing(FolderLock(path)):
-        for entry in sorted(path.iterdir()):
-            if not any(map(entry.match, OUR_FILES)):
+        entries = sorted(path.rglob("*"))
+        for entry in entries:
+            name = entry.relative_to(path).as_posix().removesuffix(disk.DRAFT_SUFFIX)
+            if not any(fnmatchcase(name, ours) for ours in OUR_FILES):
                 raise FileExistsError(f"no run wrote {entry}, so its folder is left alone: move it out first")
-        shutil.rmtree(path)
+        for entry in sorted(reversed(entries), key=lambda entry: entry.name == "run.json"):  # that goes last
+            if entry.is_dir() and not entry.is_symlink():
+                entry.rmdir()
+            else:
+                entry.unlink()
 
 
 def _claim_vacant(path: Path) -> FolderLock:
