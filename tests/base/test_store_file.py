@@ -87,3 +87,13 @@ def test_whichever_page_is_damaged_the_store_is_refused_and_left_alone(tmp_path)
         with pytest.raises(UnreadableStore, match=r"base\.sqlite is (damaged|not a store)"):
             require_sound(path)
         assert path.read_bytes() == damaged
+
+
+def test_a_log_whose_store_was_moved_away_without_it_is_not_thrown_away(tmp_path):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)):
+        left = as_a_kill_leaves(path, tmp_path / "killed")
+    left.rename(tmp_path / "moved.sqlite")
+    with pytest.raises(UnreadableStore, match=r"base\.sqlite-wal has the latest commits"):
+        require_sound(left)
+    Path(f"{left}-wal").unlink()
+    require_sound(left)

@@ -191,6 +191,9 @@ class Archive:
     def require_sound(self):
         pass
 
+    def written_ms(self):
+        return 0
+
     def catalog(self, after_table):
         """Here a query's text is its name in capitals, and its name is its id."""
         records, version, wiped_ms = {}, 0, 0

@@ -31,8 +31,13 @@ def count_commit(db: sqlite3.Connection) -> None:
 def require_own_log(path: Path) -> None:
     """Raises UnreadableStore. This process must not have the store open, or it would lose its locks."""
     log_path = Path(f"{path}-wal")
-    if not (path.exists() and log_path.exists() and (counts := list(_counts_in(log_path)))):
+    if not (log_path.exists() and (counts := list(_counts_in(log_path)))):
         return
+    if not path.exists():
+        raise UnreadableStore(
+            f"{log_path} has the latest commits of a store that is gone. Keep it with that store, or "
+            "delete it. Nothing has been changed"
+        )
     with path.open("rb") as file:
         head = file.read(_FIRST_PAGE.size)
     if len(head) == _FIRST_PAGE.size:

@@ -144,6 +144,12 @@ class Chip:
             raise ValueError(f"{length} bytes at {offset} lie outside a flash of {len(self._cells)} bytes")
 
 
+def last_change_ms(folder: Path) -> int:
+    """Of all the chips whose files are in it."""
+    histories = (path.read_bytes() for path in folder.glob("*.undo/*"))
+    return max((at_ms for history in histories for at_ms, _, _ in _changes(history)), default=0)
+
+
 def _until_written(write: Callable[..., None], *args: object) -> None:
     while True:
         with suppress(OSError):

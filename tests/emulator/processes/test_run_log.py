@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import os
+import shutil
 import signal
 from contextlib import closing
 from dataclasses import replace
@@ -11,11 +12,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.errors import UnreadableStore
-from meshjoin.base.store import QueryRecord
+from meshjoin.base.store import QueryRecord, Store
 from meshjoin.deployment import Column, History, Lookup, Radio
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.driver import LiveRun
+from meshjoin.emulator.processes.host import ThisMachine
 from meshjoin.emulator.processes.run_log import RunLog
 from meshjoin.scenario.model import Air, ScheduledQuery
 from tests.emulator.meshes import RAIN, fault, frames, line, saved_s, table
@@ -221,3 +223,49 @@ def test_a_power_cut_can_take_nothing_that_resuming_needs_nor_the_records_that_r
     live.run()
     assert seen == [[]]
     assert at_risk("frames.parquet", "saved.parquet", "outages.csv", "energy.csv", "run.json") == []
+
+
+def stop_at(at_s, run, options=FAST):
+    live = LiveRun(line(), run, replace(options, speed=1_000))
+    live.world.agenda.at(at_s * 1_000_000, live.stop)
+    live.run()
+
+
+def test_a_log_from_an_older_copy_of_the_folder_is_refused_even_with_its_own_mark(tmp_path):
+    kill(line(), tmp_path, 25.5)
+    older = {path: path.read_bytes() for path in tmp_path.glob("resume.*")}
+    stop_at(65, tmp_path, RESUME)
+    for path, data in older.items():
+        path.write_bytes(data)
+    is_refused_untouched(tmp_path, OSError, r"ends at 25 s, but .*nodes was written at \d+ s")
+
+
+def test_so_is_one_that_is_older_than_the_store(tmp_path):
+    kill(line(), tmp_path, 25.5)
+    for part in tmp_path.glob("base.sqlite*"):
+        part.unlink()
+    with closing(Store(tmp_path / "base.sqlite", False, 0)) as store, store.transaction(60_000):
+        pass
+    is_refused_untouched(tmp_path, OSError, "sqlite was written at 60 s", replace(RESUME, software=MESHJOIN))
+
+
+def test_two_copies_of_a_folder_go_on_from_different_counters_since_they_share_a_key(tmp_path):
+    kill(line(), tmp_path / "run", 25.5)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    seeds = set()
+
+    class Watched(ThisMachine):
+        def start(self, share, patience_s):
+            seeds.add(share.firmware.seed_for(1, 30_000))
+            return super().start(share, patience_s)
+
+    for name in ("run", "copy"):
+        stop_at(31, tmp_path / name, replace(RESUME, machines=Watched()))
+    assert len(seeds) == 2
+
+
+def test_a_power_cut_takes_no_frame_that_the_base_has_heard(tmp_path):
+    kill(line(), tmp_path, 42.9)
+    os.truncate(tmp_path / "resume.log", int.from_bytes((tmp_path / "resume.synced").read_bytes(), "little"))
+    LiveRun(line(), tmp_path, RESUME).run()
+    assert sum(f["dst"] == 0 for f in frames(tmp_path)) == len(noted(tmp_path, "reading"))

@@ -86,6 +86,11 @@ class Archive:
             if db:
                 require_whole_pages(db)
 
+    def written_ms(self) -> int:
+        """The latest time that the store has seen."""
+        with self._snapshot() as db:
+            return (db and db.execute("SELECT written_ms FROM clock").fetchone()[0]) or 0
+
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])

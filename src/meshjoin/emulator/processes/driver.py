@@ -21,6 +21,7 @@ import numpy as np
 from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
+from meshjoin.emulator.flash import last_change_ms
 from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
@@ -82,9 +83,12 @@ def _take_over(out: Path, scenario: Scenario, software: Software) -> tuple[Folde
     """Whatever forbids resuming is found before anything is changed."""
     lock = FolderLock(out)
     try:
-        resolve_name(software.archive)(out / STORE_NAME, scenario.deployment).require_sound()
-        run_log = RunLog(out, scenario)
-        require_home(out / NODES_NAME, scenario.deployment.settings.hardware.flash_bytes)
+        store_path, node_folder = out / STORE_NAME, out / NODES_NAME
+        archive = resolve_name(software.archive)(store_path, scenario.deployment)
+        archive.require_sound()
+        written_ms = {store_path: archive.written_ms(), node_folder: last_change_ms(node_folder)}
+        run_log = RunLog(out, scenario, written_ms)
+        require_home(node_folder, scenario.deployment.settings.hardware.flash_bytes)
         return lock, run_log
     except Exception:
         lock.close()
@@ -190,9 +194,9 @@ class LiveRun:
         if not folder.kept_key():
             folder.keep_key(secrets.token_bytes(16))
         history_ms = self.world.scenario.longest_back_ms
-        firmware = Firmware(
-            options.software, self.world.settings, folder.kept_key(), options.seed, history_ms
-        )
+        # A copy of the folder may have been resumed before, with the same key. Its nonces must not recur.
+        seed = secrets.randbits(63) if options.resume else options.seed
+        firmware = Firmware(options.software, self.world.settings, folder.kept_key(), seed, history_ms)
         node_folder = folder.path / NODES_NAME
         node_folder.mkdir(exist_ok=True)
         disk.sync(folder.path)

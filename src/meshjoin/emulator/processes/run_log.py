@@ -5,9 +5,10 @@ the frames, the saved readings, the accounts, the outages, the storms and the op
 written before each event that goes to the base, so no report can rest on anything that the log lacks. One
 is also written each second of mesh time, so no program has seen a time much later than the last entry's.
 
-That one is synced, and so is any that changes an outage or an order. So a power cut can take a second's
-frames, but cannot set the clock back. A mark beside the log says how much was synced: an entry that is torn
-beyond the mark is cut off, and a log that does not reach the mark is damaged, and refused.
+That one is synced, and so is any that changes an outage or an order, or has a frame that the base hears. So
+a power cut takes nothing that a report rests on, and cannot set the clock back. A mark beside the log says
+how much was synced: an entry that is torn beyond the mark is cut off. A log that does not reach the mark is
+refused, and so is one that ends before the store or a flash was last written.
 """
 
 import marshal
@@ -15,7 +16,7 @@ import os
 import struct
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import astuple, dataclass, field, replace
 from hashlib import blake2s
 from pathlib import Path
@@ -26,11 +27,12 @@ import numpy as np
 
 from meshjoin import disk
 from meshjoin.base.store import CatalogCopy
+from meshjoin.deployment import BASE
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
-from meshjoin.emulator.world import Storm, World
+from meshjoin.emulator.world import RESUME_AFTER_MS, Storm, World
 from meshjoin.scenario.model import Fault, Scenario
 
 ENTRY_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
@@ -40,6 +42,7 @@ _HEAD = struct.Struct("<II")  # an entry's length and checksum
 _MARK = struct.Struct("<Q")
 _CHECKSUM_SEED = 1  # so that a run of zeros is no entry
 _ROUTINE = {"now_ms", "frames", "saved", "accounts"}  # changes that can wait for the second's sync
+_CLOCK_WOULD_GO_BACK = "Resuming would set the mesh's clock back, so put back a whole copy of the stopped run"
 
 
 @dataclass
@@ -52,14 +55,15 @@ class Past:
 
 
 class RunLog:
-    def __init__(self, run_folder: Path, scenario: Scenario) -> None:
+    def __init__(self, run_folder: Path, scenario: Scenario, written_ms: Mapping[Path, int] = {}) -> None:
+        """`written_ms` says when other parts of the folder were last written, in mesh time."""
         self._path = run_folder / LOG_NAME
         self._spool, self._mark_path = disk.Spool(self._path), self._path.with_suffix(".synced")
         self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
         self._frames = self._saved = self._confirmed = 0
         self._accounts_due_ms = 0
-        self._claim(scenario)
+        self._claim(scenario, written_ms)
 
     def restore(self, world: World) -> Past:
         """Put a new world where the log ends."""
@@ -126,7 +130,7 @@ class RunLog:
             changes["accounts"] = world.batteries.spent_mj(), usage, self._count_failures()
         if changes:
             self._add(changes)
-        if with_accounts or changes.keys() - _ROUTINE:
+        if with_accounts or changes.keys() - _ROUTINE or any(map(_tells_the_base, frames)):
             self._synced_tick = None
         self._spool.flush()
         if self._synced_tick != (tick := now_ms // ENTRY_EVERY_MS):
@@ -138,18 +142,24 @@ class RunLog:
         self._path.unlink()
         self._mark_path.unlink()
 
-    def _claim(self, scenario: Scenario) -> None:
+    def _claim(self, scenario: Scenario, written_ms: Mapping[Path, int]) -> None:
         self._path.touch()
         mark = self._mark_path.read_bytes() if self._mark_path.exists() else b""
         synced_bytes = _MARK.unpack(mark)[0] if len(mark) == _MARK.size else 0
         end = sum(_HEAD.size + len(data) for data in self._entries())
         if end < synced_bytes or (not end and self._path.with_name(KEY_NAME).exists()):  # the key comes later
             raise OSError(
-                f"{self._path} is damaged after {end} bytes, or is of another version. "
-                "Resuming would set the mesh's clock back, so put back a whole copy of the run's folder"
+                f"{self._path} is damaged after {end} bytes, or is of another version. {_CLOCK_WOULD_GO_BACK}"
             )
         if end:
             require_scenario(self._path.parent, marshal.loads(next(self._entries()))["scenario"], scenario)
+        end_ms = max((marshal.loads(data).get("now_ms", 0) for data in self._entries()), default=0)
+        for path, at_ms in written_ms.items():
+            if at_ms > end_ms + RESUME_AFTER_MS:
+                raise OSError(
+                    f"{self._path} ends at {end_ms // 1000} s, but {path} was written at {at_ms // 1000} s. "
+                    f"{_CLOCK_WOULD_GO_BACK}"
+                )
         os.truncate(self._path, end)
         if not end:
             self._add({"scenario": fingerprint(scenario)})
@@ -181,6 +191,11 @@ class RunLog:
                 if length > size or crc32(data := file.read(length), _CHECKSUM_SEED) != checksum:
                     return
                 yield data
+
+
+def _tells_the_base(frame: LoggedFrame) -> bool:
+    *_, is_ack, heard, _, _ = frame
+    return BASE in heard and not is_ack
 
 
 def require_scenario(run: Path, noted: str | None, scenario: Scenario) -> None:
