@@ -12,4 +12,7 @@ synced when a flash file or the audit trail is first made in it.
 **Test.** `tests/test_disk.py::test_the_tokens_are_synced_even_if_an_earlier_try_has_left_its_draft`, and
 `tests/emulator/processes/test_run_log.py::test_a_power_cut_can_take_nothing_that_resuming_needs_nor_the_records_that_replace_the_log`
 
-**Cost.** Two syncs each time that the MQTT cursor moves, and a dozen at the end of a run.
+**Cost.** Two syncs each time that the MQTT cursor moves, and a dozen at the end of a run. In `run`, a node's sync takes two, and
+each backup of the store is synced.
+
+**Independent check.** The histories that a `rollback` uses were not synced, nor was the store that it put back, under commits that were then confirmed. A node's history that was torn made every later change unreadable. All are mended (`test_nor_the_history_of_the_store_nor_a_store_that_was_rolled_back`, and the last two tests of `tests/emulator/test_flash.py`). No real power cut was made: the tests watch the calls.

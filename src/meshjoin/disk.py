@@ -63,11 +63,13 @@ def write_at(descriptor: int, offset: int, data: bytes) -> None:
         written += os.pwrite(descriptor, data[written:], offset + written)
 
 
-def append(path: Path, data: bytes) -> None:
+def append(path: Path, data: bytes, durably: bool = False) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     end = os.lseek(descriptor, 0, os.SEEK_END)
     try:
         write_at(descriptor, end, data)
+        if durably:
+            os.fsync(descriptor)
     except OSError:
         os.ftruncate(descriptor, end)
         raise

@@ -1,3 +1,4 @@
+import os
 from random import Random
 
 import pytest
@@ -67,3 +68,25 @@ def test_another_process_finds_the_synced_bytes_and_can_roll_them_back(tmp_path)
 def test_nothing_is_written_past_the_end(chip):
     with pytest.raises(ValueError, match="outside"):
         chip.write(SIZE_BYTES - 1, b"ab")
+
+
+def test_what_a_write_replaces_is_safe_on_the_disk_before_it_is_replaced(tmp_path, monkeypatch):
+    chip, synced = Chip.in_file(tmp_path / "1.flash", SIZE_BYTES), []
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append((os.fstat(file).st_ino, on_chip())))
+
+    def on_chip():
+        return (tmp_path / "1.flash").read_bytes()[:3]
+
+    save(chip, 1, 0, b"new")
+    for name in ("1.undo", "1.undo/0"):
+        assert ((tmp_path / name).stat().st_ino, bytes(3)) in synced
+
+
+@pytest.mark.parametrize("torn", [bytes(7), bytes(23), b"\1" * 20])
+def test_a_history_that_a_power_cut_has_torn_can_be_added_to(tmp_path, torn):
+    save(Chip.in_file(tmp_path / "1.flash", SIZE_BYTES), 1, 0, b"old")
+    with (tmp_path / "1.undo" / "0").open("ab") as history:
+        history.write(torn)
+    save(chip := Chip.in_file(tmp_path / "1.flash", SIZE_BYTES), 20, 0, b"new")
+    chip.roll_back(30_000, 15_000)
+    assert chip.read(0, 3) == b"old"

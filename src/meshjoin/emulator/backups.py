@@ -24,12 +24,13 @@ _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the l
 
 
 class Backups:
-    def __init__(self, store_path: Path, history_ms: int) -> None:
-        """`history_ms` is as far as any rollback may go."""
-        self._store_path, self._history_ms = store_path, history_ms
+    def __init__(self, store_path: Path, history_ms: int, durably: bool = False) -> None:
+        """`history_ms` is as far as any rollback may go. A run that can be resumed must write `durably`."""
+        self._store_path, self._history_ms, self._durably = store_path, history_ms, durably
         self._log_path = Path(f"{store_path}-wal")
         self._folder = store_path.with_suffix(".backups")
         self._folder.mkdir(exist_ok=True)
+        self._draft = self._folder / "draft"
         self._identity: object = None  # of the log that the newest generation follows
         self._generation_ms = self._copied_bytes = 0
         self._last_piece = b""
@@ -43,7 +44,8 @@ class Backups:
                 self._begin_generation(now_ms)
                 self._identity = identity
             if piece := _commits(log, self._copied_bytes):
-                disk.append(self._path(self._generation_ms, "log"), _PIECE.pack(now_ms, len(piece)) + piece)
+                stamped = _PIECE.pack(now_ms, len(piece)) + piece
+                disk.append(self._path(self._generation_ms, "log"), stamped, self._durably)
                 self._copied_bytes += len(piece)
                 self._last_piece = piece
 
@@ -66,30 +68,42 @@ class Backups:
         self._remove_generations(ms for ms in self._generations_ms() if ms > then_ms)
         older = self._generations_ms()
         if older and self._path(older[-1], "copy").stat().st_size:
-            shutil.copyfile(self._path(older[-1], "copy"), self._store_path)
+            shutil.copyfile(self._path(older[-1], "copy"), self._draft)
+            self._put_draft(self._store_path)
             log = self._path(older[-1], "log")
             kept = [(at_ms, piece) for at_ms, piece in _pieces(log.read_bytes()) if at_ms <= then_ms]
             self._log_path.write_bytes(b"".join(piece for _, piece in kept))
             os.truncate(log, sum(_PIECE.size + len(piece) for _, piece in kept))
+            self._sync(self._log_path, log)
+        self._sync(self._folder, self._store_path.parent)
         self.update(now_ms)
 
     def _begin_generation(self, now_ms: int) -> None:
         self._generation_ms, self._copied_bytes, self._last_piece = now_ms, 0, b""
         self._path(now_ms, "log").write_bytes(b"")
-        (draft := self._folder / "draft").write_bytes(b"")
+        self._draft.write_bytes(b"")
         if self._store_path.exists():
             # Through SQLite, because closing a plain handle on the file would drop this process's locks.
             uri = f"{self._store_path.resolve().as_uri()}?mode=ro"
             with (
                 damage_explained(self._store_path),
                 closing(sqlite3.connect(uri, uri=True)) as store,
-                closing(sqlite3.connect(draft)) as copy,
+                closing(sqlite3.connect(self._draft)) as copy,
             ):
                 copy.execute("PRAGMA synchronous = OFF")
                 store.backup(copy)
-        draft.replace(self._path(now_ms, "copy"))
+        self._put_draft(self._path(now_ms, "copy"))
         old_ms = [ms for ms in self._generations_ms() if ms <= now_ms - self._history_ms]
         self._remove_generations(old_ms[:-1])
+
+    def _put_draft(self, path: Path) -> None:
+        self._sync(self._draft)
+        self._draft.replace(path)
+        self._sync(path.parent)
+
+    def _sync(self, *paths: Path) -> None:
+        if self._durably:
+            disk.sync(*paths)
 
     def _remove_generations(self, generations_ms: Iterable[int]) -> None:
         for ms in generations_ms:

@@ -39,7 +39,7 @@ class BaseMote(Mote):
         self.confirmed = Confirmed()
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
-        self._backups = Backups(folder.store_path, history_ms)
+        self._backups = Backups(folder.store_path, history_ms, durably=folder.can_be_resumed)
 
     def start(self, device: Device) -> None:
         super().start(device)

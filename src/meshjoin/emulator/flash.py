@@ -87,12 +87,14 @@ class Chip:
             return
         if self._tear:
             self._keep_a_prefix(self._tear)
+        changes = (
+            _CHANGE.pack(self.now_ms, offset, len(data)) + self._cells[offset : offset + len(data)]
+            for offset, data in self._unsynced
+        )
+        self._undo.append(self.now_ms // self._history_ms, b"".join(changes))
         for offset, data in self._unsynced:
-            span = slice(offset, offset + len(data))
-            change = _CHANGE.pack(self.now_ms, offset, len(data)) + self._cells[span]
-            self._undo.append(self.now_ms // self._history_ms, change)
             if self._descriptor is None:
-                self._cells[span] = data
+                self._cells[offset : offset + len(data)] = data
             else:  # through the map, a full disk would be a SIGBUS
                 _until_written(disk.write_at, self._descriptor, offset, data)
         self._unsynced.clear()
@@ -158,10 +160,12 @@ def _until_written(write: Callable[..., None], *args: object) -> None:
 
 
 def _changes(log: bytes) -> Iterator[tuple[int, int, bytes]]:
+    """Those that are whole."""
     end = 0
     while (start := end + _CHANGE.size) <= len(log):
         at_ms, offset, length = _CHANGE.unpack_from(log, end)
-        end = start + length
+        if (end := start + length) > len(log):
+            return
         yield at_ms, offset, log[start:end]
 
 
@@ -180,23 +184,28 @@ class _UndoInMemory:
 
 
 class _UndoInFiles:
-    """Outlives the node's process."""
+    """Outlives the node's process, and the power of its machine."""
 
     def __init__(self, flash_path: Path) -> None:
         self._folder = flash_path.with_suffix(".undo")
         self._folder.mkdir(exist_ok=True)
         self._era = -1
+        for path in self._folder.iterdir():  # the last change may be torn
+            os.truncate(path, sum(_CHANGE.size + len(old) for _, _, old in _changes(path.read_bytes())))
 
     def append(self, era: int, change: bytes) -> None:
         _until_written(self._append, era, change)
 
     def _append(self, era: int, change: bytes) -> None:
+        newest = self._folder / str(era)
         if era != self._era:
-            self._era = era
             for path in self._folder.iterdir():
                 if int(path.name) < era - 1:
                     path.unlink()
-        disk.append(self._folder / str(era), change)
+            newest.touch()
+            disk.sync(self._folder)
+            self._era = era
+        disk.append(newest, change, durably=True)
 
     def read(self) -> bytes:
         eras = sorted(self._folder.iterdir(), key=lambda path: int(path.name))

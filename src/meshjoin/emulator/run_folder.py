@@ -210,6 +210,10 @@ class RunFolder:
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
         self.found = Found(path / "found.bin")
 
+    @property
+    def can_be_resumed(self) -> bool:
+        return (self.path / LOG_NAME).exists()
+
     def insist(self, write: Callable[..., T], *args: object) -> T:
         """`write` must be safe to repeat."""
         return disk.once_there_is_room(partial(write, *args), self.await_room)

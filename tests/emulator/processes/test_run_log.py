@@ -269,3 +269,25 @@ def test_a_power_cut_takes_no_frame_that_the_base_has_heard(tmp_path):
     os.truncate(tmp_path / "resume.log", int.from_bytes((tmp_path / "resume.synced").read_bytes(), "little"))
     LiveRun(line(), tmp_path, RESUME).run()
     assert sum(f["dst"] == 0 for f in frames(tmp_path)) == len(noted(tmp_path, "reading"))
+
+
+def test_nor_the_history_of_the_store_nor_a_store_that_was_rolled_back(tmp_path, monkeypatch):
+    safe, at_risk, fsync = set(), [], os.fsync
+
+    def version(status):
+        return status.st_ino, status.st_size, status.st_mtime_ns
+
+    def spy(descriptor):
+        fsync(descriptor)
+        safe.add(version(os.fstat(descriptor)))
+
+    def look():
+        paths = tmp_path / "base.sqlite", *(tmp_path / "base.backups").iterdir()
+        at_risk.append([p.name for p in paths if p.stat().st_size and version(p.stat()) not in safe])
+
+    monkeypatch.setattr(os, "fsync", spy)
+    live = LiveRun(line(faults=[fault("rollback", 55, 60, 0, back_s=20)]), tmp_path, FAST)
+    live.world.agenda.at(58_500_000, look)
+    live.world.agenda.at(59_000_000, live.stop)
+    live.run()
+    assert at_risk == [[]]

@@ -123,7 +123,7 @@ class RayHost:
     def _keep(self, files: Mapping[str, bytes]) -> None:
         for name, data in files.items():
             (path := self._share.node_folder / name).parent.mkdir(exist_ok=True)
-            disk.put(path, data, mode=0o600, durably=path.suffix == ".flash")
+            disk.put(path, data, mode=0o600)
             if path.suffix == ".flash":
                 os.truncate(path, self._share.firmware.settings.hardware.flash_bytes)
         self._note.unlink(missing_ok=True)
