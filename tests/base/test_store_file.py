@@ -6,9 +6,11 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
+import pyarrow as pa
 import pytest
 
 from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Store
 from meshjoin.emulator.backups import Backups
@@ -97,3 +99,11 @@ def test_a_log_whose_store_was_moved_away_without_it_is_not_thrown_away(tmp_path
         require_sound(left)
     Path(f"{left}-wal").unlink()
     require_sound(left)
+
+
+def test_damage_inside_a_stored_answer_is_noticed(tmp_path):
+    answer = packed(pa.table({"mm": [8.5]})).replace(b"mm", b"cm")
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.put_question(1, False, {}, answer)
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        Archive(path, deployment_of("base", "rain")).answer_to(1)

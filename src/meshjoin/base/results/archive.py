@@ -94,7 +94,8 @@ class Archive:
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
-        return unpacked(stored)
+        with damage_explained(self._path):
+            return unpacked(stored)
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
@@ -107,10 +108,10 @@ class Archive:
         """Every lookup table that an operator has loaded, oldest first."""
         return self._read(table_versions)
 
-    def catalog(self, after_table: int) -> CatalogCopy:
-        """With only those lookup tables whose version is higher."""
+    def catalog(self, after_table: int, from_question: int = 0) -> CatalogCopy:
+        """Without the lookup tables up to that version, and the questions before that id."""
         with self._snapshot() as db:
-            return catalog_copy(db, after_table) if db else CatalogCopy()
+            return catalog_copy(db, after_table, from_question) if db else CatalogCopy()
 
     def last_windows(self) -> list[tuple[int, int]]:
         """For each query that has a report: its id, and the start of its last window that has one."""
@@ -202,7 +203,8 @@ class Archive:
             flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
             return pa.schema([*answerer.schema, *flags]).empty_table()
         [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report])
-        rows = unpacked(stored)
+        with damage_explained(self._path):
+            rows = unpacked(stored)
         if answerer.query.is_summary:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
