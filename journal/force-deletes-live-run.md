@@ -12,3 +12,5 @@ must take it to delete anything.
 `::test_nor_can_a_simulation`
 
 **Cost.** None.
+
+**Independent check.** A finished run sent its last reports to an MQTT broker without the lock, so `--force` could delete it meanwhile, or a second sender share its cursor. It now holds the lock (`tests/cli/test_run.py::test_the_reports_of_a_finished_run_are_sent_only_under_its_lock`).

@@ -13,3 +13,5 @@ seed and `may_refuse`.
 **Test.** `tests/emulator/processes/test_run_log.py::test_nor_with_its_own_scenario_once_that_has_been_edited`
 
 **Cost.** A run that an earlier version stopped cannot be resumed by this one.
+
+**Independent check.** `verify` and `report` still took an edited scenario, and called a sound run inexact. `simulate` now notes the fingerprint too, and both refuse another (`tests/cli/test_run.py::test_a_run_is_not_judged_by_a_scenario_that_has_since_been_edited`). A later version that adds a field to the scenario will refuse older runs likewise, until `fingerprint` is taken out of their `run.json`.

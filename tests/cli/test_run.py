@@ -2,15 +2,18 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 from playwright.sync_api import expect
 
+from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import clear
 from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
@@ -115,3 +118,19 @@ def test_the_console_can_be_read_but_not_changed_after_the_run_until_ctrl_c(scen
             process.send_signal(signal.SIGINT)
         assert "Ran " not in process.stdout.read()
     assert process.returncode == 0 and not Path(f"/proc/{base}").exists()
+
+
+@pytest.mark.parametrize("command", ["verify", "report"])
+def test_a_run_is_not_judged_by_a_scenario_that_has_since_been_edited(scenario, tmp_path, command):
+    edited, run = shutil.copytree(scenario, tmp_path / "scenario"), tmp_path / "run"
+    assert meshjoin("simulate", edited, "--out", run).returncode == 0
+    (edited / "queries.sql").write_text((edited / "queries.sql").read_text().replace("> ", "< "))
+    judged = meshjoin(command, *[edited] * (command == "verify"), run)
+    assert (judged.returncode, judged.stderr.count("\n"), "edited" in judged.stderr) == (2, 1, True)
+
+
+def test_the_reports_of_a_finished_run_are_sent_only_under_its_lock(scenario, tmp_path):
+    meshjoin("simulate", scenario, "--out", tmp_path)
+    with closing(FolderLock(tmp_path)):
+        sent = meshjoin("run", scenario, "--out", tmp_path, "--resume", "--mqtt=mqtt://127.0.0.1:1")
+    assert "still going" in sent.stderr

@@ -1,9 +1,12 @@
 import json
+import shutil
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from meshjoin.deployment import Radio
+from meshjoin.emulator import virtual
 from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Air, ScheduledQuery
@@ -161,3 +164,15 @@ def test_a_run_is_replaced_only_on_request_and_nothing_else_ever_is(run, tmp_pat
         clear(tmp_path)
     clear(run)
     simulated(line(), run)
+
+
+def test_a_simulation_ends_on_a_full_disk_rather_than_go_on_with_a_base_that_cannot_commit(run, monkeypatch):
+    room = shutil.disk_usage(run.parent)
+    monkeypatch.setattr(virtual, "Simulation", partial(Simulation, software=RELAYS))
+
+    def fill(now_ms):
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: room._replace(free=0))
+
+    with pytest.raises(OSError, match=f"No space left on device: '{run}'"):
+        virtual.simulate(line(), run, progress=fill)
+    assert not json.loads((run / "run.json").read_text())["finished"]

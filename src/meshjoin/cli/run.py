@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -73,6 +73,7 @@ def simulate(
     """Run a scenario in virtual time, as fast as one core can. The same seed gives the same run."""
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator import virtual
+    from meshjoin.scenario.fingerprint import fingerprint
 
     loaded = _prepare(scenario, out, force)
     stops: list[bool] = []
@@ -84,7 +85,8 @@ def simulate(
             if stops:
                 raise typer.Exit(INTERRUPTED)
 
-        summary = virtual.simulate(loaded, out, strategy, loaded.seed if seed is None else seed, progress)
+        seed = loaded.seed if seed is None else seed
+        summary = virtual.simulate(loaded, out, strategy, seed, progress, fingerprint=fingerprint(loaded))
     display.show_summary(summary, summary.ended_ms / 1000 / (time.monotonic() - started_s))
 
 
@@ -165,21 +167,23 @@ def run(
 def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
     """Of a run that has finished, so that its base no longer can. True if no report is left."""
     from meshjoin.base.results.archive import Archive
-    from meshjoin.emulator.processes.run_log import require_scenario
+    from meshjoin.emulator.folder_lock import FolderLock
     from meshjoin.emulator.run_folder import STORE_NAME, facts_of
+    from meshjoin.scenario.fingerprint import require_scenario
     from meshjoin.serve.logs import log_to
     from meshjoin.serve.mqtt import Publisher
     from meshjoin.serve.results import Results
 
-    require_scenario(out, facts_of(out).get("fingerprint"), scenario)
-    deployment, stop = scenario.deployment, threading.Event()
-    archive, run_id = Archive(out / STORE_NAME, deployment), Access.load(out).run_id
-    publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)
-    if publisher.backlog:
-        log_to(out)
-        with _stopped_by_signals(stop.set):
-            print(f"Waiting for the MQTT broker to take {publisher.backlog:,} reports.", flush=True)
-            publisher.finish(stop)
+    with closing(FolderLock(out)):
+        require_scenario(out, facts_of(out).get("fingerprint"), scenario)
+        deployment, stop = scenario.deployment, threading.Event()
+        archive, run_id = Archive(out / STORE_NAME, deployment), Access.load(out).run_id
+        publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)
+        if publisher.backlog:
+            log_to(out)
+            with _stopped_by_signals(stop.set):
+                print(f"Waiting for the MQTT broker to take {publisher.backlog:,} reports.", flush=True)
+                publisher.finish(stop)
     if unsent := publisher.backlog:
         how = f"meshjoin run {scenario.folder} --out {out} --resume --mqtt URL"
         print(

@@ -12,6 +12,7 @@ from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any
 
+from meshjoin import disk
 from meshjoin.deployment import BASE, Values
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage, witnessed_by
@@ -34,18 +35,22 @@ def simulate(
     strategy: str = "auto",
     seed: int = 1,
     progress: Callable[[int], None] | None = None,
+    **facts: object,
 ) -> Summary:
-    """Run a scenario to its end. `progress` is called now and then with the mesh time in ms."""
+    """Run a scenario to its end. `progress` is called now and then with the mesh time in ms.
+
+    `facts` go into run.json."""
     simulation = Simulation(scenario, out, strategy, seed)
     finish_ms = scenario.deployment.settings.finish_ms
     try:
         with _rare_collections():  # between the stretches too, or each would end with a collection
             while simulation.now_ms < finish_ms:
+                disk.require_room(out)  # or the base would publish late, and the run not be repeatable
                 simulation.run_until(min(simulation.now_ms + PROGRESS_STEP_MS, finish_ms))
                 if progress:
                     progress(simulation.now_ms)
     finally:
-        summary = simulation.finish()
+        summary = simulation.finish(**facts)
     return summary
 
 
@@ -112,12 +117,12 @@ class Simulation:
         """Be shown every frame that is sent from now on, as an attacker would record it."""
         self.world.medium.eavesdropper = on_frame
 
-    def finish(self) -> Summary:
+    def finish(self, **facts: object) -> Summary:
         """Stop where the run now stands, and write its folder."""
         if self.base:
             self.world.motes[BASE].device.cut_power(None)
         with closing(self.world.folder.lock):
-            return self.world.finish()
+            return self.world.finish(**facts)
 
     def _collect_from_base(self) -> None:
         device = self.world.motes[BASE].device

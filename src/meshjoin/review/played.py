@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from meshjoin.emulator.run_folder import facts_of
+from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Scenario, ScenarioError
 from meshjoin.scenario.read import as_it_happened, read_scenario
 from meshjoin.scenario.rows import read_json
@@ -19,4 +21,12 @@ def scenario_folder(run: Path, given: Path | None) -> Path:
 
 
 def as_played(run: Path, given: Path | None) -> Scenario:
-    return as_it_happened(read_scenario(scenario_folder(run, given)), run)
+    return as_it_happened(as_planned(run, scenario_folder(run, given)), run)
+
+
+def as_planned(run: Path, folder: Path) -> Scenario:
+    """By any other scenario than its own, a run would be judged wrongly. Not every run notes its own."""
+    scenario = read_scenario(folder)
+    if noted := facts_of(run).get("fingerprint"):
+        require_scenario(run, noted, scenario)
+    return scenario

@@ -41,12 +41,13 @@ from meshjoin.emulator.processes.memory import proportional_bytes
 from meshjoin.emulator.processes.pace import Account, Pace
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, RemoteBase
-from meshjoin.emulator.processes.run_log import Past, RunLog, fingerprint
+from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
 from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, stopped_run
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
+from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Fault, Scenario
 
 WATCH_HOSTS_EVERY_S = 0.02

@@ -17,13 +17,10 @@ import struct
 from array import array
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import astuple, dataclass, field, replace
-from hashlib import blake2s
+from dataclasses import astuple, dataclass, field
 from pathlib import Path
 from typing import Any
 from zlib import crc32
-
-import numpy as np
 
 from meshjoin import disk
 from meshjoin.base.store import CatalogCopy
@@ -33,6 +30,7 @@ from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
 from meshjoin.emulator.world import RESUME_AFTER_MS, Storm, World
+from meshjoin.scenario.fingerprint import fingerprint, require_scenario
 from meshjoin.scenario.model import Fault, Scenario
 
 ENTRY_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
@@ -196,23 +194,3 @@ class RunLog:
 def _tells_the_base(frame: LoggedFrame) -> bool:
     *_, is_ack, heard, _, _ = frame
     return BASE in heard and not is_ack
-
-
-def require_scenario(run: Path, noted: str | None, scenario: Scenario) -> None:
-    """Rows are worked out again from the store and the scenario, so another would change published rows."""
-    if noted != fingerprint(scenario):
-        raise FileExistsError(f"the run in {run} is of another scenario, or of this one before it was edited")
-
-
-def fingerprint(scenario: Scenario) -> str:
-    """Of all that a scenario holds, but for where it lies and what cannot bear on a run that has begun."""
-    deployment = scenario.deployment
-    plain = replace(deployment, settings=replace(deployment.settings, name=""), history={})
-    rest = replace(scenario, folder=Path(), deployment=plain, seed=0, may_refuse=frozenset(), readings={})
-    digest = blake2s(repr(rest).encode())
-    series: list[tuple[object, ...]] = [(n, t.ts, t.values) for n, t in sorted(scenario.readings.items())]
-    series += [(name, h.node, h.ts, *h.columns) for name, h in sorted(deployment.history.items())]
-    for key, *arrays in series:
-        for values in map(np.asarray, arrays):
-            digest.update(repr((key, values.shape)).encode() + values.astype(np.int64).tobytes())
-    return digest.hexdigest()
