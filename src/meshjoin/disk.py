@@ -7,12 +7,13 @@ import errno
 import os
 import shutil
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import TypeVar
 
 RETRY_EVERY_S = 0.05
-LEAST_ROOM_BYTES = 1 << 20  # enough for the base to start
+LEAST_ROOM_BYTES, LEAST_FILES = 1 << 20, 8  # enough for the base to start
 DRAFT_SUFFIX = ".new"
 _NO_ROOM = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG}
 _NO_ROOM_FOR_SQLITE = {"SQLITE_FULL", "SQLITE_IOERR_SHMSIZE", "SQLITE_IOERR_WRITE"}
@@ -32,6 +33,15 @@ def require_room(folder: Path) -> None:
     usage = shutil.disk_usage(folder)
     if usage.free < LEAST_ROOM_BYTES < usage.total:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(folder))
+
+
+def prove_room(folder: Path) -> None:
+    """By taking it for a moment. Free bytes tell nothing of a quota, nor of how many files can be made."""
+    require_room(folder)
+    with ExitStack() as files:
+        for _ in range(LEAST_FILES):
+            file = files.enter_context(TemporaryFile(dir=folder))
+            os.posix_fallocate(file.fileno(), 0, LEAST_ROOM_BYTES // LEAST_FILES)
 
 
 def if_there_is_room(write: Callable[[], object]) -> bool:

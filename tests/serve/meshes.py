@@ -96,6 +96,9 @@ class VirtualMesh(Served):
         self.calls += 1
         return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
 
+    def look(self, function):
+        return self.call(function)
+
     def advance(self, seconds):
         self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
 

@@ -98,7 +98,7 @@ class Backend:
 
     def may_have_lost(self, report: int) -> bool:
         """Whether the number may be from before a wipe or a restored backup."""
-        return report < self.host.call(lambda base, _: base.store.first_number)
+        return report < self.host.look(lambda base, _: base.store.first_number)
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
@@ -138,7 +138,7 @@ class Backend:
 
     def _work_out(self, begin: Callable[[Base, int], Unfinished]) -> schemas.Explanation:
         """Begun on the base's loop, and finished here."""
-        finish = self.host.call(begin)
+        finish = self.host.look(begin)
         return schemas.Explanation.of(finish())
 
     def _read_queries(self) -> list[schemas.Query]:
@@ -164,7 +164,7 @@ class Backend:
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
         return schemas.Status.model_validate(
-            self.host.call(_status_of)
+            self.host.look(_status_of)
             | {
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],

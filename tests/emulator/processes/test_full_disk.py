@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import threading
+import time
 from dataclasses import replace
 from itertools import count
 
@@ -102,3 +103,45 @@ def test_a_run_that_is_stopped_on_a_full_disk_says_so_and_can_be_resumed(tmp_pat
     monkeypatch.undo()
     LiveRun(line(), tmp_path, RESUME).run()
     assert saved_s(tmp_path, 2) == list(range(2, 100, 10))
+
+
+def reader_behind_a_change(handle):
+    """A service. Its store takes a change that the medium's log has no room for."""
+    changed = threading.Event()
+
+    def change(base, now_ms):
+        base.catalog_version += 1
+        changed.set()
+
+    while resource.prlimit(os.getppid(), resource.RLIMIT_FSIZE) == ROOM:
+        time.sleep(0.01)
+    (changing := threading.Thread(target=handle.call, args=[change])).start()
+    changed.wait()
+    for _ in range(10):
+        handle.look(lambda base, now_ms: None)
+    was_held_back = changing.is_alive()
+    limit(os.getppid(), ROOM[0])
+    assert was_held_back
+
+
+def fill_as_a_second_begins(live):
+    live.world.agenda.at(20_999_999, limit, 0, 1)
+
+
+def test_the_base_can_be_read_while_a_change_waits_for_the_log(tmp_path):
+    service = Service("tests.emulator.processes.test_full_disk:reader_behind_a_change")
+    kill(line(), tmp_path, 45.5, fill_as_a_second_begins, service=service)
+    assert not (tmp_path / "failures.log").exists()
+
+
+def test_no_base_is_started_beyond_a_quota_though_the_disk_has_room(tmp_path, monkeypatch):
+    live, refusals, was_started = LiveRun(line(faults=[fault("crash", 20, 25, 0)]), tmp_path, FAST), [], []
+
+    def allocate(*_):
+        was_started.append((tmp_path / "nodes" / "0.pid").exists())
+        if len(refusals) < 3:
+            refusals.append(OSError(errno.EDQUOT, "Disk quota exceeded"))
+            raise refusals[-1]
+
+    script(live, (22, lambda: monkeypatch.setattr(os, "posix_fallocate", allocate)))
+    assert (len(refusals), any(was_started), live.failures) == (3, False, 0)

@@ -81,7 +81,7 @@ class RemoteBase(RemoteDevice):
 
     def boot(self, now_ms: int) -> None:
         self._is_polled, self._unconfirmed = False, []
-        self._folder.insist(disk.require_room, self._folder.path)
+        self._folder.insist(disk.prove_room, self._folder.path)
         super().boot(now_ms)
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:

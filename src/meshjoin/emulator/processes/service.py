@@ -135,13 +135,17 @@ class BaseHandle:
         """Run `function(base, now_ms)` on the base's loop. Blocks, and raises what it raises.
 
         The emulator hears of a change to the catalog first, so that what is confirmed outlives the store."""
-        future: Future[T] = Future()
-        self._calls.put((lambda base, now_ms: self._watching_catalog(function, base, now_ms), future))
-        result = future.result()
+        result = self.look(lambda base, now_ms: self._watching_catalog(function, base, now_ms))
         if (version := self._version) != self._noted_version:
             self.emulator.note_changes()
             self._noted_version = version
         return result
+
+    def look(self, function: Callable[[Any, int], T]) -> T:
+        """As `call`, for what confirms nothing. It does not wait for the emulator, whose disk may be full."""
+        future: Future[T] = Future()
+        self._calls.put((function, future))
+        return future.result()
 
     def start(self, service: Service) -> None:
         sys.setswitchinterval(THREAD_SWITCH_S)

@@ -30,7 +30,7 @@ Identified = Annotated[Question, Depends(_identified)]
 @router.post("/preview/question", dependencies=[OPERATOR])
 def preview_question(backend: Served, body: Asking) -> QuestionPreview:
     """The cost and the decision that a question would get. It changes nothing."""
-    decision, cost = backend.host.call(
+    decision, cost = backend.host.look(
         lambda base, now_ms: base.past.preview(now_ms, _asked(body), body.override_energy)
     )
     return QuestionPreview.model_validate(decision._asdict() | {"cost": cost and cost._asdict()})
