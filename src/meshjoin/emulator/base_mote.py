@@ -39,7 +39,7 @@ class BaseMote(Mote):
         self.confirmed = Confirmed()
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
-        self._backups = Backups(folder.store_path, history_ms)
+        self._backups = Backups(folder.store_path, history_ms, durably=folder.can_be_resumed)
 
     def start(self, device: Device) -> None:
         super().start(device)
@@ -52,11 +52,13 @@ class BaseMote(Mote):
             self._give_orders()
 
     def note_changes(self) -> CatalogCopy:
-        """Returns what the store holds, but for the tables that were known. Without room on the disk it may
-        not open even for reading. It then counts as empty, which at worst repeats something."""
+        """Returns what the store holds, but for tables and questions that were known. On a full disk
+        it may not open even for reading. It then counts as empty, which at worst repeats something."""
         stored = CatalogCopy()
         with suppress(sqlite3.OperationalError):
-            stored = self._folder.archive().catalog(self.confirmed.tables_version)
+            stored = self._folder.archive().catalog(
+                self.confirmed.tables_version, self.confirmed.open_question
+            )
         self.confirmed.note(stored)
         records = self.confirmed.records
         self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))
