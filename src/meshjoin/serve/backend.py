@@ -101,7 +101,7 @@ class Backend:
 
     def may_have_lost(self, report: int) -> bool:
         """Whether the number may be from before a wipe or a restored backup."""
-        return report < self.host.call(lambda base, _: base.store.first_number)
+        return report < self.host.look(lambda base, _: base.store.first_number)
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
@@ -112,7 +112,7 @@ class Backend:
         return self._plans.get(
             query.query_id,
             lambda: _finished(
-                self.host.call(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
+                self.host.look(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
             ),
         )
 
@@ -134,9 +134,13 @@ class Backend:
                 base.catalog.planned, self._rested_s = {}, 2 * time.monotonic() - began_s
 
         with self._judging:
-            planned = self.host.call(texts)()
+            planned = self.host.look(texts)()
             time.sleep(max(self._rested_s - time.monotonic(), 0))
-            return self.host.call(with_the_plans)
+            return self.host.look(with_the_plans)
+
+    def confirm(self) -> None:
+        """Waits until whatever `judge` has changed is safe. Other requests may be judged meanwhile."""
+        self.host.call(lambda base, now_ms: None)
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
@@ -146,7 +150,11 @@ class Backend:
             return function(base, now_ms)
 
         try:
-            return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
+            if not texts:
+                return self.host.call(in_its_turn)
+            outcome = self.judge(texts, in_its_turn)
+            self.confirm()
+            return outcome
         finally:
             self._queries.forget()
 
@@ -181,7 +189,7 @@ class Backend:
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
         return schemas.Status.model_validate(
-            self.host.call(_status_of)
+            self.host.look(_status_of)
             | {
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],

@@ -45,6 +45,7 @@ def ask_question(request: Request, backend: Served, body: Asking) -> Question:
     outcome = backend.judge(
         text(asked.statement), lambda base, now_ms: base.past.ask(now_ms, asked, body.override_energy)
     )
+    backend.confirm()
     if isinstance(outcome, Decision):
         raise HTTPException(409, f"{outcome.reason}{HOW_TO_OVERRIDE if outcome.can_override else ''}")
     if outcome.overridden:
