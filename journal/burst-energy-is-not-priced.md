@@ -12,3 +12,5 @@ which history has it send readings.
 
 **Cost.** A query with no filter pays for a cluster that bursts all season. Several clusters that burst as often are
 still not priced.
+
+**Independent check.** No [drawn workload](drawn-workloads.md) emptied a battery by uneven samples or bursts.

@@ -14,3 +14,6 @@ also counts the record before the window, which shows that there is no hole.
 
 **Cost.** The longest window over a table with no burst is halved: 57 hours with the default flash and a sample every 10
 s.
+
+**Independent check.** Six orders of late, missing and bursting samples, at bursts of 1 to 3, each in the longest window
+that is admitted: all complete.

@@ -13,3 +13,6 @@ says so. The planner keeps its guess.
 
 **Cost.** With no history, a listing over hundreds of nodes is refused for energy however selective it is. It needs some
 history, or the override.
+
+**Independent check.** The README's join on 900 nodes is priced at 48 days. In the usual storm it lasts 605, and with every
+reading matching and off the grid 83. The base cannot tell the two apart, so the refusal is right.

@@ -13,3 +13,6 @@ lasts 292 days, and with two 191.
 **Test.** `tests/planner/test_prices.py::test_summaries_that_are_sent_only_every_few_rounds_are_priced_in_full`
 
 **Cost.** On 900 nodes, one such summary is admitted and a second is refused. Plans and frames are as they were.
+
+**Independent check.** The second summary on 900 nodes would have fitted, narrowly: 214 days against a price of 167, with
+reports after 31 to 36 s, so that its wave outlasts the round. Air time refuses it too (30.1 s of 30), with no override.

@@ -19,3 +19,5 @@ failure.
 
 **Tried and failed.** Doubling the price of those rows would do for the road. It would also refuse a single such summary
 on 900 nodes, which is home in 17 s.
+
+**Independent check.** No [drawn workload](drawn-workloads.md) with windows of up to an hour was late on the hour.

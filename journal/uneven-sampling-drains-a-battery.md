@@ -17,3 +17,5 @@ ships much may now need the override, though it would have lasted.
 
 **Tried and failed.** The full 16 and 9 bits, under a margin that is mostly for noise, refused the preset `crosscheck`.
 With 10 and 5.5, 3 of 30 drawn meshes with uneven samples drew more than their price.
+
+**Independent check.** No [drawn workload](drawn-workloads.md) emptied a battery by uneven samples or bursts.

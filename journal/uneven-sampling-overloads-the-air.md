@@ -14,3 +14,7 @@ twice over.
 at 200 ms is an expected failure.
 
 **Cost.** A storm's round is priced at about twice the time that it was. No operator can override that.
+
+**Independent check.** On roads of single relays, 4 of 11 admitted bursts were late, three of them only off the grid.
+Pricing their times left one, but refused two that were on time and took the preset `ragged` from 24 s to 29.7 of its 30,
+with no override. So it stays open: `test_a_burst_off_the_grid_that_is_admitted_is_on_time` is an expected failure.

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware, Radio
+from tests.known_issues import known_issue, promised
 from tests.planner.test_admission import numbers, snapshots
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, query, summary
 
@@ -107,3 +108,22 @@ def test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_
     mesh = mesh_of(*road, history=[(0, 80)] * 20, seconds=1_000)
     admitted_of(mesh, query(where="r.mm > 50 AND s.saturation >= 95"), *by_probe(12, minutes=10))
     assert not late_windows(mesh)
+
+
+@known_issue("the times of a burst's readings are not priced")
+def test_a_burst_off_the_grid_that_is_admitted_is_on_time():
+    mesh = mesh_of("base", *["relay"] * 4, "soil", "rain " * 12, burst=45, seconds=120)
+    mesh.bursting(250, 340).sampling_late(25)
+    admitted_of(mesh, summary("gauges", "SELECT node, ts, mm FROM rain WHERE mm > 8"))
+    late = [report for report in mesh.run_to(430).reports() if report.revision == 0 and report.missing]
+    promised(not late, late)
+
+
+@known_issue("a replacement is not judged beside the text that it replaces")
+def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs():
+    mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
+    mesh.sampling_every(400, "soil").sampling_every(400, "rain").sampling_late(100)
+    window = "HOPPING (SIZE 5 MINUTES, ADVANCE BY 1 MINUTE)"
+    assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1", window))
+    mesh.base.desk.replace(240_000, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1"))
+    promised(not (late := late_windows(mesh)), late)

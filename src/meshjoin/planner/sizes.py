@@ -5,7 +5,6 @@ snapshot says nothing of when samples come, or of when a sensor bursts.
 """
 
 from collections.abc import Mapping, Sequence
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +23,7 @@ UNEVEN_SERIES_BITS, UNEVEN_READING_BITS = 13, 7
 UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
 # Where batches outgrow the nodes they go up in parts, each with its heading, and refer to no round before.
 ROOMY_RAM_BYTES = 8_192
+HELD_NEIGHBOURHOODS = 2  # for energy: the busiest relay also holds the tuples of its subtree's border
 CRAMPED_SERIES_BITS, CRAMPED_ROW_TIMES = 64, 2
 SELDOM_ROW_TIMES = 1.5  # for energy: rows that are not sent every round go in full, and in acknowledged parts
 
@@ -65,14 +65,13 @@ class Sizer:
             reading_bits = UNEVEN_READING_BITS + VALUE_BITS * len(table.columns)
             series_bits[stations] = SERIES_BITS + UNEVEN_SERIES_BITS + readings * reading_bits
         sizes = self._sizes(series_bits, is_due)
-        if not self._is_cramped:
+        if not self._is_cramped(1 if is_due else HELD_NEIGHBOURHOODS):
             return sizes
         row_bits, group_bits = CRAMPED_ROW_TIMES * sizes.row_bits, CRAMPED_ROW_TIMES * sizes.group_bits
         return Sizes(sizes.series_bits + CRAMPED_SERIES_BITS, row_bits, sizes.groups, group_bits, 1.0)
 
-    @cached_property
-    def _is_cramped(self) -> bool:
-        """Whether the nodes are small, or some node could not hold its neighbours' tuples to join them."""
+    def _is_cramped(self, neighbourhoods: int) -> bool:
+        """Whether the nodes are small, or some node could not hold so many times its neighbours' tuples."""
         workload, settings = self._workload, self._workload.deployment.settings
         tuple_bytes = np.zeros(len(workload.deployment.stations))
         for number, table in enumerate(settings.tables.values()):
@@ -84,7 +83,10 @@ class Sizer:
             is_held |= workload.join(block).sources & (mode >= Mode.MATCHES and len(block.tables) == 2)
         near_bytes = (lengths_m(workload.deployment) <= settings.radio.range_m) @ (is_held * tuple_bytes)
         ram_bytes = settings.hardware.ram_bytes
-        return ram_bytes < ROOMY_RAM_BYTES or near_bytes.max() > Budget.of(ram_bytes).tuples_bytes
+        return (
+            ram_bytes < ROOMY_RAM_BYTES
+            or neighbourhoods * near_bytes.max() > Budget.of(ram_bytes).tuples_bytes
+        )
 
     def _sizes(self, series_bits: np.ndarray, is_due: bool) -> Sizes:
         for peak in self._peaks:  # one value for each pane, however its samples came
