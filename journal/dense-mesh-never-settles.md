@@ -9,6 +9,11 @@ stood behind the old one's copies.
 so it finds out as soon that it is cut off.
 
 **Test.** `tests/base/health/test_roll_call.py::test_where_each_call_fills_the_air_and_its_echo_is_late_the_base_waits_longer_until_one_is_echoed`.
-Meshes of 100, 150 and 200 such nodes settled by their fourth call.
+Meshes of 100, 150 and 200 such nodes settled by their fourth call, though not every layout of 200 does.
 
 **Cost.** If two calls in a row are lost in busy air, the third comes 4.6 s later than it did.
+
+**Independent check.** Other crowds of 90 to 150 settled, also at 30% loss and after a crash of the base. The fix does not cure a crowd that jams its
+own air. One of 200, and one of 70 at 5,000 bit/s, stayed late for as long as they ran, and 100 nodes that rebooted together took five minutes to
+settle. To count stale frames as busy air cut the 200's calls from 44 to 11, but left it late, and was not kept. This is the known
+issue `crowd-jams-its-own-air`: `tests/stories/test_still_late.py::test_a_crowd_that_is_admitted_on_a_slow_radio_settles`.

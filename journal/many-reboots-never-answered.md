@@ -15,3 +15,4 @@ enrolment is not taken as given. The base counts wide bands when it fills a disp
 
 **Independent check.** Backlogs with dozens of reboots came through on the smallest nodes and frames. That holes and bounds are charged to an answer
 had no test, and now has: `tests/node/test_replies.py::test_an_answer_that_is_nothing_but_holes_and_short_stretches_is_cut_too`.
+Nor had a refused poll or enrolment: see the end of `tests/net/test_children.py`. Ten long backlogs also came through one relay of 1,280 bytes.

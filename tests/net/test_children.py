@@ -113,3 +113,31 @@ def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against
 def test_a_child_that_was_given_up_in_a_bad_spell_is_polled_once_more_and_its_wave_arrives():
     (air := in_step()).lose = lambda sent: not air.root.given_up
     assert transcript(air)[-2:] == [(m.Poll, True), (m.Wave, True)] and air.root.given_up == [(1, m.Poll)]
+
+
+def refusing_once(monkeypatch, transport, kind):
+    """As a full queue would. Returns a list that takes what was refused."""
+    refused, deliver = [], transport.deliver
+
+    def deliver_unless_first(now_ms, dst, message, *options):
+        if isinstance(message, kind) and not refused:
+            refused.append(message)
+            return False
+        return deliver(now_ms, dst, message, *options)
+
+    monkeypatch.setattr(transport, "deliver", deliver_unless_first)
+    return refused
+
+
+def test_a_poll_that_the_link_refuses_is_tried_again(monkeypatch):
+    (air := in_step()).lose = lambda sent: not sent.frame.wants_ack
+    refused = refusing_once(monkeypatch, air.root.transport, m.Poll)
+    assert transcript(air)[-2:] == [(m.Poll, True), (m.Wave, True)] and refused
+
+
+def test_after_an_enrolment_that_the_link_refuses_the_wave_is_acknowledged(monkeypatch):
+    air = in_step().run_to(END_MS + 5_000)
+    refused = refusing_once(monkeypatch, air.programs[1]._transport, m.Enrol)
+    air.programs[1].collection.on_reboot(air.now_ms, 0)
+    waves = air.run_for(ROUND_MS).said(m.Wave, since_ms=END_MS + ROUND_MS)
+    assert refused and [sent.frame.wants_ack for sent in waves] == [True]

@@ -223,3 +223,13 @@ def test_a_question_about_a_reboot_names_a_hole():
     number = past.ask(mesh.simulation.now_ms, asked).id
     mesh.run_until(lambda: past.get(number).ended_ms, within_s=1_000)
     promised(past.get(number).missing == [(1, "hole")], past.get(number).missing)
+
+
+@known_issue("crowd-jams-its-own-air")
+def test_a_crowd_that_is_admitted_on_a_slow_radio_settles():
+    dice, places = np.random.default_rng(1), [("base", 0, 0)]
+    places += [("soil" if n % 3 else "rain", *dice.integers(-85, 85, 2).tolist()) for n in range(80)]
+    mesh = placed(places, seconds=240, radio=Radio(bitrate=5_000)).noisy(30)
+    mesh.running(query(within_m=60), until_s=1).measure(rain=7.0, soil=93.0)
+    late = late_windows(mesh.run_to(540))
+    promised(not late, late)
