@@ -4,8 +4,14 @@
 
 **Cause.** The emulator's copy held only queries and lookup tables.
 
-**Fix.** It holds the questions too, each with its answer before that is shown. They come back under their ids, and unfinished ones go on.
+**Fix.** It holds the questions too, as they were asked or cancelled. They come back under their ids. An answer that the store has lost is fetched again, if the batteries can
+still last the season; if not, the question fails with that reason.
 
-**Test.** `tests/stories/test_repeated_orders.py::test_questions_about_the_past_come_back_as_they_were_and_an_unfinished_one_goes_on`
+**Test.** `tests/stories/test_repeated_orders.py::test_questions_about_the_past_come_back_as_they_were_and_an_unfinished_one_goes_on`, and the two after it
 
-**Cost.** Each answer is also kept in `resume.log`, and in the emulator's memory. Asking and cancelling are confirmed one poll later.
+**Cost.** A lost answer is paid for twice, and [may come back incomplete](lost-store-takes-back-complete-windows.md). No new question is taken while eight or more wait.
+Asking and cancelling are confirmed one poll later.
+
+**Tried and failed.** The copy first held the answers as well. A wiped base then showed readings, and who had been down, without having heard a frame.
+
+**Independent check.** It found that the answers came back for free, which is mended. Random questions among stacked wipes, rollbacks and full disks all came back and were answered.

@@ -9,3 +9,5 @@
 **Test.** `tests/stories/test_repeated_orders.py::test_changes_that_wait_for_room_on_the_disk_outlive_the_base`, and `test_scheduled_orders_that_wait_for_room_are_carried_out_once_after_a_pause_and_a_crash`
 
 **Cost.** None.
+
+**Independent check.** Two changes in one millisecond confused the question of whether an order was done. A submission that had changed nothing undid a drop at the next start, and a drop that was scheduled with its submission was lost if a crash came between them. Both are mended: see the last two tests in `tests/stories/test_repeated_orders.py`.

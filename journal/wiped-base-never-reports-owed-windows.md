@@ -10,3 +10,5 @@ that has been replaced or paused. Deadlines run from 120 s after the return. A q
 **Test.** `tests/stories/test_base_disk.py::test_after_a_wipe_every_window_is_reported_once_with_all_its_rows`, and the three after it. The judges: `tests/verify/test_outages.py`, `tests/outside/test_terms.py`
 
 **Cost.** The skipped windows are fetched from the logs, which takes air. For 120 s after the return, a window that lacks a source may wait longer for its first report.
+
+**Independent check.** A query that was paused before a wipe gave up its unreported windows if it was dropped just after the return, or had been resumed and paused again. The copy now notes who was paused as the wipe ended (`test_it_does_so_though_it_is_dropped_just_after_the_return`). Random changes among stacked wipes, rollbacks and full disks broke nothing else.

@@ -191,7 +191,7 @@ class Archive:
     def require_sound(self):
         pass
 
-    def catalog(self, after_table, from_question):
+    def catalog(self, after_table):
         """Here a query's text is its name in capitals, and its name is its id."""
         records, version, wiped_ms = {}, 0, 0
         for kind, _, *fields in map(json.loads, self.text().splitlines()):

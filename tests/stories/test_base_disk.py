@@ -120,6 +120,16 @@ def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_ha
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
 
 
+@pytest.mark.parametrize("before", [["pause"], ["pause", "resume"], ["pause", "resume", "pause"]], ids=str)
+def test_it_does_so_though_it_is_dropped_just_after_the_return(before):
+    mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD, until_s=420)
+    for verb in before:
+        getattr(mesh.base.desk, verb)(420_000, "flash_flood")
+    wiped_at(mesh, 420, for_s=10)
+    mesh.run_to(430.5).base.desk.drop(430_500, "flash_flood")
+    assert first_reports_s(mesh.run_to(700).reports()) == [390]
+
+
 def rolled_back_while(kind):
     """The window from 300 s is complete. Then the gauge is struck, and the base's store is rolled back."""
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)

@@ -250,9 +250,60 @@ def test_questions_about_the_past_come_back_as_they_were_and_an_unfinished_one_g
     mesh.base.past.cancel(600_000, cancelled)
     mesh.simulation.inject(Fault(600_000, 610_000, kind, (0,), 1000 * back_s))
     past = mesh.run_to(1200).base.past
-    assert past.get(answered) == before and mesh.archive.answer_to(answered) == rows
+    after = past.get(answered)
+    if back_s not in (5, 355):  # the backup has never heard of it, so it is answered anew
+        assert after.ended_ms > 610_000
+        after = replace(after, ended_ms=before.ended_ms, is_repeated=False)
+    assert after == before and mesh.archive.answer_to(answered) == rows
     assert [(each.id, each.state, each.rows) for each in past.recent()] == [
         (answered, "complete", 20),
         (unfinished, "complete", 50),
         (cancelled, "cancelled", None),
     ]
+
+
+def answered_and_lost(mesh):
+    """Returns the question's id."""
+    number = mesh.base.past.ask(240_000, Asked("SELECT node, ts FROM rain", 0, 200_000)).id
+    assert mesh.run_to(600).base.past.get(number).state == "complete"
+    mesh.fault("wipe", 0, for_s=10)
+    return number
+
+
+def test_an_answer_that_the_store_has_lost_comes_back_only_over_the_air():
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
+    number = answered_and_lost(mesh)
+    mesh.fault("sleep", 3, for_s=100)
+    mesh.run_to(611).fault("wipe", 0, for_s=5)
+    question = mesh.run_to(690).base.past.get(number)
+    assert (question.rows, question.readings) == (None, 0)
+    question = mesh.run_to(1200).base.past.get(number)
+    assert (question.state, question.rows) == ("complete", 20)
+
+
+def test_it_is_not_fetched_again_at_the_cost_of_the_season(monkeypatch):
+    deployment = deployment_of(*LINE, seconds=1200)
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, must_last_season=True)))
+    number = answered_and_lost(mesh.running(FLASH_FLOOD))
+    monkeypatch.setattr("meshjoin.base.past.cost.days_left", lambda _, radio_mw, used_j: 0.0 * used_j)
+    question = mesh.run_to(900).base.past.get(number)
+    assert question.state == "failed" and "cannot be fetched again: energy" in question.failure
+
+
+def test_a_scheduled_submission_that_changed_nothing_does_not_undo_a_drop_of_the_same_millisecond():
+    mesh = line_of(*LINE).running(ScheduledQuery("flash_flood", text(8), 300_500))
+    assert mesh.base.desk.submit(240_000, text(7)).admitted
+    mesh.run_to(300.5).base.desk.drop(300_500, "flash_flood")
+    mesh.run_to(400).fault("crash", 0, for_s=10)
+    assert state_of(mesh.run_to(420), "flash_flood") == "dropped"
+
+
+def test_a_drop_that_is_scheduled_with_its_submission_outlives_a_crash_between_the_two():
+    with Disk().mounted() as disk:
+        mesh = line_of(*LINE).running(ScheduledQuery("flash_flood", FLASH_FLOOD, 300_500, 300_500))
+        mesh.run_to(300.499)
+        disk.fill(after_commits=1)
+        assert state_of(mesh.run_to(305), "flash_flood") == "running"
+        mesh.fault("crash", 0, for_s=5)
+        disk.make_room()
+        assert state_of(mesh.run_to(320), "flash_flood") == "dropped"

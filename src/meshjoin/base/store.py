@@ -61,6 +61,7 @@ LATEST_MS = 2**62  # no span ends later
 RECENT_NOTICES = 10
 RECENT_QUESTIONS = 100
 CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
+AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
 Row = tuple[Any, ...]
 
@@ -158,8 +159,8 @@ class CatalogCopy(NamedTuple):
     tables: Sequence[Row] = ()
     wiped_ms: int = 0  # when the base last came back from a wipe
     reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
-    open_question: int = 0  # every question with a lower id has ended, and so will never change
-    questions: Sequence[Row] = ()
+    paused: Sequence[int] = ()  # the ids of the queries that were paused then
+    questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
 
 
 class Notice(NamedTuple):
@@ -199,12 +200,9 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
     ]
 
 
-def catalog_copy(db: sqlite3.Connection, after_table: int, from_question: int) -> CatalogCopy:
-    [(open_question,)] = db.execute(
-        "SELECT coalesce(min(id) FILTER (WHERE unfinished), max(id) + 1, 0) FROM questions"
-    )
+def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
-    wiped_ms, reported_ms = _state(db, WIPE) or (0, ())
+    wiped_ms, reported_ms, paused = _state(db, WIPE) or (0, (), ())
     return CatalogCopy(
         _state(db, CATALOG_VERSION) or 0,
         tables_version,
@@ -212,9 +210,17 @@ def catalog_copy(db: sqlite3.Connection, after_table: int, from_question: int) -
         db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
         wiped_ms,
         reported_ms,
-        open_question,
-        db.execute("SELECT * FROM questions WHERE id >= ?", [from_question]).fetchall(),
+        paused,
+        [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
     )
+
+
+def _as_asked(question: dict[str, Any]) -> Row:
+    is_cancelled = question["state"] == "cancelled"
+    record = {key: question[key] for key in AS_ASKED} | {"state": "waiting", "is_repeated": True}
+    if is_cancelled:
+        record |= {"state": "cancelled", "ended_ms": question["ended_ms"]}
+    return question["id"], not is_cancelled, json.dumps(record), None
 
 
 def recent_notices(db: sqlite3.Connection) -> list[Notice]:
@@ -317,10 +323,10 @@ class Store:
         return self.state(CATALOG_VERSION) or 0
 
     @property
-    def wipe(self) -> tuple[int, dict[int, int]]:
-        """`wiped_ms` and `reported_ms` of the latest `CatalogCopy`."""
-        wiped_ms, reported_ms = self.state(WIPE) or (0, ())
-        return wiped_ms, dict(reported_ms)
+    def wipe(self) -> tuple[int, dict[int, int], set[int]]:
+        """`wiped_ms`, `reported_ms` and `paused` of the latest `CatalogCopy`."""
+        wiped_ms, reported_ms, paused = self.state(WIPE) or (0, (), ())
+        return wiped_ms, dict(reported_ms), set(paused)
 
     def restore(self, now_ms: int, copy: CatalogCopy) -> None:
         """Takes only what is newer than its own."""
@@ -331,10 +337,13 @@ class Store:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:
                     self._put("INSERT OR REPLACE INTO lookups", row)
-                for row in copy.questions:
-                    self._put("INSERT OR REPLACE INTO questions", row)
+                self._db.executemany(
+                    "INSERT INTO questions VALUES (?, ?, ?, ?) ON CONFLICT (id) DO UPDATE "
+                    "SET unfinished = excluded.unfinished, record = excluded.record WHERE unfinished",
+                    copy.questions,
+                )
             if copy.wiped_ms > self.wipe[0]:
-                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms))
+                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.paused))
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
@@ -427,11 +436,10 @@ class Store:
         return row and json.loads(row[0])
 
     def questions(self, unfinished: bool) -> list[Any]:
-        """The most recent, oldest first."""
+        """All the unfinished ones, or the most recent others. Oldest first."""
         sql = "SELECT record FROM questions WHERE unfinished = ? ORDER BY id DESC LIMIT ?"
-        return [json.loads(record) for (record,) in self._db.execute(sql, [unfinished, RECENT_QUESTIONS])][
-            ::-1
-        ]
+        newest = self._db.execute(sql, [unfinished, -1 if unfinished else RECENT_QUESTIONS])
+        return [json.loads(record) for (record,) in newest][::-1]
 
     def add_recalled(self, first_ms: int, last_ms: int, rows: np.ndarray, evidence: bytes) -> None:
         """Kept for good, but outside the chunks that reports are made from."""

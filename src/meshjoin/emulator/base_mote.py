@@ -52,13 +52,11 @@ class BaseMote(Mote):
             self._give_orders()
 
     def note_changes(self) -> CatalogCopy:
-        """Returns what the store holds, but for tables and questions that were known. On a full disk
+        """Returns what the store holds, but for tables that were known. On a full disk
         it may not open even for reading. It then counts as empty, which at worst repeats something."""
         stored = CatalogCopy()
         with suppress(sqlite3.OperationalError):
-            stored = self._folder.archive().catalog(
-                self.confirmed.tables_version, self.confirmed.open_question
-            )
+            stored = self._folder.archive().catalog(self.confirmed.tables_version)
         self.confirmed.note(stored)
         records = self.confirmed.records
         self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))
@@ -66,7 +64,8 @@ class BaseMote(Mote):
 
     def release(self, kind: str) -> None:
         if kind == "wipe":
-            self.confirmed.add(CatalogCopy(wiped_ms=self._agenda.now_ms))
+            paused = [record.id for record in self.confirmed.records if record.paused]
+            self.confirmed.add(CatalogCopy(wiped_ms=self._agenda.now_ms, paused=paused))
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:

@@ -2,6 +2,7 @@
 
 A store that has lost changes is given them back as they were decided, under the same ids and in one commit.
 Nothing is judged again, so no refusal can turn into an admission, nor the other way round.
+The copy holds nothing that the mesh has told: the base must fetch that again.
 """
 
 from collections.abc import Sequence
@@ -16,21 +17,23 @@ class Order(NamedTuple):
     action: Literal["submit", "drop"]  # a method of the base
     name: str
     given_ms: int
-    sql: str | None = None
+    sql: str | None = None  # for a drop, only if it is submitted at the same moment
 
     @property
     def arguments(self) -> tuple[str, int]:
-        return self.sql or self.name, self.given_ms
+        return self.sql if self.sql and self.action == "submit" else self.name, self.given_ms
 
     def is_done(self, records: Sequence[QueryRecord]) -> bool:
-        """Whether these show it, or it had nothing to change. Every earlier order must be done."""
+        """Whether these show it, or it had nothing to change. Every earlier order must be done.
+        It comes before whatever the API does in the same millisecond."""
         at_ms = self.given_ms
         texts = [r for r in records if r.admitted and r.name.lower() == self.name.lower()]
+        own = [r for r in records if (r.sql, r.submitted_ms) == (self.sql, at_ms)][:1]
         if self.action == "drop":
-            return all(_has_ended(r, at_ms) and not r.paused for r in texts if r.submitted_ms < at_ms)
+            earlier = (r for r in texts if r.submitted_ms < at_ms or r in own)
+            return all(_has_ended(r, at_ms) and not r.paused for r in earlier)
         latest = [r for r in texts if r.submitted_ms <= at_ms][-1:]
-        is_stored = any((r.sql, r.submitted_ms) == (self.sql, at_ms) for r in records)
-        return is_stored or any(not _has_ended(r, at_ms) for r in latest)
+        return bool(own) or any(not _has_ended(r, at_ms - 1) for r in latest)
 
 
 class Confirmed:
@@ -39,11 +42,12 @@ class Confirmed:
     def __init__(self) -> None:
         self.news: list[tuple[Any, ...]] = []
         """All that has been added, in plain values. A resumed run adds it again."""
-        self._version = self._wiped_ms = self.open_question = 0
+        self._version = self._wiped_ms = 0
         self._queries: dict[int, Row] = {}  # by id
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
         self._reported_ms: dict[int, int] = {}
+        self._paused: Sequence[int] = ()
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -55,12 +59,13 @@ class Confirmed:
 
     def add(self, news: CatalogCopy) -> None:
         self.news.append(tuple(news))
-        self._version, self._wiped_ms = max(self._version, news.version), max(self._wiped_ms, news.wiped_ms)
+        self._version = max(self._version, news.version)
+        if news.wiped_ms > self._wiped_ms:
+            self._wiped_ms, self._paused = news.wiped_ms, news.paused
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._reported_ms |= news.reported_ms
         self._questions |= {row[0]: row for row in news.questions}
-        self.open_question = max(self.open_question, news.open_question)
 
     def note(self, stored: CatalogCopy) -> None:
         """An old store has nothing to tell."""
@@ -72,7 +77,7 @@ class Confirmed:
     def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
         if stored.version >= self._version and stored.wiped_ms >= self._wiped_ms:
             return None
-        held = set(stored.queries)
+        held = {*stored.queries, *stored.questions}
         return CatalogCopy(
             self._version,
             self.tables_version,
@@ -80,8 +85,8 @@ class Confirmed:
             [row for version, row in self._tables.items() if version > stored.tables_version],
             self._wiped_ms,
             tuple(self._reported_ms.items()),
-            self.open_question,
-            [row for number, row in self._questions.items() if number >= stored.open_question],
+            self._paused,
+            [row for row in self._questions.values() if row not in held],
         )
 
 

@@ -104,7 +104,8 @@ class World:
         for query in self.scenario.queries:
             unless_past(query.submit_ms, order, Order("submit", query.name, query.submit_ms, query.sql))
             if query.drop_ms is not None:
-                unless_past(query.drop_ms, order, Order("drop", query.name, query.drop_ms))
+                sql = query.sql if query.drop_ms == query.submit_ms else None
+                unless_past(query.drop_ms, order, Order("drop", query.name, query.drop_ms, sql))
         unless_past(settings.warmup_ms, self.batteries.start_meter, settings.warmup_ms)
         unless_past(settings.duration_ms, self.batteries.stop_meter, settings.duration_ms)
         self._check_batteries()

@@ -65,7 +65,7 @@ class Catalog:
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
         self._tables = self._store.table_versions()
-        self._wiped_ms, self._reported_before_wipe_ms = self._store.wipe
+        self._wiped_ms, self._reported_before_wipe_ms, self._paused_at_wipe = self._store.wipe
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted)
@@ -195,13 +195,14 @@ class Catalog:
         self._load()
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """A query that was dropped before a wipe's end owes nothing more. One that was replaced goes on."""
+        """A query that was dropped before a wipe's end owes nothing more. One that was only replaced or
+        paused goes on, whatever becomes of it afterwards."""
         if record.dropped_ms is None or record.dropped_ms > self._wiped_ms:
             return False
-        for later in self.named(record.name):
-            if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
-                record = later
-        return record.state == "dropped" and (record.dropped_ms or 0) <= self._wiped_ms
+        texts = (each for each in self.named(record.name) if each.admitted)
+        last = max((each for each in texts if each.submitted_ms <= self._wiped_ms), default=record)
+        has_ended = last.dropped_ms is not None and last.dropped_ms <= self._wiped_ms
+        return has_ended and last.id not in self._paused_at_wipe
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

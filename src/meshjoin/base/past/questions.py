@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from meshjoin.base.backfill.needs import Needs
@@ -69,6 +70,7 @@ class Question:
     missing: list[tuple[int, str]] = field(default_factory=list)  # nodes, each with its cause
     excluded: list[int] = field(default_factory=list)
     no_reading: list[int] = field(default_factory=list)
+    is_repeated: bool = False  # to a store that had lost it, and whatever had been fetched for it
 
 
 @dataclass
@@ -111,8 +113,7 @@ class Questions:
             objections = base_objections(entry, [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
-        unknown = unknown_ms(entry, self._store, asked.from_ms, asked.to_ms)
-        cost, joules = estimate(entry, asked.to_ms - asked.from_ms, unknown, self._topology.mesh, now_ms)
+        cost, joules = self._estimate(now_ms, asked, entry)
         promised_j = sum(question.cost.hottest_j for question in self._unfinished)
         objections += size_objections(cost)
         objections += energy_objections(entry.deployment, self._batteries, joules, promised_j, now_ms)
@@ -170,6 +171,8 @@ class Questions:
         asked = question.asked
         if self._work is None:
             entry = self._entry(asked, question.tables_version)
+            if question.is_repeated and (reason := self._too_dear_again(now_ms, question, entry)):
+                raise QueryFailed(f"it was lost with the base's store, and cannot be fetched again: {reason}")
             self._work = _Work(
                 Inquiry(entry, self._store, asked.from_ms, asked.to_ms, self._intake_for), now_ms
             )
@@ -190,6 +193,16 @@ class Questions:
         finding = work.inquiry.finding(standing)
         work.answering = finding, self._workers.start((NAME, question.id), finding.rows)
         return self._conclude(now_ms, question, work)
+
+    def _estimate(self, now_ms: int, asked: Asked, entry: Entry) -> tuple[Cost, np.ndarray]:
+        unknown = unknown_ms(entry, self._store, asked.from_ms, asked.to_ms)
+        return estimate(entry, asked.to_ms - asked.from_ms, unknown, self._topology.mesh, now_ms)
+
+    def _too_dear_again(self, now_ms: int, question: Question, entry: Entry) -> str | None:
+        """It was admitted for the energy of one fetch."""
+        _, joules = self._estimate(now_ms, question.asked, entry)
+        objections = energy_objections(entry.deployment, self._batteries, joules, 0, now_ms)
+        return decide(NAME, objections, self._enforces_season, bool(question.overridden)).reason
 
     def _conclude(self, now_ms: int, question: Question, work: _Work) -> Needs:
         """Once the rows have been worked out. If they cannot be stored, the next step finds them anew."""
@@ -247,5 +260,6 @@ def _placed_in(select: str, error: QueryError) -> QueryError:
 
 
 def _loaded(record: dict[str, Any]) -> Question:
-    question, missing = Question(**record), [(node, cause) for node, cause in record["missing"]]
+    question = Question(**record)
+    missing = [(node, cause) for node, cause in question.missing]
     return replace(question, asked=Asked(**record["asked"]), cost=Cost(*record["cost"]), missing=missing)

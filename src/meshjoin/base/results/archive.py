@@ -103,10 +103,10 @@ class Archive:
         """Every lookup table that an operator has loaded, oldest first."""
         return self._read(table_versions)
 
-    def catalog(self, after_table: int, from_question: int = 0) -> CatalogCopy:
-        """Without the lookup tables up to that version, and the questions before that id."""
+    def catalog(self, after_table: int) -> CatalogCopy:
+        """Without the lookup tables up to that version."""
         with self._snapshot() as db:
-            return catalog_copy(db, after_table, from_question) if db else CatalogCopy()
+            return catalog_copy(db, after_table) if db else CatalogCopy()
 
     def last_windows(self) -> list[tuple[int, int]]:
         """For each query that has a report: its id, and the start of its last window that has one."""
