@@ -2,7 +2,7 @@
 
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
 
@@ -12,8 +12,9 @@ import pytest
 from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Store
+from meshjoin.base.store import Report, Store
 from meshjoin.emulator.backups import Backups
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import deployment_of
 
 PAGE_BYTES = 4096
@@ -97,3 +98,31 @@ def test_damage_inside_a_stored_answer_is_noticed(tmp_path):
         store.put_question(1, False, {}, answer)
     with pytest.raises(UnreadableStore, match="is damaged"):
         Archive(path, deployment_of("base", "rain")).answer_to(1)
+
+
+def with_a_report(path):
+    """It names node 77."""
+    with closing(Store(path, False, 0)) as store:
+        store.add_report(Report(1, 1, "wet\0é", 0, 30_000, 31_000, 0, [77], ["late"], 0, 0, 0, 0, False))
+        store.put_state("shelf", [4321])
+    require_sound(path)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("written", "read"), [(b"[77]", b"[  ]"), (b"[77]", b"[\xff7]"), (b"4321", b"4331"), (b"shelf", b"shelg")]
+)
+def test_damage_that_leaves_a_row_well_formed_is_refused_too(tmp_path, written, read):
+    path = with_a_report(tmp_path / "base.sqlite")
+    path.write_bytes(path.read_bytes().replace(written, read, 1))
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        require_sound(path)
+
+
+@known_issue("damage inside a row of the store is noticed only on resuming")
+def test_a_report_that_is_damaged_while_the_base_runs_is_not_served(tmp_path):
+    path = with_a_report(tmp_path / "base.sqlite")
+    path.write_bytes(path.read_bytes().replace(b"[77]", b"[  ]"))
+    with suppress(UnreadableStore):
+        report = Archive(path, deployment_of("base", "rain")).report(1)
+        promised(report.status == "incomplete", report)

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
-from meshjoin.base.store_file import count_commit
+from meshjoin.base.store_file import count_commit, keep_checksum
 from meshjoin.deployment import Lookup
 
 SCHEMA_VERSION = 3
@@ -53,7 +53,8 @@ CREATE INDEX recalled_by_time ON recalled (last_ms, first_ms);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);
-INSERT INTO clock VALUES (NULL);
+CREATE TABLE checksum (total INT);
+INSERT INTO checksum VALUES (0);
 """
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
@@ -243,6 +244,7 @@ class Store:
             db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
             if is_new:
                 db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;")
+            keep_checksum(db)
         except sqlite3.OperationalError as error:
             raise StoreError(f"the base's store cannot be opened: {error}") from error
         self.failure: str | None = None
@@ -251,7 +253,7 @@ class Store:
         """Every number below this may have been given out before this start, and then lost."""
         self._now_ms = now_ms
         self._unsaved_notices: list[Notice] = []
-        [(written_ms,)] = db.execute("SELECT written_ms FROM clock")
+        [(written_ms,)] = db.execute("SELECT max(written_ms) FROM clock")
         if now_ms > (written_ms or 0):
             self.note_lost(_start_notice(now_ms, written_ms))
 
@@ -272,7 +274,7 @@ class Store:
                 db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
                 if now_ms is not None:
                     self._now_ms = now_ms
-                    db.execute("UPDATE clock SET written_ms = ?", [now_ms])
+                    db.execute("INSERT OR REPLACE INTO clock (rowid, written_ms) VALUES (1, ?)", [now_ms])
                 yield
                 if db.total_changes > changes:
                     count_commit(db)

@@ -4,9 +4,13 @@ SQLite applies whatever write-ahead log lies beside a file, even that of the sto
 replaced, and so destroys both. Each commit therefore raises a count in the file's first page. A log belongs
 to a file whose count is among its own, or comes just before them.
 
+SQLite notices only damage that breaks its own structure. So the store keeps the sum of its rows' checksums,
+which triggers bring up to date inside each commit.
+
 The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
 """
 
+import marshal
 import sqlite3
 import struct
 import zlib
@@ -20,6 +24,7 @@ LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame ends a commit, and salt
 _FIRST_PAGE = struct.Struct(">18xB49xi")  # the format, and the application id, which holds the count
 _WITH_A_LOG = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
+_PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
 
 
 def count_commit(db: sqlite3.Connection) -> None:
@@ -44,11 +49,29 @@ def require_own_log(path: Path) -> None:
             )
 
 
+def keep_checksum(db: sqlite3.Connection) -> None:
+    """Of all that this connection writes from now on."""
+    db.execute("PRAGMA recursive_triggers = true")  # or a row that is replaced would not count as deleted
+    for table, term in _checksum_terms(db).items():
+        added, removed = f"+ {term.format(row='new')}", f"- {term.format(row='old')}"
+        for event, change in ("INSERT", added), ("DELETE", removed), ("UPDATE", added + removed):
+            db.execute(
+                f"CREATE TEMP TRIGGER {table}_{event} AFTER {event} ON {table} "
+                f"BEGIN UPDATE checksum SET total = total {change}; END"
+            )
+
+
 def require_whole_pages(db: sqlite3.Connection) -> None:
     """Reads them all. Call it inside `damage_explained`."""
-    [(verdict,)] = db.execute("PRAGMA quick_check(1)")
+    [(verdict,)] = db.execute("PRAGMA integrity_check(1)")
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict.splitlines()[-1])
+    sums = (
+        f"(SELECT coalesce(sum({term.format(row=table)}), 0) FROM {table})"
+        for table, term in _checksum_terms(db).items()
+    )
+    if db.execute(f"SELECT total = {' + '.join(sums)} FROM checksum").fetchall() != [(True,)]:
+        raise sqlite3.DatabaseError("its rows are not those that were written")
 
 
 @contextmanager
@@ -62,6 +85,16 @@ def damage_explained(path: Path) -> Iterator[None]:
             f"{path} is damaged ({error}). Move it away with its -wal and -shm, put a backup or nothing in "
             "its place, and resume the run"
         ) from None
+
+
+def _checksum_terms(db: sqlite3.Connection) -> dict[str, str]:
+    """By table: the SQL for the checksum of a `{row}`. As bytes, since damaged text need not be UTF-8."""
+    db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
+    terms = {}
+    for (table,) in db.execute("SELECT name FROM sqlite_master WHERE type = 'table' AND name != 'checksum'"):
+        columns = db.execute("SELECT name FROM pragma_table_info(?) ORDER BY cid", [table])
+        terms[table] = f"crc({', '.join(f'CAST({{row}}.{name} AS BLOB)' for (name,) in columns)})"
+    return terms
 
 
 def _counts_in(log_path: Path) -> Iterator[int]:
