@@ -9,3 +9,5 @@
 **Test.** `tests/emulator/processes/test_base_process.py::test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lost`, with room and without. `tests/serve/test_lost_store.py` now holds every answer of real processes to it.
 
 **Cost.** The API and the console stay away while a store that has lost changes has no room for them. After a plain crash they do not.
+
+**Independent check.** The test fails without either half of the fix. Random returns to a full disk, with further faults on top, lost no change.

@@ -10,3 +10,5 @@ version that rises with each change, which says who is behind. All the rules for
 **Test.** `tests/stories/test_repeated_orders.py::test_a_text_that_was_refused_stays_refused_though_there_is_now_room_for_it`, and `test_a_query_that_was_admitted_is_not_judged_again`
 
 **Cost.** Each change writes one more row. A text and a table now keep their numbers across a loss of the store.
+
+**Independent check.** In random sequences of replacements, pauses, resumes and drops among stacked wipes, rollbacks and full disks, the catalog was the same after every return.

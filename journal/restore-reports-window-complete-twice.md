@@ -10,3 +10,5 @@ no kill can come between the two. A store that was deleted is like the oldest of
 **Test.** `tests/emulator/processes/test_restored_by_hand.py::test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore`, and `tests/emulator/processes/test_base_process.py::test_a_change_is_confirmed_only_once_the_emulator_has_noted_it`
 
 **Cost.** A change is confirmed one poll later, up to 25 ms. `resume.log` has a new kind of entry, and holds each lookup table that was loaded.
+
+**Independent check.** The test of confirmation fails without the fix. Real processes gave a wiped store 64 MB of lookup tables back, in about seven seconds and with no further outage.

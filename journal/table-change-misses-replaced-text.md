@@ -9,3 +9,5 @@
 **Test.** `tests/base/catalog/test_tables.py::test_a_change_applies_to_a_text_that_reports_until_its_successor_begins`
 
 **Cost.** Such a successor is judged again even if it does not read the table, and its refusal refuses the table.
+
+**Independent check.** Chains of replacements were followed by hand, and each successor takes over when it would have. The test fails without the fix.

@@ -9,3 +9,5 @@
 **Test.** `tests/stories/test_base_disk.py::test_a_text_that_was_replaced_before_a_wipe_still_reports_until_its_successor_begins`
 
 **Cost.** None.
+
+**Independent check.** The new rule demands every window that the old one did, as early, and more. It agreed with the base on random replacements among stacked wipes and rollbacks.

@@ -78,7 +78,7 @@ def get_answer(
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
 ) -> Response:
-    """The rows of an answer never change, and nor does their order."""
+    """The rows of an answer never change, and nor does their order, unless the store loses it."""
     if question.rows is None:
         raise HTTPException(409, f"question {question.id} has no answer: its state is {question.state}")
     table = backend.archive.answer_to(question.id)
