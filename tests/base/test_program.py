@@ -101,3 +101,14 @@ def test_a_dormant_partner_is_fetched_before_it_overwrites_what_an_absent_source
     assert not mesh.has_reached_base(3, 330, 360)
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [(0, {2: "unreachable"}), (27, {})]
+
+
+def test_so_too_a_partner_whose_late_samples_fill_its_log_twice_as_fast():
+    hardware = Hardware(flash_bytes=2_400)
+    mesh = columns_of("base", "relay", "rain soil soil soil", seconds=3_000, hardware=hardware)
+    mesh.sampling_late(50).running(FLASH_FLOOD).run_to(295).fault("sleep", 2, for_s=100)
+    mesh.measure(**STORM)
+    mesh.run_to(390).fault("crash", 2, for_s=2_400)
+    assert not mesh.has_reached_base(3, 330, 360)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(330) == [(0, {2: "unreachable"}), (27, {})]

@@ -1,5 +1,7 @@
 """A short soak. `meshjoin soak` runs the same for three days."""
 
+import pytest
+
 from meshjoin.base.results import windows
 from meshjoin.lab.soak import FLASH_BYTES, HOUR_MS, WEIGHINGS, soak, soak_scenario
 from meshjoin.node import fragments
@@ -8,7 +10,14 @@ from meshjoin.node.log import horizon_ms
 HOURS = 4
 
 
-def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(tmp_path, monkeypatch):
+@pytest.mark.parametrize("asks_partners", [False, True])
+def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_off(
+    tmp_path, monkeypatch, asks_partners
+):
+    """The dead gauge's partners complete its windows early. Only if they are not asked do those windows pile
+    up until the horizon, as they would for a query of the gauge alone."""
+    if not asks_partners:
+        monkeypatch.setattr(windows, "AGEING_SHARE", 1_000)
     monkeypatch.setattr(windows, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
     monkeypatch.setattr(fragments, "REMEMBERED", 8)  # and so that it fills the plan's caches early
     table = soak_scenario(0.5, tmp_path, 1).deployment.settings.tables["rain"]
@@ -16,6 +25,6 @@ def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_o
     soaked = soak(HOURS, tmp_path)
     assert [str(violation) for violation in soaked.verdict.violations] == []
     earlier, last = soaked.weighings[2 * WEIGHINGS // 3 - 1], soaked.weighings[-1]
-    assert earlier.open_windows > 100
+    assert earlier.open_windows > (0 if asks_partners else 100)
     assert last.base_objects_bytes < 1.2 * earlier.base_objects_bytes
     assert last.node_objects_bytes < 1.5 * soaked.weighings[0].node_objects_bytes

@@ -36,7 +36,7 @@ from meshjoin.base.results.shelf import Shelf
 from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
-from meshjoin.node.log import horizon_ms
+from meshjoin.node.log import horizon_ms, most_records_per_period
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Totals
@@ -44,6 +44,7 @@ from meshjoin.query.logical import Totals
 HORIZON_MS = 24 * 3_600_000
 """An incomplete window stays in memory for as long as a running source's log can hold it, and for at least
 this long."""
+AGEING_SHARE = 2 / 3  # of a log. With one step on top, a quarter of it is left for the fetching
 AGEING_STEP_MS = 3_600_000  # windows age together, so that one request to a partner serves many
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
@@ -155,10 +156,11 @@ class Windows:
 
     def _note_ageing(self, now_ms: int) -> None:
         """A pair waits on its missing source alone, which spares the partner. But a partner's log goes on
-        wrapping, so it is asked after all, once a burst could have filled two thirds of it."""
+        wrapping, so it is asked after all, before it could be full at the worst rate."""
         settings = self._deployment.settings
-        logs_ms = (horizon_ms(t, settings.hardware.flash_bytes) // t.burst for t in settings.tables.values())
-        safe_ms = min(logs_ms, default=0) * 2 // 3
+        flash_bytes, tables = settings.hardware.flash_bytes, settings.tables.values()
+        logs_ms = (horizon_ms(table, flash_bytes) // most_records_per_period(table) for table in tables)
+        safe_ms = int(min(logs_ms, default=0) * AGEING_SHARE)
         aged_ms = now_ms - safe_ms - now_ms % max(min(AGEING_STEP_MS, safe_ms // 8), 1)
         for window in self._open:
             if window.start_ms <= aged_ms and not window.is_ageing and not window.is_answering:
