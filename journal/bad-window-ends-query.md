@@ -8,7 +8,7 @@ was never completed.
 **Fix.** A failure belongs to one report, which is incomplete, brings no rows and has the reason in `failure`. Revisions
 and later windows are tried afresh, and suspension is gone. A query may now overrun in every window, so slow lanes have
 threads of their own, and questions do not wait for its answers. `meshjoin verify` believes a failure only if the SQL
-fails for it too, or the query could have been refused.
+fails for it too, or the query could have been refused and the reason is one of the base's limits.
 
 **Test.**
 `tests/stories/test_failed_windows.py::test_one_division_by_zero_costs_neither_later_windows_nor_the_revisions_of_earlier_ones`,
@@ -16,5 +16,8 @@ fails for it too, or the query could have been refused.
 `tests/verify/test_failures.py`
 
 **Cost.** Reports gain `failure`, queries lose `suspended`, and the store's schema is version 3, so an older store is
-refused. A query that always overruns spends 15 s of one core on each window, and is itself late if they come faster
+refused, and left as it is. A query that always overruns spends 15 s of one core on each window, and is itself late if they come faster
 than that.
+
+**Independent check.** Hopping listings that fail in a revision kept every promise. The verifier believed any reason from an
+operator's query, and the outside checker ignored `failure`; both are stricter now. See also [passing-failure-is-final](passing-failure-is-final.md).

@@ -116,6 +116,8 @@ class Check:
         self._demand(at_ms <= self._outages.due_ms(end_ms), Promise.ON_TIME, f"{where}: came at {at_ms}")
         final = all(report["status"] != "complete" for report in revisions[:-1])
         self._demand(final, Promise.NOT_LOST, f"{where}: something follows complete")
+        failures = [report["failure"] for report in revisions if report["failure"] is not None]
+        self._demand(not failures, Promise.WITHIN_BUDGET, f"{where}: was not answered: {failures}")
 
     def _check_answers(self, question: Question, revisions: list[Event]) -> None:
         for report in revisions:

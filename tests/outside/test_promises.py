@@ -139,6 +139,10 @@ def call_a_node_unreachable_that_never_failed(record):
     record.events["outage"].clear()
 
 
+def fail_a_window(record):
+    first_window(record)["failure"] = "it made the SQL engine crash, hang or run out of memory"
+
+
 def revise(record, report, missing):
     status = "incomplete" if missing else "complete"
     record.reports.append(report | {"revision": report["revision"] + 1, "status": status, "missing": missing})
@@ -293,6 +297,7 @@ DOCTORS = {
     complete_the_windows_that_have_holes: Promise.CAUSES,
     drop_holes_while_another_node_stays_named: Promise.CAUSES,
     drop_holes_whose_partners_were_down_too: Promise.CAUSES,
+    fail_a_window: Promise.WITHIN_BUDGET,
     never_revise: Promise.NOT_LOST,
     forget_a_query: Promise.QUERIES_KEPT,
     alter_published_rows: Promise.REPORTS_KEPT,

@@ -21,6 +21,13 @@ def test_only_a_query_that_could_have_been_refused_may_fail_a_window_that_has_an
     assert "no reason" in run.verdict().broken()[Promise.WITHIN_BUDGET][0]
 
 
+@pytest.mark.parametrize("reason", ["the base could not work it out: KeyError('x')", "Division by zero"])
+def test_and_only_for_one_of_the_limits(run, reason):
+    run.scenario = replace(run.scenario, may_refuse=frozenset({"flood"}))
+    run.window(150_000).rows, run.window(150_000).overrides = [], FAILED | {"failure": reason}
+    assert run.breaks(Promise.WITHIN_BUDGET, "has an answer, but failed")
+
+
 @pytest.fixture
 def failing(run):
     """The far probe's readings make the window from 150 s fail."""

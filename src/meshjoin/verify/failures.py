@@ -1,10 +1,11 @@
 """Does a report say that its window has no answer only when that is so?
 
 Without this, an engine could keep every other promise by failing every window. A failure is believed if the
-SQL fails here too. Any other is one of the base's memory or time, which only a query that might have been
+SQL fails here too. Any other must be one of the base's memory or time, which only a query that might have been
 refused is allowed.
 """
 
+import re
 from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -17,6 +18,8 @@ from meshjoin.verify.submissions import Version
 from meshjoin.verify.truth import Meaning, Row, Truth, Variant
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation
+
+A_LIMIT = re.compile(r"it (took too|needs more|has more|joins more|was not tried)|larger than|out of memory")
 
 
 def rows_if_any(
@@ -39,7 +42,8 @@ def check_failures(
         if report.report in with_rows:
             yield Violation(Promise.EXACT, f"{report.title}: failed, and has rows")
         until_ms = _without(truth, report, report.excluded)
-        if version.must_fit and rows_if_any(truth, meaning, report.window_start, until_ms) is not None:
+        is_excused = not version.must_fit and A_LIMIT.search(report.failure or "")
+        if not is_excused and rows_if_any(truth, meaning, report.window_start, until_ms) is not None:
             yield Violation(
                 Promise.WITHIN_BUDGET, f"{report.title}: has an answer, but failed: {report.failure}"
             )
