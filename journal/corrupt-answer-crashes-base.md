@@ -13,3 +13,5 @@ answer is worked out, to a window or to a question about the past, becomes that 
 `tests/base/results/test_answers.py::test_an_error_that_nobody_foresaw_fails_its_own_report_and_no_other`
 
 **Cost.** One more pass over each answer, inside the sandbox.
+
+**Independent check.** An error that nobody foresaw failed its window for good, even if it would have passed. It is now tried again.

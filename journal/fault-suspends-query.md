@@ -12,3 +12,5 @@ returns. A question about the past that fails now names the nodes that it lacked
 `tests/stories/test_failed_windows.py::test_a_summary_that_fails_only_without_a_sleeping_probe_is_completed_when_it_wakes`
 
 **Cost.** None.
+
+**Independent check.** Failing windows were shelved, reopened and revised across kills and rollbacks of the base. No promise broke.

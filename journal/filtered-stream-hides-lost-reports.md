@@ -12,3 +12,5 @@ stream and an MQTT topic alike, and `meshjoin query watch NAME` heeds it.
 **Test.** `tests/serve/test_bad_news.py::test_a_client_of_one_query_can_tell_which_of_its_reports_were_lost`
 
 **Cost.** One more field in each report, and in the store.
+
+**Independent check.** The chain was read for replacements and other spellings, and the case was run again. Nothing was found.

@@ -11,3 +11,5 @@ counts against no query. One that sleeps for 20 s without using the processor is
 **Test.** `tests/query/sandbox/test_process.py::test_a_stopped_worker_is_killed_and_another_answers`
 
 **Cost.** A short-lived thread for each request to the sandbox. The watch needs Linux's `/proc`, as `meshjoin run` does.
+
+**Independent check.** Two workers killed in mid-answer failed a healthy window for good: see [passing-failure-is-final](passing-failure-is-final.md).

@@ -12,3 +12,5 @@ takes rows a few at a time, and compares them by 16-byte digests.
 `tests/base/results/test_answers.py::test_a_revision_does_not_make_objects_of_all_its_rows_at_once`
 
 **Cost.** A window whose lists hold over a million values in all now fails, with the reason.
+
+**Independent check.** The weighing was read for lists, structures and what is cast to text, and the case was run again. Nothing was found.

@@ -7,8 +7,12 @@ longer suspended, and takes 15 s for each window, however often they come.
 
 **Fix.** After three overruns in a row, a query that is 40 windows behind has some windows failed untried, with that
 reason. Their number grows with the run of overruns, and one answer ends it. An error of the SQL itself never counts.
+A window that was passed over is tried later: see [passing-failure-is-final](passing-failure-is-final.md).
 
 **Test.** `tests/base/results/test_overruns.py::test_a_query_that_keeps_overrunning_catches_up_and_reports_every_window`
 
-**Cost.** A few windows at the end of a long run of overruns may be failed although they had an answer. Their readings
-are kept, and a question about the past can give it.
+**Cost.** A few windows at the end of a long run of overruns get their answer only in a revision.
+
+**Independent check.** Untried windows were final, and revisions could pile up like first reports; both mended. Ten endless lanes with a 1 s advance,
+on the real threads with time scaled, had at most 2,600 windows waiting. But a window that is passed over is quick, so its lane's next try takes
+an ordinary thread, and the other queries' answers waited up to 20 s. That lateness is not mended.

@@ -13,3 +13,5 @@ reports ignore case, as the other requests do.
 **Test.** `tests/serve/routes/test_names.py::test_a_name_cannot_be_spelt_anew_behind_its_clients_backs`
 
 **Cost.** A name cannot be used again in another case, even after a drop.
+
+**Independent check.** A refused text in between does not free the spelling, as the code reads, and the case was run again. Nothing was found.

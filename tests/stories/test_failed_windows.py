@@ -1,6 +1,9 @@
 """A window whose SQL fails is reported as such, and costs no other window its rows."""
 
+import pytest
+
 from meshjoin.base.past.questions import Asked
+from meshjoin.query.sandbox import process
 from tests.stories.mesh import columns_of, summary
 
 INVERSES = summary("inverses", "SELECT node, ts, 100 // mm AS inverse FROM rain")
@@ -48,3 +51,28 @@ def test_a_question_that_fails_without_a_sleeping_probe_names_it():
     asked = mesh.base.past.ask(240_000, Asked(SHARE, 0, 200_000, patience_ms=60_000), override_energy=True)
     question = mesh.run_to(600).base.past.get(asked.id)
     assert (question.state, question.excluded) == ("failed", [2]) and "zero" in question.failure
+
+
+@pytest.mark.parametrize("away", [(), (2,)], ids=["whole", "with a dead gauge"])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_window_whose_sandboxes_were_killed_is_answered_later(monkeypatch, away, restarts):
+    mesh = columns_of("base", "rain rain", seconds=60).running(
+        summary("middle", "SELECT median(mm) FROM rain")
+    )
+    for node in away:
+        mesh.fault("sleep", node)
+    with monkeypatch.context() as patch:
+        patch.setattr(process._Worker, "exchange", killed_in_mid_answer)
+        mesh.run_until(lambda: mesh.reports(270))
+        if restarts:
+            patch.undo()
+            mesh.fault("crash", 0, for_s=1)
+    mesh.run_to(480)
+    last = "incomplete" if away else "complete"
+    for window_s in (240, 270):
+        assert said(mesh, window_s) == [("incomplete", 0, [*away], True), (last, 1, [*away], False)]
+
+
+def killed_in_mid_answer(worker, request):
+    worker._process.kill()
+    raise EOFError

@@ -5,14 +5,16 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.results import shelf, windows
+from meshjoin.base.results import overruns, shelf, windows
 from meshjoin.base.results.windows import HORIZON_MS
 from meshjoin.node.log import horizon_ms
+from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
 from tests.base.offline import END_MS, MIDDLE_MS, START_MS, Offline
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
+from tests.stories.test_slow_answers import ByHand
 
 PAIR = ("rain soil soil",)
 GAUGE, PROBE, OTHER = 1, 2, 3
@@ -145,6 +147,17 @@ def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice
         ("complete", base.truth(r)) for r in first_windows(base)
     ]
     assert not base.windows.has_backlog
+
+
+def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(shelved, monkeypatch):
+    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    base = shelved(FLASH_FLOOD, PROBE, OTHER)
+    for _ in range(20):
+        base.step(after_ms=60_000)
+        fetch(base, only=[GAUGE, PROBE], steps=2)
+    assert [(r.missing, r.total_rows) for r in first_windows(base)] == [([OTHER], 9)] * 2
+    fetch(base, only=[OTHER], steps=60)
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
 
 def test_a_shelved_window_that_its_source_has_overwritten_gets_its_last_word(shelved):
@@ -314,3 +327,67 @@ def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatev
         assert sorted(r.window_start for r in reports if r.status == "complete") == owed
         statuses.update(report.status for report in reports)
     assert statuses["incomplete"], "no window was ever in doubt"
+
+
+def failing_with(base, monkeypatch, error) -> list:
+    """A list that grows with each try."""
+    tries = []
+
+    def answer(*_):
+        tries.append(base.now_ms)
+        raise error
+
+    monkeypatch.setattr(base.catalog.running[0].answerer, "answer", answer)
+    return tries
+
+
+def test_a_window_that_was_passed_over_is_tried_later_and_one_that_overran_is_not(tmp_path, monkeypatch):
+    base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(mm) FROM rain"))
+    base.take_log(GAUGE, START_MS, 600_000)
+    with monkeypatch.context() as patch:
+        patch.setattr(overruns.Overruns, "passes_over", lambda _, start_ms: start_ms > START_MS)
+        failing_with(base, patch, QueryFailed("it needs more than 15 s of processor time"))
+        base.step(after_ms=300_000, end_ms=600_000)
+    assert [r.failure for r in base.reports()[1:]] == [overruns.PASSED_OVER] * 11
+    base.step(after_ms=600_000)
+    assert [(r.window_start, r.status) for r in base.reports()[12:]] == [
+        (start_ms, "complete") for start_ms in range(MIDDLE_MS, 600_000, 30_000)
+    ]
+    assert not base.windows.has_backlog
+
+
+def test_a_window_that_crashes_the_sandbox_is_tried_ever_more_rarely_and_never_given_up(
+    tmp_path, monkeypatch
+):
+    base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(mm) FROM rain"))
+    base.take_log(GAUGE)
+    with monkeypatch.context() as patch:
+        tries = failing_with(base, patch, QueryFailed(CRASHED))
+        for _ in range(100):
+            base.step(after_ms=10_000)
+        assert 4 <= len(tries) <= 16 and len(base.reports()) == 2
+        for _ in range(5):
+            base.step(after_ms=log_ms(base))
+    for _ in range(3):
+        base.step(after_ms=600_000)
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
+
+
+def test_few_failed_windows_of_a_query_wait_for_an_answer_at_once(tmp_path, monkeypatch):
+    """Each holds its readings, and may take 15 s."""
+    monkeypatch.setattr(windows, "FAILED_AT_ONCE", 3, raising=False)
+    base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(saturation) FROM soil"))
+    base.take_log(PROBE, START_MS, 600_000)
+    tries = failing_with(base, monkeypatch, QueryFailed("it needs more than 15 s of processor time"))
+    base.step(cut_off=[OTHER], after_ms=300_000, end_ms=600_000)
+    base.step(cut_off=[OTHER])
+    base.windows._publisher._workers = workers = ByHand()
+    tries.clear()
+    base.take_log(OTHER, START_MS, 600_000)
+    for _ in range(4):
+        base.step()
+        base.step()
+        assert len(workers.queued) == 3
+        workers.finish()
+        base.windows.publish_answered(base.now_ms, base.standing())
+    assert len(tries) == 12 and not base.windows.has_backlog

@@ -15,17 +15,19 @@ from hashlib import blake2b
 import numpy as np
 import pyarrow as pa
 
+from meshjoin.base.results.overruns import PASSED_OVER
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
 from meshjoin.query.model import QueryError
-from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.query.sandbox.session import LONGEST_PROBLEM
 
 PROVISIONAL = "provisional"
 ADDED = "report"  # like `provisional`, a name that no select list can have
 VALUES_AT_ONCE = 100_000  # as Python's objects, which take many times Arrow's memory
 DIGEST_BYTES = 16
+UNFORESEEN = "the base could not work it out"
 
 
 @dataclass(frozen=True)
@@ -79,8 +81,13 @@ def listing(
 def reason_for(error: Exception) -> str:
     """One line that the store can hold, whatever went wrong with an answer."""
     is_foreseen = isinstance(error, QueryFailed | QueryError)
-    reason = str(error) if is_foreseen and str(error) else f"the base could not work it out: {error!r}"
+    reason = str(error) if is_foreseen and str(error) else f"{UNFORESEEN}: {error!r}"
     return " ".join(reason.split())[:LONGEST_PROBLEM].encode(errors="replace").decode()
+
+
+def may_pass(failure: str | None) -> bool:
+    """Whether the same readings might yet give an answer. A limit, or an error of the SQL, would recur."""
+    return (failure or "").startswith((CRASHED, PASSED_OVER, UNFORESEEN))
 
 
 def failed(reason: str, is_summary: bool, rows_before: int, before: bytes | None) -> Answer:

@@ -2,7 +2,8 @@
 
 Each window that waits holds its readings in memory, so such a query would in the end exhaust the base. Once
 it is far behind, some of its windows are failed untried. The longer its run of overruns, the more are passed
-over between two tries, until it keeps pace. One window that does not overrun ends that.
+over between two tries, until it keeps pace. One window that does not overrun ends that. Those that were
+passed over are tried later, a few at a time, as revisions.
 """
 
 from dataclasses import dataclass

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.results.answers import Answer, failed, listing, reason_for, summary
+from meshjoin.base.results.answers import Answer, failed, listing, may_pass, reason_for, summary
 from meshjoin.base.results.overruns import PASSED_OVER, Overruns
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.base.store import Report, Store
@@ -159,7 +159,7 @@ class Publisher:
             total_rows=total_rows,
             after_chunk=after_chunk,
             upto_chunk=after_chunk if answer.failure else self._jobs[statement].upto_chunk,
-            final=statement.final or not missing,
+            final=(statement.final or not missing) and not may_pass(answer.failure),
             excluded=tuple(sorted(statement.excluded)) if is_summary else (),
             no_reading=tuple(sorted(statement.no_reading)),
             follows=self._store.last_report,

@@ -5,6 +5,8 @@ them all in memory. Their reports, readings and evidence are in the store, and a
 span for each source. When a source is back, its span is taken down a slice at a time, oldest first, since
 that is what its log will overwrite first.
 
+Those who keep a slice waiting lose their turn, until nobody else has one, so none can hold up the rest.
+
 What is taken down stays in the store's copy until it has been dealt with, so a crash loses none of it.
 """
 
@@ -16,6 +18,7 @@ from meshjoin.base.store import Store
 from meshjoin.net.ports import NEVER
 
 SLICE_MS = 3_600_000  # of windows, that are brought back into memory at once
+TURN_MS = 300_000  # for which a slice waits for its sources, while none of them answers
 
 Spans = dict[int, tuple[int, int]]
 """By station: the starts of the first and the last window that may be waiting for it."""
@@ -26,6 +29,8 @@ class Shelf:
         self._store = store
         self.spans: Spans = {station: (first, last) for station, first, last in store.state("shelf") or ()}
         self._saved = self.spans
+        self._waits, self._waiting_since_ms = 0, 0  # of the windows that were last taken down
+        self.out_of_turn: set[int] = set()
         self.held_from_ms: int = store.state("held from") or NEVER
         """A restart must look back this far for the windows that are old, and yet not on the shelf."""
 
@@ -46,14 +51,24 @@ class Shelf:
             self._store.put_state("held from", end_ms)
             self.held_from_ms = end_ms
 
+    def note_awaited(self, now_ms: int, stations: list[int]) -> None:
+        """Each as often as one of the windows that were last taken down waits for it."""
+        if len(stations) != self._waits:
+            self._waits, self._waiting_since_ms = len(stations), now_ms
+        elif now_ms - self._waiting_since_ms > TURN_MS:
+            self.out_of_turn.update(stations)
+
     def take_down(self, reachable: np.ndarray) -> tuple[int, int] | None:
         """The span in which the next windows to reopen start. Those of the last must all be final by now,
         or have been put back. Raises StoreError."""
         self._save(self.spans)
-        firsts_ms = [first_ms for station, (first_ms, _) in self.spans.items() if reachable[station]]
-        if not firsts_ms:
+        back = {station for station in self.spans if reachable[station]}
+        if back <= self.out_of_turn:
+            self.out_of_turn = set()
+        if not back:
             return None
-        from_ms, until_ms = min(firsts_ms), min(firsts_ms) + SLICE_MS
+        from_ms = min(self.spans[station][0] for station in back - self.out_of_turn)
+        until_ms = from_ms + SLICE_MS
         self.spans = {
             station: (first_ms if first_ms < from_ms else max(first_ms, until_ms), last_ms)
             for station, (first_ms, last_ms) in self.spans.items()

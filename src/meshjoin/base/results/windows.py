@@ -6,11 +6,12 @@ sources come back. While its answer is being worked out it is left alone: what i
 the next revision.
 
 No window is ever given up. An old one whose sources are out of reach leaves memory for the `Shelf`, and is
-reopened from the store when one of them is back.
+reopened from the store when one of them is back. One that failed for a reason that may pass waits for the
+base itself in the same way, and is tried again, ever more rarely.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import chain, compress
@@ -31,10 +32,11 @@ from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import View
+from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.shelf import Shelf
 from meshjoin.base.store import Report, Store, StoreError
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms, most_records_per_period
 from meshjoin.planner.workload import Workload
@@ -51,6 +53,8 @@ LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep 
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
 FEW_AWAITED = 4
 REVISED_AT_ONCE = 400  # windows
+FAILED_AT_ONCE = 40  # of a query's windows that wait to be tried again: each holds its readings meanwhile
+LEAST_RETRY_MS = 10_000
 
 
 class Standing(NamedTuple):
@@ -79,6 +83,15 @@ class Window:
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
+    retry_ms: int = 0  # if it is owed a try, when that is due
+
+    @property
+    def is_owed_a_try(self) -> bool:
+        return bool(self.latest and may_pass(self.latest.failure))
+
+    @property
+    def awaited(self) -> list[int]:
+        return [*self.needs, *[BASE] * self.is_owed_a_try]
 
 
 class Windows:
@@ -96,6 +109,7 @@ class Windows:
         reports = store.open_reports(min(recent_ms, self._shelf.held_from_ms))
         self._open = dict.fromkeys(map(self._window_of, reports))
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
+        self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
         self._lacking: tuple[list[tuple], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
         self._judged_to_ms = 0  # the start of the last open window that has had its turn
@@ -147,6 +161,7 @@ class Windows:
             self._note_held(now_ms)
             self._shelve(now_ms, standing)
         self._reopened.intersection_update(self._open)
+        self._shelf.note_awaited(now_ms, [station for window in self._reopened for station in window.awaited])
         if not self._reopened:
             self.dossier.forget_recalled()
         self.dossier.forget_before(self._floor_ms(now_ms))
@@ -183,13 +198,21 @@ class Windows:
             if window in self._unrevised or self._has_news(window, list(window.needs)):
                 self._unrevised[window] = None
                 self._judge(window, standing)
-        stuck = [window for window in old if not standing.reachable[list(window.needs)].any()]
-        self._publish(now_ms, [w for w in stuck if w in self._unrevised], standing, is_last_word=True)
-        leaving = [w for w in stuck if w in self._open and w not in self._unrevised]
-        self._shelf.put((station, window.start_ms) for window in leaving for station in window.needs)
+        stuck = [window for window in old if self._is_stuck(window, standing)]
+        unrevised = [w for w in stuck if w in self._unrevised and not w.is_owed_a_try]
+        self._publish(now_ms, unrevised, standing, is_last_word=True)
+        idle = (w for w in stuck if w in self._open and not w.is_answering)
+        leaving = [w for w in idle if w.is_owed_a_try or w not in self._unrevised]
+        self._shelf.put((station, window.start_ms) for window in leaving for station in window.awaited)
         for window in leaving:
             del self._open[window]
+            self._unrevised.pop(window, None)
             self._index(window, is_waiting=False)
+
+    def _is_stuck(self, window: Window, standing: Standing) -> bool:
+        if window in self._reopened:
+            return not any(standing.reachable[s] and s not in self._shelf.out_of_turn for s in window.awaited)
+        return not any(standing.reachable[station] for station in window.needs)
 
     def _reopen(self, from_ms: int, until_ms: int) -> None:
         held = {window.latest.report for window in self._open if window.latest}
@@ -246,6 +269,7 @@ class Windows:
                 if w.latest and node not in w.latest.missing
             }
         self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
+        self._note_retries(now_ms)
         for window in self._next_to_judge():
             self._judge(window, standing)
             is_held = any(standing.reachable[station] for station in window.needs)
@@ -267,6 +291,11 @@ class Windows:
                 needs[station] = oldest_run(fresh)
         return needs
 
+    def _note_retries(self, now_ms: int) -> None:
+        due = [window for window in self._retrying if window.retry_ms <= now_ms or window not in self._open]
+        self._retrying.difference_update(due)
+        self._unrevised |= {window: None for window in due if window in self._open}
+
     def _next_to_judge(self) -> list[Window]:
         """The windows with news take turns, from the oldest to the newest and round again."""
         windows = sorted(self._unrevised, key=lambda w: (w.start_ms <= self._judged_to_ms, w.start_ms))
@@ -286,12 +315,15 @@ class Windows:
             if window in self._live.get(window.entry, ()):
                 self._live[window.entry].remove(window)
             window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
-            is_open = bool(window.latest) and not statement.final
+            is_open = window.is_owed_a_try or (bool(window.latest) and not statement.final)
+            if window.is_owed_a_try:
+                window.retry_ms = now_ms + max(LEAST_RETRY_MS, now_ms - window.end_ms)
+                self._retrying.add(window)
             self._open.update({window: None}) if is_open else self._open.pop(window, None)
             self._index(window, is_waiting=is_open)
             if is_open and self._has_news(window, list(window.needs)):
                 self._unrevised[window] = None
-            elif not is_open or not any(standing.reachable[station] for station in window.needs):
+            elif not is_open or window.is_owed_a_try or self._is_stuck(window, standing):
                 self._unrevised.pop(window, None)
 
     def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
@@ -365,7 +397,7 @@ class Windows:
         self, now_ms: int, windows: list[Window], standing: Standing, is_last_word: bool = False
     ) -> None:
         """Does nothing if the store cannot be written."""
-        idle = (window for window in windows if not window.is_answering)
+        idle = self._with_few_failed(window for window in windows if not window.is_answering)
         if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
             with suppress(StoreError):
                 evidence = self.dossier.unsaved()
@@ -376,6 +408,15 @@ class Windows:
                 for window in statements.values():
                     window.is_answering = True
                 self.publish_answered(now_ms, standing)
+
+    def _with_few_failed(self, windows: Iterable[Window]) -> Iterator[Window]:
+        """The rest stay unrevised. A query that overruns would else have them all waiting for hours."""
+        failed = Counter(each.entry for each in self._answering if each.previous and each.previous.failure)
+        for window in windows:
+            has_failed = bool(window.latest and window.latest.failure)
+            failed[window.entry] += has_failed
+            if not has_failed or failed[window.entry] <= FAILED_AT_ONCE:
+                yield window
 
     def _statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""

@@ -25,6 +25,7 @@ TIME_LIMIT_S = 3.0
 
 MOST_IDLE_WORKERS = 2
 TRIES = 2  # a worker may have been killed by another hand
+CRASHED = "it made the SQL engine crash, hang or run out of memory"
 WATCH_EVERY_S = 0.05
 MOST_STILL_LOOKS = 400  # counted, not timed, so that a base which was itself frozen does not blame its worker
 
@@ -156,7 +157,7 @@ def ask(verb: str, *arguments: object, limit_s: float = TIME_LIMIT_S) -> Any:
         if failure:
             raise QueryFailed(failure["exception_message"].partition("\n")[0], failure)
         return result
-    raise QueryFailed("it made the SQL engine crash, hang or run out of memory")
+    raise QueryFailed(CRASHED)
 
 
 def _take() -> _Worker:
