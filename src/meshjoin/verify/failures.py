@@ -1,8 +1,8 @@
 """Does a report say that its window has no answer only when that is so?
 
 Without this, an engine could keep every other promise by failing every window. A failure is believed if the
-SQL fails here too. Any other must be one of the base's memory or time, which only a query that might have been
-refused is allowed.
+SQL fails here too. Any other must be one of the base's memory or time, which only a query that might
+have been refused is allowed.
 """
 
 import re
