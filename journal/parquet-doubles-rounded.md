@@ -13,3 +13,5 @@ values must fit as a file's do.
 
 **Cost.** A file with the noise of arithmetic in it, such as 0.30000000000000004, is refused until its owner has rounded
 it.
+
+**Independent check.** Doubles that were typed in or rounded pass. Computed ones, such as three tips of 0.2 mm, are refused; that stays, since rounding them would change what `mm > 0.6` finds in the file. But the refusal named no value, and other tools print 0.6. It now gives the row, every digit and the remedy (`test_noise_that_other_tools_do_not_print_is_pointed_out`).

@@ -85,6 +85,10 @@ def test_a_bad_table_is_named(tables, file, text, expected):
         ('a,note\n2,"upper valley\n1,"town"\n3,weir\n', 2),
         ('a,note\n3,weir\n2,"\n\n1,"\n', 3),
         ('a,"note\n2,weir\n', 1),
+        ('a,b,note\n1,7,"upper\n2,6\n3,5,pipe of 5"\n', 2),
+        ('a,b,note,by\n1,7,"upper\n3,5,",Ann\n', 2),
+        ('a,b,note\n1,7,"\n3,"\n', 2),
+        ('zone,a\n",1\nWest\n",2\n', 2),
     ],
 )
 def test_a_stray_quote_is_named_and_swallows_no_row(tables, text, line):

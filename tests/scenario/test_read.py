@@ -204,6 +204,11 @@ def test_a_number_that_would_be_rounded_is_refused_whatever_its_type(folder, par
     assert complaint(folder).startswith(f"{part}/rain.parquet: {column} must hold numbers with")
 
 
+def test_noise_that_other_tools_do_not_print_is_pointed_out(folder):
+    pq.write_table(pa.table(READINGS | {"mm": [0.2, 3 * 0.2]}), folder / "readings" / "rain.parquet")
+    assert complaint(folder).endswith("but row 2 has 0.6000000000000001. Round the column, or give it more")
+
+
 @pytest.mark.parametrize("kind", [pa.float32(), pa.float64()])
 def test_floating_point_numbers_that_fit_are_read_exactly(folder, kind):
     columns = {"node": [40.0] * 3, "ts": [0.0, 1e4, 1e7], "mm": [8.1, -0.0, -3276.8]}

@@ -72,7 +72,8 @@ def _integers(
     try:
         decimals = _exactly(column, pa.decimal128(_WIDEST, scale)).combine_chunks()
     except pa.ArrowException:
-        raise ScenarioError.at(path, None, f"{name} must hold numbers with {scale} decimal places") from None
+        problem = f"{name} must hold numbers with {scale} decimal places{_first_misfit(column, scale)}"
+        raise ScenarioError.at(path, None, problem) from None
     low, high = np.frombuffer(decimals.buffers()[1], dtype=np.int64, count=2 * len(column)).reshape(-1, 2).T
     _refuse(path, (high != low >> 63) & ~is_null, f"{name} is too large")
     return np.where(is_null, 0, low)
@@ -87,6 +88,15 @@ def _exactly(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     if not decimals.cast(pa.string()).cast(pa.float64()).equals(text.cast(pa.float64())):
         raise pa.ArrowInvalid("a number has changed")
     return decimals
+
+
+def _first_misfit(column: pa.ChunkedArray, scale: int) -> str:
+    """With every digit, since most tools print a computed double as if it did fit."""
+    if pa.types.is_floating(column.type):
+        for row, text in enumerate(column.cast(pa.string()).to_pylist(), start=1):
+            if text and round(float(text), scale) != float(text):
+                return f", but row {row} has {text}. Round the column, or give it more"
+    return ""
 
 
 def _refuse(path: Path, bad: NDArray[np.bool_], problem: str) -> None:

@@ -106,16 +106,15 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
 def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
     """Each with the line that it starts on. A stray quote must not swallow the lines after it.
 
-    Two of them, such as ditto marks, make a well-formed cell. So a cell may hold a line break only if the
-    lines could not as well be rows of their own."""
+    Two of them, such as ditto marks, make a well-formed cell. So a cell may hold a line break only if its
+    lines could not as well be rows, which may be short."""
     lines = io.StringIO(read_text(path)).readlines()
     if damaged := [number for number, line in enumerate(lines, start=1) if "\0" in line]:
         raise ScenarioError.at(path, damaged[0], "holds a NUL, so it is damaged or is not UTF-8 text")
     reader, before = csv.reader(lines, strict=True), 0
     try:
         for record in reader:
-            own = [line for line in lines[before : reader.line_num] if line.strip()]
-            if len(own) > 1 and all(line.count(",") >= len(record) - 1 for line in own):
+            if any(_holds_rows(cell, place, len(record)) for place, cell in enumerate(record)):
                 problem = f"a quote that opens here swallows the rows up to line {reader.line_num}"
                 raise ScenarioError.at(path, before + 1, problem)
             yield before + 1, [cell.strip() for cell in record]
@@ -124,3 +123,13 @@ def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
         raise ScenarioError.at(
             path, before + 1, f"a quote is not closed where its cell ends ({error})"
         ) from None
+
+
+def _holds_rows(cell: str, place: int, width: int) -> bool:
+    """Whether its opening quote stands alone, or one of its lines has the commas to reach its column."""
+    first, *later = cell.split("\n")
+    if not later:
+        return False
+    if place == 0:
+        return not first or width == 1 or "," in cell
+    return not first or any(line.count(",") >= place for line in later)
