@@ -15,3 +15,5 @@ than 31 years apart.
 `tests/scenario/test_importer.py::test_a_date_that_stands_for_unknown_is_set_aside`
 
 **Cost.** A file of SQL that is not UTF-8 is refused, where its text used to be changed in silence.
+
+**Independent check.** Twenty-one extreme options of `scenario new`. A billion seconds, queries or faults gave a `MemoryError` or no end. They now have bounds, and running out of memory is one line (`tests/cli/test_bad_input.py`).

@@ -10,3 +10,5 @@ figures too large for the store or the clock, very long numbers, deep nesting, a
 **Test.** `tests/scenario/test_read.py::test_what_the_engine_could_not_run_with_is_a_mistake_too`
 
 **Cost.** A scenario needs 512 bytes of RAM, 512 of flash and a payload of 16. No figure may pass 10^9.
+
+**Independent check.** Read, and its test run. The bounds let through sizes that `scenario new` cannot make: see [cli-tracebacks.md](cli-tracebacks.md).

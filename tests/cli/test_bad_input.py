@@ -87,3 +87,14 @@ def test_an_option_is_checked_before_the_earlier_run_is_deleted(played, tmp_path
 def test_a_damaged_run(played, tmp_path, complaint, file):
     (shutil.copytree(played / "run", tmp_path / "run") / file).write_text("{torn")
     assert file in complaint("trace", tmp_path / "run", "--scenario", played / "scenario")
+
+
+@pytest.mark.parametrize("option", ["--duration-s", "--queries", "--faults", "--mass-failures", "--nodes"])
+def test_a_scenario_that_no_machine_could_generate(tmp_path, complaint, monkeypatch, option):
+    monkeypatch.setattr("meshjoin.scenario.generate.build.generate", None)
+    assert "must be between" in complaint("scenario", "new", tmp_path, option, 10**9)
+
+
+def test_one_that_this_machine_cannot(tmp_path, complaint, monkeypatch):
+    monkeypatch.setattr("meshjoin.scenario.generate.build.generate", lambda *_: bytearray(2**62))
+    assert "too large for this machine" in complaint("scenario", "new", tmp_path)

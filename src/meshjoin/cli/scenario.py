@@ -14,7 +14,7 @@ from meshjoin.cli.text import listed
 from meshjoin.deployment import Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
 from meshjoin.scenario.importer.sources import USUAL_MARKERS, Gaps, Sources
-from meshjoin.scenario.model import LARGEST_SETTING, Scenario
+from meshjoin.scenario.model import LARGEST_SETTING, Scenario, ScenarioError
 
 app = typer.Typer(no_args_is_help=True, help="Generate, import and check scenarios.")
 
@@ -83,7 +83,10 @@ def new(
     if preset not in PRESETS:
         raise typer.BadParameter(f"choose from {', '.join(PRESETS)}", param_hint="--preset")
     given = {name: value for name, value in context.params.items() if value is not None}
-    print(_describe(generate(_overridden(PRESETS[preset], given), folder)))
+    try:
+        print(_describe(generate(_overridden(PRESETS[preset], given), folder)))
+    except MemoryError:
+        raise ScenarioError("that is too large for this machine: ask for fewer nodes or less time") from None
 
 
 def _overridden(recipe: Recipe, given: dict[str, Any]) -> Recipe:

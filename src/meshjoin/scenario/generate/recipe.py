@@ -9,6 +9,8 @@ from meshjoin.deployment import Hardware, Radio, Settings
 from meshjoin.scenario.model import LARGEST_SETTING, LEAST_RAM_BYTES, Air, ScenarioError
 
 MIN_NODES, MAX_NODES = 5, 10_000
+MOST_DRAWN = 100_000  # queries, or faults of one kind
+MOST_NODE_SECONDS = 10**10  # 900 nodes for four months. All their readings are made in memory
 
 
 class Shape(StrEnum):
@@ -87,7 +89,8 @@ class Recipe:
     def __post_init__(self) -> None:
         limits = {
             "nodes": (MIN_NODES, MAX_NODES),
-            "duration_s": (self.warmup_s + 1, LARGEST_SETTING),
+            "duration_s": (self.warmup_s + 1, min(LARGEST_SETTING, MOST_NODE_SECONDS // max(1, self.nodes))),
+            **dict.fromkeys(("queries", "faults", "mass_failures", "base_disk_faults"), (0, MOST_DRAWN)),
             "jitter_ms": (0, 4000),
             "burst": (1, 100),
             "deadline_s": (1, LARGEST_SETTING),
