@@ -14,5 +14,6 @@ values.
 
 **Test.** `tests/serve/test_values.py`
 
-**Cost.** The Python client gives a `Decimal` where a float would be wrong. A `UHUGEINT` is text, however small. A
-browser without `JSON.rawJSON` still rounds beyond 15 digits.
+**Cost.** The Python client gives a `Decimal` where a float would be wrong. A `UHUGEINT` is text, however small.
+
+**Independent check.** A browser without `JSON.rawJSON` still rounded; the console now finds long numbers in the text, in any browser (`test_so_has_the_console[older]`). A `HUGEINT` of 39 digits, which no Parquet decimal holds, fails its window and now says why, where it blamed a corrupt answer. The verifier's change only adds `UHUGEINT` to the types that are compared as text.

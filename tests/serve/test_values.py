@@ -78,8 +78,15 @@ def test_so_has_the_command_line(mesh, monkeypatch):
     assert meshjoin(*watch).stdout.splitlines()[-1].split()[:3] == [str(LONG), '[{"v":', f"-{LONG}}}]"]
 
 
-def test_so_has_the_console(mesh):
+OLDER_BROWSER = """delete JSON.rawJSON;
+const parse = JSON.parse;
+JSON.parse = (text, revive) => parse(text, revive && ((key, value) => revive(key, value)));"""
+
+
+@pytest.mark.parametrize("browser", ["", OLDER_BROWSER], ids=["new", "older"])
+def test_so_has_the_console(mesh, browser):
     with browsing(mesh) as page:
+        page.add_init_script(browser)
         page.goto(mesh.access.console_url)
         page.locator("button.query").click()
         cells = page.locator(".rows tbody td")

@@ -28,3 +28,8 @@ def test_bytes_that_are_not_text_do_not_leave_the_sandbox_as_text(monkeypatch):
 def test_an_answer_is_weighed_by_its_values_however_few_bits_they_take(select, reason):
     with pytest.raises(QueryFailed, match=reason):
         ask("run", select, {}, limit_s=60)
+
+
+def test_a_number_that_no_file_could_hold_is_not_taken_for_corruption():
+    with pytest.raises(OverflowError, match="39 digits"):
+        Engine().run(f"SELECT {10**38}::HUGEINT", {})

@@ -81,7 +81,9 @@ class Engine:
                 db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
         try:
             answer.validate(full=True)
-        except pa.ArrowInvalid:
+        except pa.ArrowInvalid as error:
+            if "does not fit in precision of decimal128(38, 0)" in str(error):  # only a HUGEINT can
+                raise OverflowError("it has a number of 39 digits: cast that to VARCHAR") from None
             raise duckdb.InternalException("the SQL engine gave an answer that is corrupt") from None
         if sum(_weight_bytes(chunk) for column in answer.columns for chunk in column.chunks) > ANSWER_BYTES:
             raise OverflowError(f"its answer for one window is larger than {ANSWER_BYTES >> 20} MB")

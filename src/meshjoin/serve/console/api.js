@@ -24,14 +24,16 @@ async function request(method, path, { body, signal } = {}) {
 
 const digits = (number) => number.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
 
-// A number that a double would change is kept as it was written.
-function exactly(_, value, { source } = {}) {
-  const isChanged = typeof value === "number" && source && digits(source) !== digits(`${value}`);
-  return isChanged ? JSON.rawJSON(source) : value;
+const TEXT_OR_LONG_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]{15,}/gi;
+
+// A number that a double would change is kept as it was written, under a key that no column has. See `cell`.
+function exactly(source) {
+  const isChanged = source[0] !== '"' && digits(source) !== digits(`${+source}`);
+  return isChanged ? `{"":"${source}"}` : source;
 }
 
 export const get = async (path, signal) =>
-  JSON.parse(await (await request("GET", path, { signal })).text(), exactly);
+  JSON.parse((await (await request("GET", path, { signal })).text()).replace(TEXT_OR_LONG_NUMBER, exactly));
 export const send = async (method, path, body) => (await request(method, path, { body })).json();
 
 export async function download(report, format) {

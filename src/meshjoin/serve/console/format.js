@@ -11,7 +11,7 @@ export const percent = (share) => `${Math.floor(share * 1000) / 10}%`; // never 
 // Any value of a row, with all its digits.
 export function cell(value) {
   if (value === null) return "NULL";
-  return typeof value === "string" ? value : JSON.stringify(value);
+  return typeof value === "string" ? value : JSON.stringify(value).replace(/\{"":"([^"]*)"\}/g, "$1");
 }
 
 // The time of day in UTC if the scenario says when it began, and otherwise the time since it did.
