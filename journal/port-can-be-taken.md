@@ -12,3 +12,5 @@ first, so a second run is still refused the port.
 
 **Cost.** None. Once the run's own process has ended, nothing holds the port: use one below 1024, or a proxy with TLS,
 on a machine that is shared.
+
+**Independent check.** The fix holds while the run's process lives. After it, a console that is still open sends its token to whoever listens, and `--resume` honours that token. This is open: new tokens would break the promise that clients carry on across a resumption, and over plain HTTP the thief can serve the console's own page. It is an expected failure in `tests/serve/test_access.py`.

@@ -1,12 +1,18 @@
 """Who can have the API's port."""
 
 import os
+import signal
 import socket
-from contextlib import contextmanager
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
 from meshjoin.serve.access import LOOPBACK, reserve_port
+from tests.known_issues import known_issue, promised
+from tests.serve.meshes import PATIENCE_S, eventually, live_mesh
+from tests.serve.test_console import browsing
 
 NOBODY = 65_534
 
@@ -56,3 +62,29 @@ def test_a_port_whose_last_connections_still_linger_can_be_had():
         with socket.create_connection(address):
             earlier.accept()[0].close()
     reserve_port(*address).close()
+
+
+@known_issue("a stopped run's port can be taken")
+def test_a_console_that_outlives_its_run_gives_away_no_token_that_works_again(tmp_path):
+    with ExitStack() as stack:
+        with live_mesh(tmp_path) as mesh:
+            page = stack.enter_context(browsing(mesh))
+            page.goto(mesh.access.console_url)
+            page.locator("button.query").wait_for()
+        with socket.create_server((LOOPBACK, mesh.access.port)) as thief:
+            thief.settimeout(PATIENCE_S)
+            heard = b""
+            while b"Bearer " not in heard:  # a browser may connect before it has anything to ask
+                with thief.accept()[0] as console, suppress(TimeoutError):
+                    console.settimeout(1)
+                    heard = console.recv(4096)
+    stolen = heard.decode().partition("Bearer ")[2].partition("\r")[0]
+
+    command = [sys.executable, "-m", "meshjoin.cli.main", "run", tmp_path / "scenario", "--out", mesh.run]
+    with subprocess.Popen([*command, "--resume"], stdout=subprocess.DEVNULL) as resumed:
+        try:
+            eventually(mesh.is_up)
+            answer = mesh.http("GET", "/api/v1/identity", stolen)
+        finally:
+            resumed.send_signal(signal.SIGINT)
+    promised(answer.status_code == 401, answer.text)
