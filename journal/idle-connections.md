@@ -16,3 +16,11 @@ streams are closed in turn, and resume from their cursor.
 
 **Tried and failed.** The shares alone. Requests for the console's files outlived their connections, each with a file
 open, so a flood of them still reached the limit. Those files are now served from memory.
+
+**Threads too.** Forty viewers who waited for a plan held all the server's threads, so no operator could drop a query,
+and requests went on queueing after their clients had gone. Viewers now have 20 at once, and a request whose client has
+gone while it waited is dropped
+(`tests/serve/test_connections.py::test_viewers_who_wait_for_a_plan_leave_threads_for_an_operator`). Viewers can still
+keep each other waiting.
+
+**Independent check.** Floods of slow headers, streams and plans beside an operator who added and dropped queries, who lost no request and no stream. Viewers could still take every thread: mended.

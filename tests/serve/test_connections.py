@@ -7,8 +7,10 @@ import threading
 from contextlib import ExitStack, suppress
 
 import pytest
+from fastapi import HTTPException
 
 from meshjoin.serve.app import CONSOLE
+from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
 from meshjoin.serve.logs import LOG_NAME
 from tests.serve.meshes import PATIENCE_S, eventually
 
@@ -90,3 +92,27 @@ def test_what_needs_no_token_opens_no_file(mesh, tmp_path, monkeypatch):
     shutil.rmtree(tmp_path / "console")
     assert mesh.http("GET", "/console/main.js", "").content == (CONSOLE / "main.js").read_bytes()
     assert [mesh.http("GET", path, "").status_code for path in ("/", "/console/x.js")] == [200, 404]
+
+
+def test_viewers_who_wait_for_a_plan_leave_threads_for_an_operator(mesh, client, monkeypatch):
+    released, explained = threading.Event(), []
+
+    def explain(*_):
+        explained.append(True)
+        released.wait()
+        raise HTTPException(409)
+
+    monkeypatch.setattr(Backend, "explain", explain)
+    asking = request("/queries/flood/plan", mesh.access.viewer_token)
+    with ExitStack() as stack:
+        stack.callback(released.set)
+        crowd = [connect(stack, mesh, asking) for _ in range(60)]
+        eventually(lambda: len(explained) >= VIEWERS_AT_ONCE)
+        assert client.drop("flood").state == "dropped"
+
+        for each in crowd:  # those that go while they wait must leave no work behind
+            each.shutdown(socket.SHUT_WR)
+        eventually(lambda: all(map(is_closed, crowd)))
+        released.set()
+        assert connect(stack, mesh, asking).recv(12) == b"HTTP/1.1 409"
+        assert len(explained) == VIEWERS_AT_ONCE + 1

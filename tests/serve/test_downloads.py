@@ -5,6 +5,7 @@ import io
 import json
 import weakref
 from contextlib import ExitStack
+from http.client import HTTPResponse
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +14,7 @@ import pytest
 
 from meshjoin.serve.client import Client
 from meshjoin.serve.results import Results
+from meshjoin.serve.turns import PIECE_BYTES, Download
 from tests.serve.meshes import eventually
 from tests.serve.test_connections import connect, is_closed, request
 
@@ -64,9 +66,39 @@ def test_unread_pages_are_dropped_once_they_add_up(flooded, made, monkeypatch):
         asking = request("/reports/1/rows", flooded.access.viewer_token)
         first = connect(stack, flooded, asking)
         got = first.recv(12)
-        assert flooded.http("GET", "/api/v1/reports/1/rows").json()["rows"] == [[NOISE]]
+        second = flooded.http("GET", "/api/v1/reports/1/rows", flooded.access.viewer_token)
+        assert second.json()["rows"] == [[NOISE]]
         got += b"".join(iter(lambda: first.recv(1 << 20), b""))
         assert len(got) < len(NOISE)
+
+
+def test_what_viewers_leave_unread_does_not_cut_off_an_operator(flooded, made, monkeypatch):
+    monkeypatch.setattr("meshjoin.serve.connections.MOST_UNREAD_BYTES", 1)
+    monkeypatch.setattr("meshjoin.serve.routes.reports.plain_rows", lambda _: [[NOISE]])
+    with ExitStack() as stack:
+        slow = HTTPResponse(
+            connect(stack, flooded, request("/reports/1/rows", flooded.access.operator_token))
+        )
+        stack.enter_context(slow).begin()
+        assert flooded.http("GET", "/api/v1/reports/1/rows", flooded.access.viewer_token).is_success
+        assert json.loads(slow.read())["rows"] == [[NOISE]]
+
+
+def test_the_kernel_does_not_hide_that_a_slow_download_is_being_read(flooded, made, monkeypatch):
+    """It would take megabytes at once, and then nothing for so long that the client seemed stalled."""
+    sent, send = [], Download._send_or_give_way
+
+    async def counted(self, to, message):
+        await send(self, to, message)
+        sent.append(len(message.get("body", b"")))
+
+    monkeypatch.setattr(Download, "_send_or_give_way", counted)
+    with ExitStack() as stack:
+        slow = connect(stack, flooded, request("/reports/1/download", flooded.access.viewer_token))
+        read = 0
+        while read < 2 << 20:
+            read += len(slow.recv(4096))
+            assert sum(sent) - read < 8 * PIECE_BYTES
 
 
 @pytest.mark.parametrize("format", NOTES_IN)

@@ -4,6 +4,7 @@ A call on the base's loop holds up the mesh, and any other work competes with it
 So whatever consoles keep asking for is computed once for all of them, and kept for a while.
 """
 
+import asyncio
 import logging
 import threading
 import time
@@ -30,6 +31,7 @@ STATUS_KEPT_S = 1.0
 PLAN_KEPT_S = 10.0
 PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of a core
 STALLED_AFTER_S = 30.0
+VIEWERS_AT_ONCE = 20  # half of the framework's threads
 
 
 class Recent:
@@ -67,6 +69,7 @@ class Backend:
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
+        self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
         self._previewing = threading.Lock()
         self._clock = host.now_ms, time.monotonic()
 

@@ -20,7 +20,8 @@ from meshjoin.serve.access import Access, Role
 
 SHARES = {None: 1 / 8, Role.VIEWER: 1 / 4, Role.OPERATOR: 1 / 8}  # of the files that the process may open
 MOST_FILES = 4_096  # however many that is, since a connection takes memory too
-MOST_UNREAD_BYTES = 128 << 20
+MOST_UNREAD_BYTES = 64 << 20  # in each share
+UNSENT_BYTES = 65_536  # in the kernel: with megabytes there, a slow reader would seem to have stopped
 ACCEPTED_AT_ONCE = 16  # so few that each is read before the next ones can push it out
 FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or for this long
 
@@ -44,6 +45,7 @@ class Server(uvicorn.Server):
         await super().startup(sockets)
         for listener in sockets or ():
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             listener.listen(socket.SOMAXCONN)  # asyncio takes `backlog` for the kernel's queue as well
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
@@ -73,8 +75,10 @@ class _Pool:
 
     def hold(self, transport: asyncio.Transport) -> None:
         """Its client has stopped reading, perhaps only for a moment."""
-        while sum(each.get_write_buffer_size() for each in self.unread) > MOST_UNREAD_BYTES:
-            self._close(next(iter(self.unread)))
+        peers = next((peers for peers in self._open.values() if transport in peers), {})
+        stalled = [each for each in self.unread if each in peers]
+        while sum(each.get_write_buffer_size() for each in stalled) > MOST_UNREAD_BYTES:
+            self._close(stalled.pop(0))
         self.unread[transport] = None
 
     def forget(self, transport: asyncio.Transport) -> None:

@@ -1,6 +1,6 @@
 """What endpoints declare that they need: the backend, and a token of some role."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Annotated, Any
 
 from fastapi import Depends, HTTPException, Request, Response
@@ -38,11 +38,23 @@ async def _any_role(request: Request, _: Annotated[object, Depends(_bearer)]) ->
     return request.state.role
 
 
+async def _in_its_turn(request: Request, role: Annotated[Role, Depends(_any_role)]) -> AsyncIterator[Role]:
+    """Viewers leave threads for operators, and one who has gone while waiting leaves no work behind."""
+    if role == Role.OPERATOR:
+        yield role
+        return
+    async with request.app.state.backend.viewers:
+        await request.body()
+        if await request.is_disconnected():
+            raise HTTPException(408, "the client has gone")
+        yield role
+
+
 async def _operator(role: Annotated[Role, Depends(_any_role)]) -> None:
     if role != Role.OPERATOR:
         raise HTTPException(403, "this token is read-only")
 
 
 Served = Annotated[Backend, Depends(_backend)]
-ANY_TOKEN = Depends(_any_role)
+ANY_TOKEN = Depends(_in_its_turn, scope="function")  # a stream or a download does not keep its turn
 OPERATOR = Depends(_operator)
