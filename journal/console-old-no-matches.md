@@ -10,3 +10,5 @@ that had been dropped.
 **Test.** `tests/serve/test_console.py::test_a_dropped_text_does_not_speak_for_the_next_of_its_name`
 
 **Cost.** After a replacement or a new table, a dry query shows "No data yet" until its first new window.
+
+**Independent check.** Read for replaced, dropped and hopping texts. No way was found for an earlier text to give the all clear.

@@ -9,3 +9,5 @@
 **Test.** `tests/serve/test_metrics.py::test_the_counts_of_frames_outlive_the_base`
 
 **Cost.** They are up to a round old, and a crash leaves that round's frames uncounted.
+
+**Independent check.** Read only. Nothing was found.

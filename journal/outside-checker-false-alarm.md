@@ -9,3 +9,5 @@
 **Test.** `tests/outside/test_promises.py::test_so_too_with_summaries_and_a_base_that_is_rolled_back` judges its record again with the streams cut short, in both ways.
 
 **Cost.** None.
+
+**Independent check.** Read beside the old checker. Every report that counted as lost still does, and those that were only listed are judged too. A history is bridged only over reports that no client saw. As strict.

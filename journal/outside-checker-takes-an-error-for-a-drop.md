@@ -9,3 +9,5 @@
 **Test.** `tests/outside/test_promises.py::test_an_error_of_the_server_does_not_pass_for_a_query_that_is_gone`
 
 **Cost.** None.
+
+**Independent check.** Read: both look-ups use it, and only a 404 passes. Stricter than before.

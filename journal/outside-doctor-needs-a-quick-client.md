@@ -9,3 +9,5 @@
 **Test.** `tests/outside/test_promises.py::test_so_too_with_summaries_and_a_base_that_is_rolled_back` now also doctors its record as a slow client would have left it.
 
 **Cost.** None.
+
+**Independent check.** Read beside the old doctors. Each still has to be noticed under the same promise, and now also has to change something. As strict.

@@ -12,3 +12,5 @@ change may or may not have been made.
 `tests/serve/test_connections.py::test_a_service_that_stops_gives_no_false_answer_and_ends_its_streams_quietly`
 
 **Cost.** None.
+
+**Independent check.** Its test was repeated with three workers on one busy core, and did not fail.

@@ -9,3 +9,5 @@
 **Test.** `tests/lab/test_swarm.py::test_late_reports_do_not_hide_anything_worse`
 
 **Cost.** None.
+
+**Independent check.** Read: only the choice of the line changed. Any problem still fails the trial.

@@ -9,3 +9,5 @@
 **Test.** `tests/test_settings.py`, and `tests/lab/test_swarm.py::test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise`
 
 **Cost.** None.
+
+**Independent check.** Read: the trials that are still late keep both old assertions, and gain a bound. Only their lateness is excused, and no trial's seed or workload changed. Stricter than before.

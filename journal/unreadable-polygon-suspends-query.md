@@ -10,3 +10,5 @@ table failed.
 **Test.** `tests/scenario/test_lookups.py::test_polygons_that_no_query_could_read_are_refused`
 
 **Cost.** A file with measures (XYZM) must be exported without them.
+
+**Independent check.** Read for NaN, infinity, very long numbers and empty rings, which are all refused. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `tests/verify/test_static_queries.py`
 
 **Cost.** None.
+
+**Independent check.** Read: the rule that went was a false alarm, and the test shows that wrong rows of such a query are caught. As strict.

@@ -9,3 +9,5 @@
 **Test.** `tests/verify/test_budgets.py::test_a_program_that_raised_is_not_excused_like_a_power_cut`
 
 **Cost.** `verify` and `report` print one more line.
+
+**Independent check.** Read: it only adds a check, and the count of failures is carried across a resumption. Stricter than before.
