@@ -15,10 +15,12 @@ from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
 from meshjoin.serve.access import LOOPBACK
+from meshjoin.serve.broker import Broker
 from meshjoin.serve.mqtt import CURSOR_NAME
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
-from tests.serve.meshes import eventually, live_mesh
+from tests.known_issues import known_issue, promised
+from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, live_mesh
 from tests.serve.programs import program
 
 
@@ -134,3 +136,26 @@ def test_a_run_that_ends_while_the_broker_is_away_fails_and_can_send_its_reports
         assert meshjoin(*words, "--resume").returncode == 0
         eventually(lambda: len(consumer.reports()) == len(numbers))
         assert [report["report"] for report in consumer.reports()] == numbers
+
+
+@known_issue("reports that wait for the broker are lost with the store")
+def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(Consumer(broker.port)) as consumer,
+        closing(
+            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        ) as mesh,
+        mesh.client() as client,
+    ):
+        broker.stop()
+        mesh.advance(WARMUP_S + 170)
+        waiting = {report.window_start_ms for report in client.reports()}
+        assert waiting
+        mesh.strike_base("wipe", 10)
+        broker.start()
+        mesh.advance(300)
+        [newest] = client.latest()
+        eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
+        lost = waiting - {report["window_start_ms"] for report in consumer.reports()}
+        promised(not lost, lost)
