@@ -13,3 +13,5 @@ in turn with any replacement. The actor checks its disk at every exchange, and a
 after it
 
 **Cost.** None.
+
+**Independent check.** By reading only. A quota is not seen by the actor's check, but the nodes then wait and count as paused, so nothing is lost.

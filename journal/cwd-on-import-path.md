@@ -14,3 +14,5 @@ process that its user starts with `-m` and without `-P`, and to `ray start`.
 `tests/emulator/cluster/test_fleet.py::test_no_worker_imports_from_the_folder_in_which_the_command_was_typed`
 
 **Cost.** None.
+
+**Independent check.** The tests still pass without `-P`, since `PYTHONSAFEPATH` alone covers the command. `-P` matters only to a program that calls the driver itself, and has no test of its own.

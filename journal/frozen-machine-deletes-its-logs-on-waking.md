@@ -11,3 +11,5 @@ after the files are safe.
 **Test.** `tests/emulator/cluster/test_host.py::test_a_machine_that_wakes_after_the_run_has_ended_keeps_its_logs`
 
 **Cost.** None.
+
+**Independent check.** The test fails if the closing call deletes again. Reading found no other call that deletes.

@@ -12,3 +12,5 @@ cluster's addresses once a second.
 
 **Cost.** A spare that has already joined never takes over, so a share whose machine is gone for good stays down until a new
 address joins.
+
+**Independent check.** The test fails if bystanders count as replacements. Reading found nothing more.

@@ -11,3 +11,5 @@ it returns are set aside, and no longer erased.
 **Test.** `tests/emulator/cluster/test_host.py::test_a_machine_keeps_its_logs_if_the_medium_has_no_room_for_them`
 
 **Cost.** One more call to each machine, and a sync for each node, at the end of a run.
+
+**Independent check.** The test fails if the closing call deletes again. The histories of the flash files came home without a sync, and now have one.

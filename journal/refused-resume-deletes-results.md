@@ -11,3 +11,5 @@ is touched.
 **Test.** `tests/emulator/processes/test_run_log.py::test_so_is_a_store_of_another_version`
 
 **Cost.** None.
+
+**Independent check.** The two refusals that were added since, of an old log and of a `-wal` without its store, also come before any change.

@@ -18,3 +18,5 @@ the two after it, and
 `tests/base/control/test_runner.py::test_nobody_waits_for_a_process_that_dies_before_it_has_read_a_large_deployment`
 
 **Cost.** Four mostly idle threads in the medium.
+
+**Independent check.** The pipes were read for any wait that is left, and the case at 900 nodes was run again. Nothing was found.

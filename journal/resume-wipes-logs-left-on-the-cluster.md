@@ -11,3 +11,5 @@ machine and the folder named, until the files have been copied back or the note 
 **Test.** `tests/emulator/cluster/test_host.py::test_a_run_resumes_only_once_its_logs_are_fetched_or_given_up`
 
 **Cost.** The operator must copy the files by hand before such a run can go on.
+
+**Independent check.** The case was run again, and the code read for logs that come home only in part. Nothing was found.

@@ -14,3 +14,5 @@ through the handle that was checked, so renaming it or a folder above it leads n
 
 **Tried and failed.** Refusing a folder below one that is open to all. Ray opens its own temporary folder in that way, and
 the handle makes the rule needless.
+
+**Independent check.** The test of the swap fails without the handle. Reading for races with links found none that leads a write astray.
