@@ -19,7 +19,7 @@ UNKNOWN = problems(http_404="No question has this id.")
 
 
 def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
-    if question := backend.host.call(lambda base, _: base.past.get(number)):
+    if question := backend.host.look(lambda base, _: base.past.get(number)):
         return _described(question)
     raise HTTPException(404, f"there is no question {number}")
 
@@ -52,7 +52,7 @@ def ask_question(request: Request, backend: Served, body: Asking) -> Question:
 @router.get("/questions")
 def list_questions(backend: Served) -> list[Question]:
     """The unfinished ones and the latest hundred others, oldest first."""
-    return [_described(question) for question in backend.host.call(lambda base, _: base.past.recent())]
+    return [_described(question) for question in backend.host.look(lambda base, _: base.past.recent())]
 
 
 @router.get("/questions/{number}", responses=UNKNOWN)
