@@ -11,4 +11,4 @@ that has been replaced or paused. Deadlines run from 120 s after the return. A q
 
 **Cost.** The skipped windows are fetched from the logs, which takes air. For 120 s after the return, a window that lacks a source may wait longer for its first report.
 
-**Independent check.** A query that was paused before a wipe gave up its unreported windows if it was dropped just after the return, or had been resumed and paused again. The copy now notes who was paused as the wipe ended (`test_it_does_so_though_it_is_dropped_just_after_the_return`). Random changes among stacked wipes, rollbacks and full disks broke nothing else.
+**Independent check.** A query that was paused before a wipe gave up its unreported windows if it was dropped just after the return, or had been resumed and paused again. The copy now notes who was paused as the wipe ended (`test_it_does_so_though_it_is_dropped_just_after_the_return`). Judging by the name's newest text was tried first, and let a second wipe bring back what had gone with the first. Random changes among stacked wipes, rollbacks and full disks broke nothing else.

@@ -130,6 +130,15 @@ def test_it_does_so_though_it_is_dropped_just_after_the_return(before):
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
 
 
+def test_a_window_that_went_with_one_wipe_does_not_come_back_with_the_next():
+    mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD)
+    mesh.run_to(420).base.desk.drop(420_000, "flash_flood")
+    wiped_at(mesh, 420, for_s=10)
+    assert mesh.run_to(440).base.desk.submit(440_000, FLASH_FLOOD).admitted
+    wiped_at(mesh, 450, for_s=10)
+    assert first_reports_s(mesh.run_to(700).reports())[0] == 570
+
+
 def rolled_back_while(kind):
     """The window from 300 s is complete. Then the gauge is struck, and the base's store is rolled back."""
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)

@@ -182,7 +182,10 @@ class CatalogApi:
 
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
         texts = [record for record in self.catalog.named(latest.name) if record.admitted]
-        ended = [ended_by(text, end_ms)._replace(paused=paused and text.id == latest.id) for text in texts]
+        ended = [
+            ended_by(text, end_ms)._replace(paused=paused and (text.paused or text.id == latest.id))
+            for text in texts
+        ]
         self.catalog.commit(now_ms, [new for new, old in zip(ended, texts, strict=True) if new != old])
 
     def _not_dropped(self, name: str) -> QueryRecord:

@@ -241,10 +241,11 @@ class Catalog:
         paused goes on, whatever becomes of it afterwards."""
         if record.dropped_ms is None or record.dropped_ms > self._wiped_ms:
             return False
-        texts = (each for each in self.named(record.name) if each.admitted)
-        last = max((each for each in texts if each.submitted_ms <= self._wiped_ms), default=record)
-        has_ended = last.dropped_ms is not None and last.dropped_ms <= self._wiped_ms
-        return has_ended and last.id not in self._paused_at_wipe
+        for later in self.named(record.name):
+            if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
+                record = later
+        has_ended = record.dropped_ms is not None and record.dropped_ms <= self._wiped_ms
+        return has_ended and record.id not in self._paused_at_wipe
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)
