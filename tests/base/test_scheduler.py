@@ -8,7 +8,7 @@ from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Rechecks
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.radio import Radio
-from meshjoin.base.round import HUSH_MS, Event, Round
+from meshjoin.base.round import HUSH_MS, JAMMED_MS, Event, Round
 from meshjoin.base.scheduler import Scheduler
 from meshjoin.net.ports import Outbox
 from meshjoin.wire.messages import Bounded
@@ -126,6 +126,14 @@ def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(b
     base.lack(GAUGES, deadline_s=END_S + 40)
     base.run_to(END_S + 28, lambda: base.round.note_batch(base.now_ms, base.round.end_ms, 1))
     assert END_S + 15 < base.requests()[0][0] < END_S + 28
+
+
+def test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard(base):
+    base.run_to(END_S + 1).lack(GAUGES)
+    base.run_to(END_S + 15, lambda: base.round.note_batch(base.now_ms, base.now_ms - JAMMED_MS, 1))
+    assert base.requests() == base.radio.called == []
+    base.run_to(END_S + 22, lambda: setattr(base.radio, "last_frame_ms", base.now_ms))
+    assert base.round.is_jammed and base.requests()
 
 
 def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_their_window(base):

@@ -136,6 +136,19 @@ def test_a_crash_in_the_middle_of_a_plan_change_costs_no_answer(is_moment, paddi
     assert {(r.rows, r.status) for r in mesh.reports() if r.query == "damp"} == {(18, "complete")}
 
 
+def test_copies_of_an_old_batch_do_not_stop_the_base_from_asking():
+    mesh = columns_of("base", "relay", *["rain " * 4 + "soil " * 5] * 4)
+    mesh.running(query(size_s=120), until_s=540)
+    mesh.run_until(lambda: mesh.node(1).collection.round.sent is not None, 25)
+    old = mesh.node(1).collection.round.sent.packed()
+    mesh.run_to(580).measure(**STORM)
+    mesh.run_to(600)
+    for _ in range(3):
+        mesh.node(1)._detours.post(mesh.simulation.now_ms, [old])
+    named = mesh.run_to(661).reports(480)[0].missing
+    assert not named
+
+
 @pytest.mark.parametrize("outage_s", [200, 1_000])
 def test_a_query_submitted_while_the_base_is_down_gets_every_window_that_it_owes(outage_s):
     mesh = line_of("base", "relay", "soil", "rain", seconds=outage_s + 780)

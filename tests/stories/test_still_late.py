@@ -73,20 +73,6 @@ def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds()
     promised(not late, late)
 
 
-@known_issue("stops-asking-in-idle-air")
-def test_copies_of_an_old_batch_do_not_stop_the_base_from_asking():
-    mesh = columns_of("base", "relay", *["rain " * 4 + "soil " * 5] * 4)
-    mesh.running(query(size_s=120), until_s=540)
-    mesh.run_until(lambda: mesh.node(1).collection.round.sent is not None, 25)
-    old = mesh.node(1).collection.round.sent.packed()
-    mesh.run_to(580).measure(**STORM)
-    mesh.run_to(600)
-    for _ in range(3):
-        mesh.node(1)._detours.post(mesh.simulation.now_ms, [old])
-    named = mesh.run_to(661).reports(480)[0].missing
-    promised(not named, named)
-
-
 @known_issue("wave-too-long-to-send")
 def test_no_wave_outgrows_the_longest_packet(monkeypatch):
     """The gauges' partner lies on the other side of the base, so their readings are held all the way."""

@@ -100,7 +100,7 @@ class Escalation:
         return self.flooded.is_ready(now_ms) and not (
             self.flooded.is_being_answered(now_ms, self.monitor.detector.heard_ms)
             or self.round.is_backed_up(now_ms)
-            or self.round.is_jammed
+            or self.round.is_still_jammed(now_ms)
         )
 
     def _out_of_reach(self, now_ms: int, needs: Needs, district: set[int]) -> list[int]:

@@ -57,6 +57,7 @@ class Round:
         self._timing = timing
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
         self._usual_delay_ms = self._batch_ms = self._opened_ms = self._held_up_ms = 0
+        self._any_batch_ms = 0  # when the latest came, of whichever round
         self._unrouted: deque[int] = deque(maxlen=BACKED_UP_ANSWERS)  # when the latest came
 
     @property
@@ -77,6 +78,7 @@ class Round:
 
     def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
         self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
+        self._any_batch_ms = now_ms
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
 
@@ -101,6 +103,11 @@ class Round:
         return self._delays_ms[-1].count(JAMMED_MS) + self._delays_ms[-2].count(JAMMED_MS) // 2 > min(
             JAMMED_SOURCES, self.due.sum() // 2
         )
+
+    def is_still_jammed(self, now_ms: int) -> bool:
+        """Late batches are remembered for two rounds. But once none comes, there is no wave to spare."""
+        quiet_ms = now_ms - max(self._batch_ms, self._any_batch_ms)
+        return self.is_jammed and quiet_ms < FLOWING_TRIES * self._timing.crowded_ms
 
     def is_time_to_open(self, now_ms: int, time_left_ms: int) -> bool:
         """Once in a round. A slow wave must not hold up the requests for sources that are no part of it."""

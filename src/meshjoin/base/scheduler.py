@@ -82,8 +82,8 @@ class Scheduler:
         needs = self._not_merely_slow(now_ms, lacking, urgency)
         self.escalation.keep_to(needs)
         within_reach = self._within_reach(needs)
-        if within_reach > FEW_SOURCES and self.round.is_jammed:  # a window is given up, to save the rest
-            needs = {}
+        if within_reach > FEW_SOURCES and self.round.is_still_jammed(now_ms):
+            needs = {}  # a window is given up, to save the rest
         self._wanted = needs, lacking
         if needs:
             self._serve_live_windows(now_ms, needs, lacking, urgency, is_planless)
@@ -173,7 +173,7 @@ class Scheduler:
     ) -> None:
         round_, is_roll_call = self.round, self._roll_call_ms is not None
         is_starved = self._backlog.is_starved(now_ms, is_pressed or is_roll_call)
-        is_starved &= not (self._is_wave_near(now_ms) or round_.is_jammed)
+        is_starved &= not (self._is_wave_near(now_ms) or round_.is_still_jammed(now_ms))
         is_spare = round_.phase == Phase.REPAIRING and not is_roll_call
         is_spare &= self._within_reach(lacking.urgent) <= FEW_SOURCES
         if not (self._backlog.is_ready(now_ms) and (is_starved or is_spare)):

@@ -1,0 +1,36 @@
+# The base took idle air for jammed, asked nobody for 40 s, and named reachable sources
+
+**How it showed.** After the mends of [relative waves](wave-of-another-plan.md), [long answers](many-reboots-never-answered.md) and the
+[roll call](dense-mesh-never-settles.md), the saved trial `6071-full` failed: 14 reports of the window to 2040 s named up to 29 reachable sources.
+
+**Cause.** Not those mends. A rehearsal aims this trial's last fault, so other frames gave it another partition, from 1928 to 2013 s. Batches that had
+queued behind its repair came over 40 s late, and at 2057 s the base judged the waves jammed. By 2063 s the queues were empty, and 37 reachable sources
+were lacking. But the verdict stood for two rounds, so none was asked before the deadline. That rule is older than the mends, and was the known issue
+`stops-asking-in-idle-air`. In the incident no link refused a packet, and no roll call backed off.
+
+**Fix.** The base holds back only while batches keep coming. After 36 tries without one, which is 4 s here, it asks again.
+
+**Test.** `tests/stories/test_faults.py::test_copies_of_an_old_batch_do_not_stop_the_base_from_asking`, and
+`tests/base/test_scheduler.py::test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard`
+
+**Cost.** In a real jam with pauses between its batches, the base now asks in those pauses. Trial 120 is such a jam, and is about as late as before.
+
+**Tried and failed.** Holding back while *any* frame comes: a child that answered polls every 2 s kept the verdict alive. Holding back only from over
+50 sources, with or without that rule, made a run late that had not been. Deleting the rule did no harm in five runs of 6071, but was not tried in a real jam.
+
+To compare versions on the same faults, a run was copied at the time given, and each copy's air was seeded anew. The figures are late reports.
+
+| trial, and the seeds of its air | before the three mends | after them | while any frame comes | while batches come |
+|---|---|---|---|---|
+| 6071 as saved | 0 | 14 | 0 | 0 |
+| 6071, `--air-seed` 1 and 2 | 0, 0 | 0, 0 | | |
+| 6071 with the new partition, 16 seeds from 1920 s | 0 | 13, in one run that was never jammed | | that run is unchanged |
+| the failing run, 16 seeds from 2045 s | | 154, in 11 runs | 29, in 3 runs | **0** |
+| 120 as saved | 95 | 154 | 154 | 177 |
+@120@
+
+The late run that was never jammed was not traced, and is not mended.
+
+**Trial 120 is still late, for [the reason that was known](lateness.md).** From 1260 s on, some 590 nodes lie behind a neck that carries about 150
+bytes a second, and requests, detours and floods for a district that is cut off share it with the waves. Four windows are late before the base judges
+anything jammed or a roll call backs off, and no link refuses a packet. One seed's count says little: they range from 0 to over 200.
