@@ -7,12 +7,14 @@ import errno
 import os
 import shutil
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import TypeVar
 
 RETRY_EVERY_S = 0.05
-LEAST_ROOM_BYTES = 1 << 20  # enough for the base to start
+LEAST_ROOM_BYTES, LEAST_FILES = 1 << 20, 8  # enough for the base to start
+DRAFT_SUFFIX = ".new"
 _NO_ROOM = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG}
 _NO_ROOM_FOR_SQLITE = {"SQLITE_FULL", "SQLITE_IOERR_SHMSIZE", "SQLITE_IOERR_WRITE"}
 
@@ -31,6 +33,15 @@ def require_room(folder: Path) -> None:
     usage = shutil.disk_usage(folder)
     if usage.free < LEAST_ROOM_BYTES < usage.total:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(folder))
+
+
+def prove_room(folder: Path) -> None:
+    """By taking it for a moment. Free bytes tell nothing of a quota, nor of how many files can be made."""
+    require_room(folder)
+    with ExitStack() as files:
+        for _ in range(LEAST_FILES):
+            file = files.enter_context(TemporaryFile(dir=folder))
+            os.posix_fallocate(file.fileno(), 0, LEAST_ROOM_BYTES // LEAST_FILES)
 
 
 def if_there_is_room(write: Callable[[], object]) -> bool:
@@ -62,11 +73,13 @@ def write_at(descriptor: int, offset: int, data: bytes) -> None:
         written += os.pwrite(descriptor, data[written:], offset + written)
 
 
-def append(path: Path, data: bytes) -> None:
+def append(path: Path, data: bytes, durably: bool = False) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     end = os.lseek(descriptor, 0, os.SEEK_END)
     try:
         write_at(descriptor, end, data)
+        if durably:
+            os.fsync(descriptor)
     except OSError:
         os.ftruncate(descriptor, end)
         raise
@@ -86,7 +99,7 @@ def sync(*paths: Path) -> None:
 
 def put(path: Path, data: bytes, mode: int = 0o666, durably: bool = True) -> None:
     """Create or replace a file."""
-    draft = path.with_name(f"{path.name}.new")
+    draft = path.with_name(path.name + DRAFT_SUFFIX)
     try:
         draft.unlink(missing_ok=True)
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:

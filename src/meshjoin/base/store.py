@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
-from meshjoin.base.store_file import count_commit
+from meshjoin.base.store_file import count_commit, keep_checksum
 from meshjoin.deployment import Lookup
 
 SCHEMA_VERSION = 3
@@ -53,7 +53,8 @@ CREATE INDEX recalled_by_time ON recalled (last_ms, first_ms);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);
-INSERT INTO clock VALUES (NULL);
+CREATE TABLE checksum (total INT);
+INSERT INTO checksum VALUES (0);
 """
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
@@ -61,6 +62,7 @@ LATEST_MS = 2**62  # no span ends later
 RECENT_NOTICES = 10
 RECENT_QUESTIONS = 100
 CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
+AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
 Row = tuple[Any, ...]
 
@@ -158,8 +160,8 @@ class CatalogCopy(NamedTuple):
     tables: Sequence[Row] = ()
     wiped_ms: int = 0  # when the base last came back from a wipe
     reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
-    open_question: int = 0  # every question with a lower id has ended, and so will never change
-    questions: Sequence[Row] = ()
+    paused: Sequence[int] = ()  # the ids of the queries that were paused then
+    questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
 
 
 class Notice(NamedTuple):
@@ -199,12 +201,9 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
     ]
 
 
-def catalog_copy(db: sqlite3.Connection, after_table: int, from_question: int) -> CatalogCopy:
-    [(open_question,)] = db.execute(
-        "SELECT coalesce(min(id) FILTER (WHERE unfinished), max(id) + 1, 0) FROM questions"
-    )
+def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
-    wiped_ms, reported_ms = _state(db, WIPE) or (0, ())
+    wiped_ms, reported_ms, paused = _state(db, WIPE) or (0, (), ())
     return CatalogCopy(
         _state(db, CATALOG_VERSION) or 0,
         tables_version,
@@ -212,9 +211,17 @@ def catalog_copy(db: sqlite3.Connection, after_table: int, from_question: int) -
         db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
         wiped_ms,
         reported_ms,
-        open_question,
-        db.execute("SELECT * FROM questions WHERE id >= ?", [from_question]).fetchall(),
+        paused,
+        [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
     )
+
+
+def _as_asked(question: dict[str, Any]) -> Row:
+    is_cancelled = question["state"] == "cancelled"
+    record = {key: question[key] for key in AS_ASKED} | {"state": "waiting", "is_repeated": True}
+    if is_cancelled:
+        record |= {"state": "cancelled", "ended_ms": question["ended_ms"]}
+    return question["id"], not is_cancelled, json.dumps(record), None
 
 
 def recent_notices(db: sqlite3.Connection) -> list[Notice]:
@@ -237,6 +244,7 @@ class Store:
             db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
             if is_new:
                 db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;")
+            keep_checksum(db)
         except sqlite3.OperationalError as error:
             raise StoreError(f"the base's store cannot be opened: {error}") from error
         self.failure: str | None = None
@@ -245,7 +253,7 @@ class Store:
         """Every number below this may have been given out before this start, and then lost."""
         self._now_ms = now_ms
         self._unsaved_notices: list[Notice] = []
-        [(written_ms,)] = db.execute("SELECT written_ms FROM clock")
+        [(written_ms,)] = db.execute("SELECT max(written_ms) FROM clock")
         if now_ms > (written_ms or 0):
             self.note_lost(_start_notice(now_ms, written_ms))
 
@@ -266,7 +274,7 @@ class Store:
                 db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
                 if now_ms is not None:
                     self._now_ms = now_ms
-                    db.execute("UPDATE clock SET written_ms = ?", [now_ms])
+                    db.execute("INSERT OR REPLACE INTO clock (rowid, written_ms) VALUES (1, ?)", [now_ms])
                 yield
                 if db.total_changes > changes:
                     count_commit(db)
@@ -317,10 +325,10 @@ class Store:
         return self.state(CATALOG_VERSION) or 0
 
     @property
-    def wipe(self) -> tuple[int, dict[int, int]]:
-        """`wiped_ms` and `reported_ms` of the latest `CatalogCopy`."""
-        wiped_ms, reported_ms = self.state(WIPE) or (0, ())
-        return wiped_ms, dict(reported_ms)
+    def wipe(self) -> tuple[int, dict[int, int], set[int]]:
+        """`wiped_ms`, `reported_ms` and `paused` of the latest `CatalogCopy`."""
+        wiped_ms, reported_ms, paused = self.state(WIPE) or (0, (), ())
+        return wiped_ms, dict(reported_ms), set(paused)
 
     def restore(self, now_ms: int, copy: CatalogCopy) -> None:
         """Takes only what is newer than its own."""
@@ -331,10 +339,13 @@ class Store:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:
                     self._put("INSERT OR REPLACE INTO lookups", row)
-                for row in copy.questions:
-                    self._put("INSERT OR REPLACE INTO questions", row)
+                self._db.executemany(
+                    "INSERT INTO questions VALUES (?, ?, ?, ?) ON CONFLICT (id) DO UPDATE "
+                    "SET unfinished = excluded.unfinished, record = excluded.record WHERE unfinished",
+                    copy.questions,
+                )
             if copy.wiped_ms > self.wipe[0]:
-                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms))
+                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.paused))
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
@@ -427,11 +438,10 @@ class Store:
         return row and json.loads(row[0])
 
     def questions(self, unfinished: bool) -> list[Any]:
-        """The most recent, oldest first."""
+        """All the unfinished ones, or the most recent others. Oldest first."""
         sql = "SELECT record FROM questions WHERE unfinished = ? ORDER BY id DESC LIMIT ?"
-        return [json.loads(record) for (record,) in self._db.execute(sql, [unfinished, RECENT_QUESTIONS])][
-            ::-1
-        ]
+        newest = self._db.execute(sql, [unfinished, -1 if unfinished else RECENT_QUESTIONS])
+        return [json.loads(record) for (record,) in newest][::-1]
 
     def add_recalled(self, first_ms: int, last_ms: int, rows: np.ndarray, evidence: bytes) -> None:
         """Kept for good, but outside the chunks that reports are made from."""

@@ -4,6 +4,7 @@ A call on the base's loop holds up the mesh, and any other work competes with it
 So whatever consoles keep asking for is computed once for all of them, and kept for a while.
 """
 
+import asyncio
 import logging
 import threading
 import time
@@ -30,6 +31,7 @@ STATUS_KEPT_S = 1.0
 PLAN_KEPT_S = 10.0
 PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of a core
 STALLED_AFTER_S = 30.0
+VIEWERS_AT_ONCE = 20  # half of the framework's threads
 
 
 class Recent:
@@ -67,6 +69,7 @@ class Backend:
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
+        self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
         self._previewing = threading.Lock()
         self._clock = host.now_ms, time.monotonic()
 
@@ -98,7 +101,7 @@ class Backend:
 
     def may_have_lost(self, report: int) -> bool:
         """Whether the number may be from before a wipe or a restored backup."""
-        return report < self.host.call(lambda base, _: base.store.first_number)
+        return report < self.host.look(lambda base, _: base.store.first_number)
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
@@ -138,7 +141,7 @@ class Backend:
 
     def _work_out(self, begin: Callable[[Base, int], Unfinished]) -> schemas.Explanation:
         """Begun on the base's loop, and finished here."""
-        finish = self.host.call(begin)
+        finish = self.host.look(begin)
         return schemas.Explanation.of(finish())
 
     def _read_queries(self) -> list[schemas.Query]:
@@ -164,7 +167,7 @@ class Backend:
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
         return schemas.Status.model_validate(
-            self.host.call(_status_of)
+            self.host.look(_status_of)
             | {
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],
