@@ -19,18 +19,22 @@ were lacking. But the verdict stood for two rounds, so none was asked before the
 50 sources, with or without that rule, made a run late that had not been. Deleting the rule did no harm in five runs of 6071, but was not tried in a real jam.
 
 To compare versions on the same faults, a run was copied at the time given, and each copy's air was seeded anew. The figures are late reports.
+The copies skipped the SQL, and with the air as saved they gave the same counts as the whole trials.
 
 | trial, and the seeds of its air | before the three mends | after them | while any frame comes | while batches come |
 |---|---|---|---|---|
 | 6071 as saved | 0 | 14 | 0 | 0 |
 | 6071, `--air-seed` 1 and 2 | 0, 0 | 0, 0 | | |
-| 6071 with the new partition, 16 seeds from 1920 s | 0 | 13, in one run that was never jammed | | that run is unchanged |
+| 6071 with the new partition, 16 seeds from 1920 s | 0 | 13, in one run that was never jammed | | the same 13 |
 | the failing run, 16 seeds from 2045 s | | 154, in 11 runs | 29, in 3 runs | **0** |
 | 120 as saved | 95 | 154 | 154 | 177 |
-@120@
+| 120, 6 seeds from 1140 s | 57, 112, 67, 165, 0, 58 | 153, 84, 0, 0, 132, 16 | 77, 197 (two seeds) | 86, 211, 0, 0, 77, 54 |
+| 120, those and 9 more, in all | | 1,157 | | 1,075 |
+| 641 as saved | 16 | 0 | | 0 |
 
-The late run that was never jammed was not traced, and is not mended.
+The last column is the fix. The late run that was never jammed was not traced, and is not mended. With 1 run against 0 in 16, it neither shows nor
+rules out a small cost of the three mends.
 
-**Trial 120 is still late, for [the reason that was known](lateness.md).** From 1260 s on, some 590 nodes lie behind a neck that carries about 150
-bytes a second, and requests, detours and floods for a district that is cut off share it with the waves. Four windows are late before the base judges
-anything jammed or a roll call backs off, and no link refuses a packet. One seed's count says little: they range from 0 to over 200.
+**Trial 120 is still late, for [the reason that was known](lateness.md).** From 1260 s on, some 590 nodes lie behind a neck that carries about 200
+bytes a second, and requests, detours and floods for a district that is cut off share it with the waves. Two windows are late before the base judges
+anything jammed or a roll call backs off, and up to 1440 s no link refuses a packet. One seed's count says little: they range from 0 to over 200.
