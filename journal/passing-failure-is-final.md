@@ -15,4 +15,10 @@ At most 40 failed windows of a query wait for an answer at once. A limit, or an 
 `tests/base/results/test_windows.py::test_few_failed_windows_of_a_query_wait_for_an_answer_at_once`
 
 **Cost.** A query that always overruns spends 15 s on every window in the end, even after it is dropped. Until then, and for
-good if a window always crashes the sandbox, the base keeps evidence as it does for an absent source.
+good if a window always crashes the sandbox, the base keeps evidence as it does for an absent source. Past the horizon, the tries
+grow no rarer: the oldest hour of such windows is tried every five or ten minutes.
+
+**Independent check.** In 37 stories with random crashes of the answer, of nodes and of the base, half with a short horizon, 3,471 failed
+reports were all made good, with no row twice and nothing after `complete`. But on the shelf, a window that always crashed kept those of later
+hours from ever being tried. The base now moves on a slice each time:
+`tests/base/results/test_windows.py::test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_on_the_shelf`.

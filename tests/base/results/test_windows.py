@@ -5,7 +5,8 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.results import overruns, shelf, windows
+from meshjoin.base.results import overruns, publisher, shelf, windows
+from meshjoin.base.results.answers import failed
 from meshjoin.base.results.windows import HORIZON_MS
 from meshjoin.node.log import horizon_ms
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
@@ -391,3 +392,23 @@ def test_few_failed_windows_of_a_query_wait_for_an_answer_at_once(tmp_path, monk
         workers.finish()
         base.windows.publish_answered(base.now_ms, base.standing())
     assert len(tries) == 12 and not base.windows.has_backlog
+
+
+def test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_on_the_shelf(tmp_path, monkeypatch):
+    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(mm) FROM rain"))
+    base.take_log(GAUGE)
+    crashing, answer = {START_MS, MIDDLE_MS}, publisher._answer
+
+    def crash(statement, *rest):
+        if statement.start_ms in crashing:
+            return failed(CRASHED, True, 0, None)
+        return answer(statement, *rest)
+
+    monkeypatch.setattr(publisher, "_answer", crash)
+    for _ in range(5):
+        base.step(after_ms=log_ms(base))
+    crashing.remove(MIDDLE_MS)
+    for _ in range(20):
+        base.step(after_ms=600_000)
+    assert [r.status for r in first_windows(base)] == ["incomplete", "complete"]

@@ -5,7 +5,8 @@ them all in memory. Their reports, readings and evidence are in the store, and a
 span for each source. When a source is back, its span is taken down a slice at a time, oldest first, since
 that is what its log will overwrite first.
 
-Those who keep a slice waiting lose their turn, until nobody else has one, so none can hold up the rest.
+Those who keep a slice waiting lose their turn, until nobody else has one, so none can hold up the rest. Each
+time that all have lost it, the base moves on a slice in its own span, whose oldest window may always fail.
 
 What is taken down stays in the store's copy until it has been dealt with, so a crash loses none of it.
 """
@@ -15,6 +16,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from meshjoin.base.store import Store
+from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
 
 SLICE_MS = 3_600_000  # of windows, that are brought back into memory at once
@@ -31,6 +33,7 @@ class Shelf:
         self._saved = self.spans
         self._waits, self._waiting_since_ms = 0, 0  # of the windows that were last taken down
         self.out_of_turn: set[int] = set()
+        self._retried_ms = 0  # the start of the slice that the base last moved on to
         self.held_from_ms: int = store.state("held from") or NEVER
         """A restart must look back this far for the windows that are old, and yet not on the shelf."""
 
@@ -63,11 +66,14 @@ class Shelf:
         or have been put back. Raises StoreError."""
         self._save(self.spans)
         back = {station for station in self.spans if reachable[station]}
-        if back <= self.out_of_turn:
+        if all_have_lost := back <= self.out_of_turn:
             self.out_of_turn = set()
         if not back:
             return None
         from_ms = min(self.spans[station][0] for station in back - self.out_of_turn)
+        if all_have_lost and BASE in back:
+            (first_ms, last_ms), next_ms = self.spans[BASE], self._retried_ms + SLICE_MS
+            from_ms = self._retried_ms = next_ms if first_ms < next_ms <= last_ms else first_ms
         until_ms = from_ms + SLICE_MS
         self.spans = {
             station: (first_ms if first_ms < from_ms else max(first_ms, until_ms), last_ms)
