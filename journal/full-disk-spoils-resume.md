@@ -21,4 +21,4 @@ and in `tests/emulator/processes/test_run_log.py`,
 has changed. There is one more sync for each frame that the base hears. A copy of the folder that was made while the run
 went on may be refused.
 
-**Independent check.** Four things broke, and are mended, with tests in `test_run_log.py`. An older `resume.log` that came with its own mark set the clock back by 150 s: it is now compared with the store and the flash files. Two copies of a folder went on from the same counters under one key, so nonces recurred: the programs of a resumed run now get a fresh seed. A power cut took frames that the base had acted on. And if `base.sqlite` alone was moved away, its `-wal`, the only copy of the latest commits, was thrown away: that is now refused (`tests/base/test_store_file.py`). With no store at all the run goes on exactly, but `verify` calls the repeated windows late, since no outage records the loss.
+**Independent check.** Four things broke, and are mended, with tests in `test_run_log.py`. An older `resume.log` that came with its own mark set the clock back by 150 s: it is now compared with the store and the flash files. Two copies of a folder went on from the same counters under one key, so nonces recurred: the programs of a resumed run now get a fresh seed. A power cut took frames that the base had acted on. And if `base.sqlite` alone was moved away, its `-wal`, the only copy of the latest commits, was thrown away: that is now refused (`tests/base/test_store_file.py`). With no store at all the run goes on exactly, but `verify` calls the repeated windows late, since no outage records the loss. A second check found that the comparison with the store crashed `--resume` if the store had noted no time yet; mended (`test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_log`).

@@ -136,3 +136,9 @@ def test_a_report_that_is_damaged_while_the_base_runs_is_not_served(tmp_path):
     with suppress(UnreadableStore):
         report = Archive(path, deployment_of("base", "rain")).report(1)
         promised(report.status == "incomplete", report)
+
+
+def test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_log(tmp_path):
+    with closing(Store(path := tmp_path / "base.sqlite", durable=False, now_ms=0)):
+        left = as_a_kill_leaves(path, tmp_path / "killed")
+    assert Archive(left, deployment_of("base", "rain")).written_ms() == 0

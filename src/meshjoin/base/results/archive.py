@@ -89,7 +89,7 @@ class Archive:
     def written_ms(self) -> int:
         """The latest time that the store has seen."""
         with self._snapshot() as db:
-            return (db and db.execute("SELECT written_ms FROM clock").fetchone()[0]) or 0
+            return (db and db.execute("SELECT max(written_ms) FROM clock").fetchone()[0]) or 0
 
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
