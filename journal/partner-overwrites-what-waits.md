@@ -25,4 +25,5 @@ what had gone wrong: it is there to weigh windows that reach the horizon, and on
 gauge's does. So the soak now runs twice on the same scenario and seed. With the partners left unasked, it has all its old limits. With
 them asked, it has the same but for the number of open windows, which is about 60.
 
-**Independent check.** Samples that all come late lost the partners' rows; mended as above.
+**Independent check.** Samples that all come late lost the partners' rows; mended as above. A second check found the soak's new lower bound, of no windows at all, too weak.
+With the partners asked, it now demands from 52 to 83 open ones, which follows from the log's size.
