@@ -137,3 +137,32 @@ def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):
     monkeypatch.setattr(backend, "STALLED_AFTER_S", 0.5)
     eventually(lambda: mesh.http("GET", "/healthz").status_code == 503)
     eventually(lambda: mesh.advance(1) or mesh.is_up())
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda c: c.submit(flood("other")),
+        lambda c: c.replace("flood", flood(mm=9)),
+        lambda c: c.drop("flood"),
+        lambda c: c.pause("flood"),
+        lambda c: (c.pause("flood"), c.resume("flood")),
+        lambda c: c.load_table("limits", "most\n8\n"),
+        lambda c: c.ask(ONCE),
+    ],
+    ids=["submit", "replace", "drop", "pause", "resume", "load_table", "ask"],
+)
+def test_no_change_is_confirmed_on_a_look_alone(mesh, client, monkeypatch, change):
+    """Only after a `call` does the host keep the catalog where it outlives the store."""
+    look, kept = mesh.call, []
+
+    def call(function):
+        result = look(function)
+        kept.append(look(lambda base, _: base.catalog_version))
+        return result
+
+    monkeypatch.setattr(mesh, "look", look)
+    monkeypatch.setattr(mesh, "call", call)
+    before = look(lambda base, _: base.catalog_version)
+    change(client)
+    assert before < max(kept) == look(lambda base, _: base.catalog_version)
