@@ -11,6 +11,7 @@ from meshjoin.deployment import Column, Hardware, Table
 from meshjoin.emulator.flash import Chip, PowerCut
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.node.log import Log, horizon_ms, record_bytes, saved_times
+from tests.known_issues import known_issue, promised
 
 PERIOD_MS = 10_000
 TABLE = Table("stream", PERIOD_MS, 1, (Column("depth", 5, 2), Column("flow", 5, 0)))
@@ -180,3 +181,14 @@ def test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pa
     resumed_ms = 310_001 + lost * PERIOD_MS
     assert logger.log.hole_at(310_001, logger.now_ms) == (300_002, resumed_ms, True)
     assert logger.covered(200_000, 350_000) == [(200_000, 300_002), (resumed_ms, 350_000)]
+
+
+@known_issue("lost-write-at-the-oldest-record")
+def test_nor_does_one_that_is_itself_the_next_to_be_overwritten():
+    logger = Logger(records=20).sample(30)
+    at = plan_area_bytes(logger.flash_bytes) + 11 * record_bytes(TABLE)
+    stale = logger.chip.read(at, record_bytes(TABLE))
+    logger.sample(5).chip.write(at, stale)
+    for _ in range(20):
+        hole = logger.sample().log.hole_at(150_001, logger.now_ms)
+        promised(hole[2], f"readings were taken in {hole}, which passes for a pause")
