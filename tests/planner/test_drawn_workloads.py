@@ -12,6 +12,15 @@ from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
 
 
+def budgets_exceeded(seed, longest_s, names, folder):
+    """By some queries of a workload on 900 nodes."""
+    scenario = drawn_workload(seed, folder, nodes=900, longest_s=longest_s)
+    deployment = scenario.deployment
+    queries = [plan_query(query.sql, deployment) for query in scenario.queries if query.name in names]
+    found = objections(Workload(deployment), Mesh.mapped(deployment), queries, Strategy.AUTO)
+    return [each.budget for each in found]
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3, *range(FIRST_TIGHT_SEED, FIRST_TIGHT_SEED + 5)])
 def test_what_is_admitted_is_complete_in_time_and_lasts_the_season(seed, tmp_path):
     scenario = drawn_workload(seed, tmp_path / "scenario", nodes=25, longest_s=120)
@@ -23,9 +32,10 @@ def test_what_is_admitted_is_complete_in_time_and_lasts_the_season(seed, tmp_pat
 
 
 def test_totals_that_outgrow_the_relays_of_a_large_mesh_are_refused_for_energy(tmp_path):
-    """On these 900 nodes of 8 KB they are on time, and the first battery lasts 164 days."""
-    scenario = drawn_workload(904, tmp_path, nodes=900, longest_s=600)
-    deployment = scenario.deployment
-    queries = [plan_query(query.sql, deployment) for query in scenario.queries[:2]]
-    found = objections(Workload(deployment), Mesh.mapped(deployment), queries, Strategy.AUTO)
-    assert [each.budget for each in found] == ["energy"]
+    """On nodes of 8 KB they are on time, and the first battery lasts 164 days."""
+    assert budgets_exceeded(904, 600, {"q0", "q1"}, tmp_path) == ["energy"]
+
+
+def test_probes_that_one_query_keeps_awake_are_priced_for_what_they_send_to_another(tmp_path):
+    """Alone, q3 would let them sleep. Beside q0 the first battery lasts 124 days, with no rain."""
+    assert budgets_exceeded(909, 300, {"q0", "q2", "q3"}, tmp_path) == ["energy"]

@@ -17,13 +17,14 @@ from scipy.sparse import csr_array
 from meshjoin.deployment import BASE
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
 from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost
+from meshjoin.planner.load import leads_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.planner.placement import BlockKey, Placement
 from meshjoin.planner.season import Profile, in_any
 from meshjoin.planner.sizes import Sizes
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Block
-from meshjoin.wire.plan import NO_LEAD, Mode
+from meshjoin.wire.plan import Mode
 
 SAMPLED_ROUNDS = 24  # that stand for the season
 WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
@@ -101,10 +102,10 @@ def senders_of(
     length = max((len(profile_of(each.block).sends) for each in placements), default=1)
     speaks, shipped, summarised = np.zeros((3, length, size), bool)
     held_hops = np.zeros((length, size), np.uint8)
+    leads = leads_of(workload, placed)  # a follower that another query keeps awake serves them all
     for each in placements:
         join, profile = workload.join(each.block), profile_of(each.block)
-        sides = profile.members
-        awake = [sides[side] if each.lead in (NO_LEAD, side) else profile.woken[side] for side in (0, 1)]
+        awake = [profile.woken[side] | (profile.members[side] & leads) for side in (0, 1)]
         passes = (profile.passes[0] & awake[0]) | (profile.passes[1] & awake[1])
         # One table's pane that is longer than a round is spoken of only as it ends.
         rounds = max(each.window_ms // round_ms, 1) if len(each.block.tables) == 1 else 1

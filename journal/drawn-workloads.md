@@ -1,0 +1,36 @@
+# Of 260 drawn workloads, four that were admitted broke a promise
+
+**How it showed.** `tests/planner/drawn.py` draws one to five queries with no faults: listings, flags, summaries over
+joins, weak filters, windows of 10 s to an hour, uneven samples, bursts, 8 or 32 KB, with history or without. Runs last
+six minutes, or for one whole window. An independent checker counted the days. Where a query was refused, the run was
+repeated with the first such query forced in. The second batch is of fresh seeds, after the first's mend.
+
+| | first batch | second batch |
+|---|---|---|
+| seeds: ordinary, 900 nodes, small batteries and slow radios | 1-96, 901-904, 1000-1059 | 101-160, 905-910, 1100-1133 |
+| workloads (queries) | 160 (502) | 100 (309) |
+| admitted whole | 117 | 79 |
+| with a refusal (queries refused) | 43 (97) | 21 (39) |
+| whose first refused query would have fitted | 24 | 12 |
+| of those, with no history | 13 | 5 |
+| windows | 23,606 | 15,475 |
+| admitted, and broke a promise | 1 | 3 |
+
+All but two of the first refusals were for energy, which an operator can override. Of the 36 that would have fitted, half
+had under 240 days. No window failed. Nothing was refused for air time first.
+
+**Cause.**
+
+| seed | what broke | why |
+|---|---|---|
+| 904 | lasted 164 days | tuples outgrew relays of 8 KB: see [small-ram-energy-is-not-priced](small-ram-energy-is-not-priced.md) |
+| 909 | lasted 111 days | see [awake-followers-are-not-priced](awake-followers-are-not-priced.md) |
+| 1120 | lasted 178 days | no bug: six minutes are too few to average over. Over 36 it lasts 215 |
+| 1125 | 2 of 1,636 windows were complete only after 66 s | at 5 kbit/s a wave outlasted its round. This is lateness of the protocol, and is open |
+
+**Fix.** 904 and 909 are now refused. No fresh batch has followed the mend of 909. Both were among only ten meshes of 900
+nodes, so that is where more is likely to be found.
+
+**Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
+
+**Cost.** None.
