@@ -96,6 +96,11 @@ class CatalogApi:
         self.catalog.commit(now_ms, list(records.values()), entries, table)
         return TableChange(table.version, first_windows_ms)
 
+    def readers_of(self, now_ms: int, table: str) -> list[str]:
+        """The texts that `load_table` would plan."""
+        running = self.catalog.running
+        return [old.record.sql for query in running for old in self._texts_to_renew(now_ms, query, table)]
+
     def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection]) -> None:
         """It is refused after all if it does not fit, unless its first window has ended or an earlier text
         has made way for it: then it runs on, with a warning. An override stands."""
@@ -177,7 +182,10 @@ class CatalogApi:
 
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
         texts = [record for record in self.catalog.named(latest.name) if record.admitted]
-        ended = [ended_by(text, end_ms)._replace(paused=paused and text.id == latest.id) for text in texts]
+        ended = [
+            ended_by(text, end_ms)._replace(paused=paused and (text.paused or text.id == latest.id))
+            for text in texts
+        ]
         self.catalog.commit(now_ms, [new for new, old in zip(ended, texts, strict=True) if new != old])
 
     def _not_dropped(self, name: str) -> QueryRecord:
