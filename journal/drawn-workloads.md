@@ -28,8 +28,9 @@ had under 240 days. No window failed. Nothing was refused for air time first.
 | 1120 | lasted 178 days | no bug: six minutes are too few to average over. Over 36 it lasts 215 |
 | 1125 | 2 of 1,636 windows were complete only after 66 s | at 5 kbit/s a wave outlasted its round. This is lateness of the protocol, and is open |
 
-**Fix.** 904 and 909 are now refused. No fresh batch has followed the mend of 909. Both were among only ten meshes of 900
-nodes, so that is where more is likely to be found.
+**Fix.** 904 and 909 are now refused. Both were among only ten meshes of 900 nodes, so that is where more is likely to be
+found. Six more of those followed the last mend (911-916): two were refused and would have fitted, with no history. One,
+915, counted 162 days over six minutes with twice the season's mean of wet gauges, and 309 over fifteen.
 
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
