@@ -14,7 +14,7 @@ in GeoJSON no longer turns its column into text.
 `tests/scenario/test_importer.py::test_a_stray_quote_stops_the_import_before_it_swallows_readings`,
 `tests/serve/routes/test_tables.py::test_a_table_is_refused_rather_than_rounded_or_cut_short`
 
-**Cost.** A note of several lines is refused if it opens with a line break, or a line has the commas to reach its column. A table with a fourth decimal place
+**Cost.** A note of several lines is refused if it opens with a line break, or a line has the commas to reach its column, or its row has more cells than the header. A table with a fourth decimal place
 must be rounded before it is loaded into a running mesh.
 
-**Independent check.** Pairs of quotes across short rows still swallowed them: mended, with four more cases in the same test. `1,2,"upper` followed by `3,5"` is still one note, since nothing tells it from an honest one. A scenario's own fourth decimal place is rounded with a warning, as its type `DECIMAL(18,3)` says; that was left.
+**Independent check.** Pairs of quotes across short rows still swallowed them: mended, with four more cases in the same test. `1,2,"upper` followed by `3,5"` is still one note, since nothing tells it from an honest one. A scenario's own fourth decimal place is rounded with a warning, as its type `DECIMAL(18,3)` says; that was left. A second check put two stray quotes in 6,480 ways. In 180, a quote that closed in an earlier column, before empty cells, still swallowed a row: mended, with one more case.

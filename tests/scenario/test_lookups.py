@@ -88,6 +88,7 @@ def test_a_bad_table_is_named(tables, file, text, expected):
         ('a,b,note\n1,7,"upper\n2,6\n3,5,pipe of 5"\n', 2),
         ('a,b,note,by\n1,7,"upper\n3,5,",Ann\n', 2),
         ('a,b,note\n1,7,"\n3,"\n', 2),
+        ('pipe,note\n3,"upper\n5",\n', 2),
         ('zone,a\n",1\nWest\n",2\n', 2),
     ],
 )

@@ -107,14 +107,16 @@ def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
     """Each with the line that it starts on. A stray quote must not swallow the lines after it.
 
     Two of them, such as ditto marks, make a well-formed cell. So a cell may hold a line break only if its
-    lines could not as well be rows, which may be short."""
+    lines could not as well be rows, which may be short, and its row is no wider than the header."""
     lines = io.StringIO(read_text(path)).readlines()
     if damaged := [number for number, line in enumerate(lines, start=1) if "\0" in line]:
         raise ScenarioError.at(path, damaged[0], "holds a NUL, so it is damaged or is not UTF-8 text")
-    reader, before = csv.reader(lines, strict=True), 0
+    reader, before, width = csv.reader(lines, strict=True), 0, 0
     try:
         for record in reader:
-            if any(_holds_rows(cell, place, len(record)) for place, cell in enumerate(record)):
+            width = width or len(record)
+            is_spliced = reader.line_num > before + 1 and len(record) > width
+            if is_spliced or any(_holds_rows(cell, place, len(record)) for place, cell in enumerate(record)):
                 problem = f"a quote that opens here swallows the rows up to line {reader.line_num}"
                 raise ScenarioError.at(path, before + 1, problem)
             yield before + 1, [cell.strip() for cell in record]
