@@ -12,6 +12,7 @@ from meshjoin.deployment import Lookup
 from meshjoin.planner.season import Season
 from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
+from meshjoin.serve.errors import Refused
 from meshjoin.serve.questions import Asking
 from tests.known_issues import known_issue, promised
 from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
@@ -118,6 +119,19 @@ def test_a_plan_over_tables_that_have_changed_meanwhile_is_not_used(mesh, client
 
     monkeypatch.setattr(desk, "plan_and_price", overtaken)
     assert "no column most" in client.preview(flood("limited", mm="(SELECT max(most) FROM limits)")).reason
+
+
+@pytest.mark.parametrize("ask", [lambda c: c.submit(flood("other")), lambda c: c.ask(ONCE)])
+def test_a_text_that_is_still_being_planned_as_the_run_ends_changes_nothing(mesh, client, monkeypatch, ask):
+    def overtaken(sql, deployment):
+        monkeypatch.setattr(backend.Backend, "has_ended", lambda _: True)
+        return queries.plan_and_price(sql, deployment)
+
+    monkeypatch.setattr(desk, "plan_and_price", overtaken)
+    version = mesh.call(lambda base, _: base.catalog_version)
+    with pytest.raises(Refused, match="the run has ended"):
+        ask(client)
+    assert mesh.call(lambda base, _: base.catalog_version) == version
 
 
 def test_the_past_season_of_a_submitted_query_is_not_gone_through_on_the_loop(mesh, client, monkeypatch):

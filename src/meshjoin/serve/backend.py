@@ -11,6 +11,8 @@ import time
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
 
+from fastapi import HTTPException
+
 from meshjoin.base.desk import Planning, Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
@@ -18,6 +20,7 @@ from meshjoin.base.store import Notice, QueryRecord
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
+from meshjoin.serve.guard import HAS_ENDED
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
@@ -141,14 +144,12 @@ class Backend:
             time.sleep(max(self._rested_s - time.monotonic(), 0))
             return self.host.look(with_the_plans)
 
-    def confirm(self) -> None:
-        """Waits until whatever `judge` has changed is safe. Other requests may be judged meanwhile."""
-        self.host.call(lambda base, now_ms: None)
-
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
 
         def in_its_turn(base: Base, now_ms: int) -> T:
+            if self.has_ended():  # since the guard let it in
+                raise HTTPException(409, HAS_ENDED)
             base.orders.carry_out(now_ms)
             return function(base, now_ms)
 
@@ -156,7 +157,7 @@ class Backend:
             if not texts:
                 return self.host.call(in_its_turn)
             outcome = self.judge(texts, in_its_turn)
-            self.confirm()
+            self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
             return outcome
         finally:
             self._queries.forget()

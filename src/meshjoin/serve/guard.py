@@ -22,6 +22,7 @@ from meshjoin.serve.logs import Audit, log
 
 LARGEST_BODY_BYTES = 131_072
 READING_METHODS = ("GET", "HEAD", "OPTIONS")
+HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
 SAFETY_HEADERS = [
     (b"content-security-policy", b"default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"),
@@ -59,7 +60,7 @@ class Guard:
             role == Role.OPERATOR and request.method not in READING_METHODS and scope["path"] != PREVIEW_PATH
         )
         if changes and self._has_ended():
-            return await problem(409, "the run has ended, so nothing can be changed")(scope, receive, send)
+            return await problem(409, HAS_ENDED)(scope, receive, send)
         if changes:
             text = (body or b"").decode(errors="replace")
             if not await run_in_threadpool(self._audit.record, "asked", **facts, body=text):

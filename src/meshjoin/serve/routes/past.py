@@ -42,10 +42,9 @@ def preview_question(backend: Served, body: Asking) -> QuestionPreview:
 def ask_question(request: Request, backend: Served, body: Asking) -> Question:
     """Safe to repeat: while a question is unfinished, asking it again gives the same one."""
     asked = _asked(body)
-    outcome = backend.judge(
-        text(asked.statement), lambda base, now_ms: base.past.ask(now_ms, asked, body.override_energy)
+    outcome = backend.change(
+        lambda base, now_ms: base.past.ask(now_ms, asked, body.override_energy), text(asked.statement)
     )
-    backend.confirm()
     if isinstance(outcome, Decision):
         raise HTTPException(409, f"{outcome.reason}{HOW_TO_OVERRIDE if outcome.can_override else ''}")
     if outcome.overridden:

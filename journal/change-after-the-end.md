@@ -1,0 +1,13 @@
+# A text that was still being planned as the run ended was confirmed, though the folder was written
+
+**How it showed.** By reading, in an independent check of [planning beside the loop](parser-hangs-base.md). With
+`--keep-serving`, such a request got 201 and changed the store of a finished run.
+
+**Cause.** Only the guard asked whether the run had ended, as the request came in. Planning, and waiting for others'
+texts, now lies between that and the commit.
+
+**Fix.** `Backend.change` asks again on the base's loop, and refuses with 409. Questions go through it too.
+
+**Test.** `tests/serve/test_backend.py::test_a_text_that_is_still_being_planned_as_the_run_ends_changes_nothing`
+
+**Cost.** None.
