@@ -13,3 +13,4 @@ Still open: until then, a changed digit inside a report is served as it is (`tes
 **Cost.** `--resume` reads the whole store once before it starts. A restart of the base alone does not. A stored answer is 4 bytes longer. Each commit writes one more page, and a store that was edited by hand is refused.
 
 **Independent check.** A changed byte could turn an incomplete report into a complete one, and the store was resumed. The sum was added for that (`test_damage_that_leaves_a_row_well_formed_is_refused_too`).
+A second check made 3,000 random commits, with odd values, undone transactions and a full store, and then `VACUUM`: the sum held. But after `ANALYZE` a healthy store was called damaged, and the base could not open it. SQLite's own tables are now left out (`test_the_statistics_that_sqlite_keeps_for_itself_are_no_damage`).

@@ -142,3 +142,11 @@ def test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_l
     with closing(Store(path := tmp_path / "base.sqlite", durable=False, now_ms=0)):
         left = as_a_kill_leaves(path, tmp_path / "killed")
     assert Archive(left, deployment_of("base", "rain")).written_ms() == 0
+
+
+def test_the_statistics_that_sqlite_keeps_for_itself_are_no_damage(tmp_path):
+    path = with_a_report(tmp_path / "base.sqlite")
+    with closing(sqlite3.connect(path, isolation_level=None)) as db:
+        db.execute("ANALYZE")
+    require_sound(path)
+    Store(path, False, 0).close()

@@ -96,7 +96,8 @@ def _checksum_terms(db: sqlite3.Connection) -> dict[str, str]:
     """By table: the SQL for the checksum of a `{row}`. As bytes, since damaged text need not be UTF-8."""
     db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
     terms = {}
-    for (table,) in db.execute("SELECT name FROM sqlite_master WHERE type = 'table' AND name != 'checksum'"):
+    summed = "type = 'table' AND name != 'checksum' AND name NOT GLOB 'sqlite_*'"  # ANALYZE adds such tables
+    for (table,) in db.execute(f"SELECT name FROM sqlite_master WHERE {summed}"):
         columns = db.execute("SELECT name FROM pragma_table_info(?) ORDER BY cid", [table])
         terms[table] = f"crc({', '.join(f'CAST({{row}}.{name} AS BLOB)' for (name,) in columns)})"
     return terms
