@@ -24,3 +24,5 @@ were refused for rows that they do not have, and a summary with `r.ts <= s.ts` w
 are mended and among the tests; conditions on times are now tried on a grid. Rows that come through a subquery that
 joins or groups are still not counted:
 `test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups` is an expected failure.
+A second check found that `LEFT JOIN ... WHERE s.saturation IS NULL` was taken to keep no pair even if that column is
+nullable. That is mended: `test_rows_that_are_chosen_for_a_gap_in_a_nullable_column_are_counted`.

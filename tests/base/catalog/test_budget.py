@@ -206,3 +206,14 @@ def test_a_join_whose_rows_would_overflow_if_two_clusters_burst_at_once_is_refus
     select = f"SELECT r.node, r.ts, s.node, s.ts FROM rain r JOIN soil s {NEAR}"
     stormy = with_burst(villages(2, pairs=6), "rain", 20)
     promised(not submit(select, "TUMBLING (SIZE 9 MINUTES)", deployment=stormy).admitted, "admitted")
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+def test_rows_that_are_chosen_for_a_gap_in_a_nullable_column_are_counted(submit, join):
+    village = villages(1, pairs=12)
+    soil = village.settings.tables["soil"]
+    soil = replace(soil, columns=tuple(replace(column, nullable=True) for column in soil.columns))
+    tables = {**village.settings.tables, "soil": soil}
+    village = replace(village, settings=replace(village.settings, tables=tables))
+    select = f"SELECT {COLUMNS} FROM rain r {join} soil s {NEAR} WHERE s.saturation IS NULL"
+    assert not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=village).admitted

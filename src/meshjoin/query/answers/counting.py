@@ -21,7 +21,7 @@ from sqlglot import exp, parse_one
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.station_joins import StationJoin, Use, qualified
 from meshjoin.query.answers.unnesting import query_behind
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, required_of
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Sandbox
@@ -237,10 +237,9 @@ def _must_be_absent(scope: Scope, source: Source) -> bool:
     columns = (
         each.this for each in tests if isinstance(each.this, exp.Column) and not each.args.get("negate")
     )
-    return any(
-        r and r.source is source and (r.name == "node" or not r.is_static)
-        for r in map(scope.resolve, columns)
-    )
+    measured = source.sensor.columns if source.sensor else ()
+    never_null = {"node", "ts", *(fold_case(column.name) for column in measured if not column.nullable)}
+    return any(r and r.source is source and r.name in never_null for r in map(scope.resolve, columns))
 
 
 def _with_one_strip(clauses: str) -> Iterator[str]:
