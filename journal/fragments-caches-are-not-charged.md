@@ -12,3 +12,5 @@ the time of working it out again, and a port to a real node would leave it out.
 `tests/stories/test_remembering.py::test_nodes_that_forget_after_every_event_what_they_worked_out_send_the_same_frames`
 
 **Cost.** None.
+
+**Independent check.** By reading, each memo depends only on the plan and its arguments, and an operand is reused only for equal readings of the same round. The test empties every memo, and passes.

@@ -14,3 +14,5 @@ tree.
 `tests/query/sandbox/test_session.py::test_only_the_joins_of_sql_reach_the_engine`
 
 **Cost.** None.
+
+**Independent check.** Eleven spellings, with comments, odd spaces, subqueries, an unused `WITH` and `query()`, were each refused, also by the screening alone. Natural full joins and `ASOF LEFT JOIN` are still admitted.

@@ -15,3 +15,4 @@ Asking and cancelling are confirmed one poll later.
 **Tried and failed.** The copy first held the answers as well. A wiped base then showed readings, and who had been down, without having heard a frame.
 
 **Independent check.** It found that the answers came back for free, which is mended. Random questions among stacked wipes, rollbacks and full disks all came back and were answered.
+A second check lost twelve answered questions, each over another version of a table, to a wipe or a rollback and then a crash. All came back with the same rows. While eight or more wait to be fetched again, a new question is refused.

@@ -18,3 +18,4 @@ as for `ST_Distance`. Grouping sets with two spellings are not folded.
 average that is merely shown may differ from DuckDB's in the sixteenth digit.
 
 **Independent check.** 977 random queries had `HAVING avg(...)` on its threshold, and 163 were folded. Three had wrong rows, since a second average also changes how DuckDB divides. Such a query is now folded only if its averages are merely shown.
+A second check drew 749 more, with repeated, `DISTINCT` and otherwise spelt averages. All 91 that were folded were right.

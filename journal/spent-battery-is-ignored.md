@@ -16,3 +16,4 @@ battery that is already empty refuses nothing. A preview uses the same figures.
 **Independent check.** One node that was too worn to idle until the season's end refused every query until it died, even
 with a way round it. Such a node is now left out of the trees, unless others depend on it:
 `test_a_relay_that_is_nearly_empty_refuses_a_query_only_if_there_is_no_way_round_it`.
+A second check wore out or emptied sources, relays and all nodes at once. Only worn relays with no way round refused a query, and the preview agreed.

@@ -16,3 +16,5 @@ trips on the empty name.
 **Test.** `tests/serve/routes/test_tables.py::test_a_malformed_table_is_refused_with_a_reason_and_changes_nothing`
 
 **Cost.** Such tables are refused. The column `geometry` loses members such as `bbox`.
+
+**Independent check.** 51 odd tables were sent: columns called `rowid`, `*` or `pos`, tables called `main` or `range`, NaN, and empty, flat and crossed polygons. Each was refused in one line, or left other queries and the list of tables working. Every polygon that was taken could be queried.

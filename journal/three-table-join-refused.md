@@ -16,3 +16,5 @@ answer. That is not built.
 
 **Cost.** Such a join on 900 nodes needs a shorter window. `meshjoin swarm` still fails those two seeds, whose scenarios
 allow no refusal.
+
+**Independent check.** A window of each seed in which every reading passes the filters, with no burst, failed for needing over 512 MB. The 5.0 s were not measured again.

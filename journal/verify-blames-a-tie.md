@@ -14,3 +14,5 @@ join the false alarm is still open: allowing every choice among equals would tak
 which is expected to fail
 
 **Cost.** The verifier sorts each window of a summary.
+
+**Independent check.** An engine that was made to name the other of two tied probes was called false, so the verifier still allows just one answer. The test fails without the fix.
