@@ -73,6 +73,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [burst-energy-is-not-priced](burst-energy-is-not-priced.md) | Gauges that burst whenever it rained emptied a relay within the season | A query with no filter pays for a cluster that bursts all season. Several clusters that burst as often are still not priced. |
 | [burst-suspends-admitted-query](burst-suspends-admitted-query.md) | A join was admitted whose rows overflowed in the very burst that the scenario declared | Such a join needs a shorter window. Pricing a query over a table that can burst takes two more calls of the sandbox for each join. Two clusters that burst at once can still overflow a window, which is then reported as incomplete with the reason. |
 | [chained-aggregate-fails](chained-aggregate-fails.md) | The checks on a query overlooked the column before the dot of a chained call |  |
+| [change-after-the-end](change-after-the-end.md) | A text that was still being planned as the run ended was confirmed, though the folder was written |  |
 | [cli-tracebacks](cli-tracebacks.md) | Bad input to a command gave a traceback, and the exit code of a refusal | A file of SQL that is not UTF-8 is refused, where its text used to be changed in silence. |
 | [console-old-no-matches](console-old-no-matches.md) | The console showed a dropped text's "No matches" for the query that took its name | After a replacement or a new table, a dry query shows "No data yet" until its first new window. |
 | [corrupt-answer-crashes-base](corrupt-answer-crashes-base.md) | One query's corrupt answer took the base down | One more pass over each answer, inside the sandbox. |
@@ -103,6 +104,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [logs-deleted-before-they-are-home](logs-deleted-before-they-are-home.md) | A machine of a cluster deleted its nodes' logs before the medium had stored them | One more call to each machine, and a sync for each node, at the end of a run. |
 | [long-window-never-finished](long-window-never-finished.md) | The base asked for the same span for ever, and always got the same newest readings | In such a span, readings that could not have matched are fetched too. |
 | [lost-store-takes-back-complete-windows](lost-store-takes-back-complete-windows.md) | After a loss of the store, a complete window can come again as incomplete, and an incomplete one can stay so |  |
+| [lost-write-at-the-oldest-record](lost-write-at-the-oldest-record.md) | A write that the flash confirmed and did not keep can make overwritten readings pass for a pause |  |
 | [many-reboots-never-answered](many-reboots-never-answered.md) | An answer with a fact for each of many reboots outgrew a packet, and was dropped at every try | A span with many holes takes more requests. A node whose queue is quite full still drops facts, as the air does, and the base asks again. |
 | [mqtt-backlog-dropped](mqtt-backlog-dropped.md) | Reports that still waited for the MQTT broker at a run's end were never sent | A run whose broker is away ends 30 s later. |
 | [narrow-rows-exhaust-base](narrow-rows-exhaust-base.md) | Fifteen million narrow rows passed for 2 MB, and exhausted the base | A window whose lists hold over a million values in all now fails, with the reason. |
@@ -117,7 +119,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [parquet-doubles-rounded](parquet-doubles-rounded.md) | Readings that came as doubles in a Parquet file were rounded in silence | A file with the noise of arithmetic in it, such as 0.30000000000000004, is refused until its owner has rounded it. |
 | [parser-hangs-base](parser-hangs-base.md) | A malformed query of 500 bytes hung the base for days | Such texts are refused. A worker's reply now says how much time it used. A client's text may wait for another's, and after each the next waits for as long as that held the loop. |
 | [partner-overwrites-what-waits](partner-overwrites-what-waits.md) | A reachable probe overwrote the readings that an absent gauge would have matched | The partners of a source that stays away answer a request every hour, and send the readings that pass their own predicates. |
-| [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. Until then, and for good if a window always crashes the sandbox, the base keeps evidence as it does for an absent source. |
+| [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. Until then, and for good if a window always crashes the sandbox, the base keeps evidence as it does for an absent source. Past the horizon, the tries grow no rarer: the oldest hour of such windows is tried every five or ten minutes. |
 | [percentile-is-a-listing](percentile-is-a-listing.md) | A percentile written with `WITHIN GROUP` was taken for a listing, and published a false row for good | A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be. |
 | [pivot-after-cross-join](pivot-after-cross-join.md) | A `WHERE` was pushed beneath an `UNPIVOT`, and a complete window had a wrong count | Such a query ships all its readings. |
 | [port-can-be-taken](port-can-be-taken.md) | While the base was down, any user could listen on its port and read the operator's token | None. Once the run's own process has ended, nothing holds the port: use one below 1024, or a proxy with TLS, on a machine that is shared. |
@@ -157,7 +159,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [tie-changes-firm-row](tie-changes-firm-row.md) | A tie in `arg_max` was broken another way when an unrelated gauge returned, so a row that was not provisional changed | More rows are provisional while a source is missing: all those of `stddev`, of `arg_max` over a join, and the like. No answer changes. |
 | [tiny-hardware-traceback](tiny-hardware-traceback.md) | Settings that no node can run with ended the run with a traceback | A scenario needs 512 bytes of RAM, 512 of flash and a payload of 16. No figure may pass 10^9. |
 | [trial-6071](trial-6071.md) | The base took idle air for jammed, asked nobody for 40 s, and named reachable sources | In a real jam with pauses between its batches, the base now asks in those pauses. Trial 120 is such a jam, and is about as late as before. |
-| [unclosed-quote-drops-lookup-rows](unclosed-quote-drops-lookup-rows.md) | A stray quote in a CSV file swallowed the rows after it | A note of several lines is refused if it opens with a line break, or a line has the commas to reach its column. A table with a fourth decimal place must be rounded before it is loaded into a running mesh. |
+| [unclosed-quote-drops-lookup-rows](unclosed-quote-drops-lookup-rows.md) | A stray quote in a CSV file swallowed the rows after it | A note of several lines is refused if it opens with a line break, or a line has the commas to reach its column, or its row has more cells than the header. A table with a fourth decimal place must be rounded before it is loaded into a running mesh. |
 | [uneven-sampling-drains-a-battery](uneven-sampling-drains-a-battery.md) | Sensors that sample a little off the grid emptied a battery within the season | Readings cost three times what they did at admission, also for sensors that keep perfect time. So a query that ships much may now need the override, though it would have lasted. |
 | [uneven-sampling-overloads-the-air](uneven-sampling-overloads-the-air.md) | Sensors that sample a little off the grid overloaded the air, and made every query late | A storm's round is priced at about twice the time that it was. No operator can override that. |
 | [unreadable-polygon-suspends-query](unreadable-polygon-suspends-query.md) | A table of polygons that no query could read was confirmed | A file with measures (XYZM) must be exported without them. |

@@ -40,3 +40,6 @@ bytes a second, and requests, detours and floods for a district that is cut off 
 anything jammed or a roll call backs off, and up to 1440 s no link refuses a packet. One seed's count says little: they range from 0 to over 200.
 
 **Independent check.** 27 sources were put behind a link that delivered 3 to 20% of frames for five minutes. In 19 runs the base judged the waves jammed and batches paused for over 4 s. They had 67 incomplete first reports with this rule and 68 with the old, and none had more. Copies of an old batch every 2, 3 or 6 s left no source named, against 20 with the old rule. A jam of 900 nodes was not tried again.
+
+The mends for wrong answers stay, so the test of trial 120 allows its present 177 late reports, where it allowed 95. Trial 641 now holds, and is held to that.
+Nothing was aimed at it, so that is luck and no mend: [its cause](lateness.md) remains. With this fix all the other 39 large saved trials hold.
