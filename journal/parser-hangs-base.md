@@ -28,3 +28,4 @@ another's, and after each the next waits for as long as that held the loop.
 
 **Independent check.** 26 long everyday texts were all admitted on 900 nodes, among them 900 items of `IN`, 450 of `OR` and 400 of `CASE`; the dearest used 1.5 s of the 8 s, but held the loop for 5 s, and an admitted join of 600 probes with each other held it for 29 s. So that work was moved off the loop.
 A second check had five operators make 192 changes at once to two queries, the table that they read, and questions, while windows were reported. None got 500, and each of the 54 texts that were admitted had the plan and the table of its commit. But a text could be [confirmed after the run's end](change-after-the-end.md), which is mended.
+A base that was killed three times among three operators lost none of 94 confirmed texts. The budget of pairs passed a 1 km join with 900 listed nodes, and refused all pairs of 600 probes with a list of 100 measured values.
