@@ -108,6 +108,15 @@ def test_nor_does_one_that_strikes_every_node_alike():
     )
 
 
+@known_issue("survey-fault-refuses-query")
+def test_nor_does_a_fault_during_the_survey_cost_a_query_that_is_submitted_later():
+    unharmed, mesh = (behind_six_gauges(heard=6).running(RAIN, until_s=2) for _ in range(2))
+    mesh.fault("sleep", *range(1, 6), for_s=11)
+    assert submit(unharmed.run_to(240), PROBES).admitted
+    decision = submit(mesh.run_to(240), PROBES)
+    promised(decision.admitted, decision.reason)
+
+
 def test_air_that_loses_far_more_than_the_data_sheet_says_is_believed():
     mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55)
     assert states(mesh.running(PROBES, RAIN)) == {"probes": "refused", "wet": "running"}

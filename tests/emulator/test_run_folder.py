@@ -1,3 +1,4 @@
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -6,6 +7,7 @@ from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
 from tests.emulator.meshes import line
 from tests.emulator.programs import RELAYS
+from tests.known_issues import known_issue, promised
 
 
 @pytest.mark.parametrize("text", ['{"experiment": 7}', "[]", "not JSON"])
@@ -27,6 +29,16 @@ def test_so_is_a_run_that_holds_anything_that_it_did_not_write(tmp_path, name):
     with pytest.raises(FileExistsError, match="left alone"):
         clear(tmp_path)
     assert (tmp_path / name).exists() and (tmp_path / "run.json").exists()
+
+
+@known_issue("force-deletes-foreign-folder")
+def test_a_parquet_file_that_was_saved_among_the_rows_is_left_alone(tmp_path):
+    Simulation(line(), tmp_path, software=RELAYS).finish()
+    (mine := tmp_path / "rows" / "my_analysis.parquet").parent.mkdir(exist_ok=True)
+    mine.touch()
+    with suppress(FileExistsError):
+        clear(tmp_path)
+    promised(mine.exists(), "it was deleted")
 
 
 @pytest.mark.parametrize("name", [".", "../link"])

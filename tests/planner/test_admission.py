@@ -7,6 +7,7 @@ import pytest
 
 from meshjoin.deployment import Hardware, History, Table
 from meshjoin.net.pools import SMALLEST_RAM_BYTES
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query, summary
 
 ROAD = ("base", *["relay"] * 6)
@@ -61,6 +62,18 @@ def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on
     settings = replace(shorter.deployment.settings, season_days=fitting_days - 5)
     shorter.deployment = replace(shorter.deployment, settings=settings)
     assert submit(shorter.running(FLASH_FLOOD), EVERYTHING).admitted
+
+
+@known_issue("admission refuses what would have fitted")
+def test_a_query_with_which_the_batteries_would_last_the_season_is_admitted():
+    judged, forced = (
+        mesh_with(DRY_SEASON, CROWD, must_last=must_last, hardware=Hardware(battery_j=12_000))
+        for must_last in (True, False)
+    )
+    verdict = forced.running(EVERYTHING).verdict()
+    assert verdict.ok and verdict.delivery.windows and verdict.energy.days > 180
+    [record] = judged.running(EVERYTHING).archive.queries()
+    promised(record.admitted, f"it lasts {verdict.energy.days:.0f} days, but {record.reason}")
 
 
 def test_dropping_a_query_frees_its_budget():

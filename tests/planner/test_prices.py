@@ -83,9 +83,7 @@ def late_windows(mesh):
     return [report for report in reports if report.revision == 0 and report.missing]
 
 
-LATE_WAVE_IS_LOST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a round that nearly fills the air collapses"
-)
+LATE_WAVE_IS_LOST = known_issue("late-wave-is-lost")
 
 
 @pytest.mark.parametrize("period_ms", [150, pytest.param(200, marks=LATE_WAVE_IS_LOST)])
@@ -93,7 +91,7 @@ def test_readings_off_the_grid_that_the_air_could_not_carry_are_refused(period_m
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
     mesh.sampling_every(period_ms, "soil").sampling_late(period_ms // 4)
     assert "dry" in admitted_of(mesh, summary("dry", "SELECT node, ts, mm FROM rain WHERE mm > 50"), PROBES)
-    assert not late_windows(mesh)
+    promised(not (late := late_windows(mesh)), late)
 
 
 def test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_are_refused():
@@ -107,7 +105,7 @@ def test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_
     road = ("base", *["relay relay"] * 3, *["rain " + "soil " * 14] * 5)
     mesh = mesh_of(*road, history=[(0, 80)] * 20, seconds=1_000)
     admitted_of(mesh, query(where="r.mm > 50 AND s.saturation >= 95"), *by_probe(12, minutes=10))
-    assert not late_windows(mesh)
+    promised(not (late := late_windows(mesh)), late)
 
 
 @known_issue("the times of a burst's readings are not priced")
@@ -127,3 +125,16 @@ def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1", window))
     mesh.base.desk.replace(240_000, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1"))
     promised(not (late := late_windows(mesh)), late)
+
+
+@known_issue("admission refuses what would have fitted")
+def test_a_summary_that_the_air_would_carry_in_time_is_admitted():
+    """Unless a mesh must last the season, an objection is only a warning."""
+    judged, forced = (
+        mesh_of("base", "rain " + "soil " * 19, radio=Radio(bitrate=2_400), seconds=1_000) for _ in range(2)
+    )
+    queries = by_probe(12, minutes=10)
+    forced.running(*queries).measure(**STORM)
+    assert not late_windows(forced) and len({report.query for report in forced.reports()}) == len(queries)
+    admitted = admitted_of(judged, *queries)
+    promised(len(admitted) == len(queries), judged.archive.queries()[-1].reason)

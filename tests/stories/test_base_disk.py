@@ -169,3 +169,20 @@ def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
     promised(mesh.story_of(300)[-1:] == [complete(rows=9)], mesh.story_of(300))
+
+
+@known_issue("verify-blames-a-deleted-store")
+def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():
+    """To the base and to the run's records, a stop and a resumption are a crash."""
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(500).fault("crash", 0, for_s=10)
+    for part in mesh.run_to(505).folder.glob("base.sqlite*"):
+        part.unlink()
+    verdict = mesh.verdict()
+    assert first_reports_s(mesh.reports()) == list(range(240, 1140, 30))
+    assert mesh.reports(240)[0].reported_at > 510_000
+    assert {r.window_start: r.total_rows for r in mesh.reports()} == dict.fromkeys(
+        range(240_000, 1_140_000, 30_000), 9
+    )
+    promised(verdict.ok, "\n".join(map(str, verdict.violations)))

@@ -6,10 +6,11 @@ from itertools import takewhile
 
 import pytest
 
-from meshjoin.base.past.questions import Asked
+from meshjoin.base.past.questions import MOST_UNFINISHED, Asked, Question
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import Fault, ScheduledQuery
 from tests.base.disk import Disk
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
@@ -288,6 +289,21 @@ def test_it_is_not_fetched_again_at_the_cost_of_the_season(monkeypatch):
     monkeypatch.setattr("meshjoin.base.past.cost.days_left", lambda _, radio_mw, used_j: 0.0 * used_j)
     question = mesh.run_to(900).base.past.get(number)
     assert question.state == "failed" and "cannot be fetched again: energy" in question.failure
+
+
+@known_issue("questions-lost-with-the-store")
+def test_answers_that_are_being_fetched_again_leave_room_for_a_new_question():
+    mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
+
+    def ask(to_s):
+        return mesh.base.past.ask(mesh.simulation.now_ms, Asked("SELECT node, ts FROM rain", 0, 1000 * to_s))
+
+    for number in range(MOST_UNFINISHED):
+        ask(100 + number)
+    assert [each.state for each in mesh.run_to(900).base.past.recent()] == ["complete"] * MOST_UNFINISHED
+    mesh.fault("wipe", 0, for_s=10)
+    assert len(mesh.run_to(915).base.past.recent()) == MOST_UNFINISHED
+    promised(isinstance(outcome := ask(200), Question), outcome)
 
 
 def test_a_scheduled_submission_that_changed_nothing_does_not_undo_a_drop_of_the_same_millisecond():

@@ -1,5 +1,6 @@
 """Work beside the loop, on real threads."""
 
+import math
 from concurrent.futures import wait
 from contextlib import closing
 from functools import partial
@@ -9,6 +10,7 @@ import pytest
 
 from meshjoin.base.results import workers as module
 from meshjoin.base.results.workers import MOST_AT_ONCE, TURNS, OnThreads
+from tests.known_issues import known_issue, promised
 
 PATIENCE_S = 30  # only a failing test waits this long
 
@@ -37,6 +39,21 @@ def test_lanes_that_are_slow_every_time_leave_threads_for_the_others(workers, mo
         for lane in lanes:
             workers.start(lane, partial(freed.wait, 2 * PATIENCE_S))
         assert workers.start("another", lambda: 7).result(PATIENCE_S) == 7
+    finally:
+        freed.set()
+
+
+@known_issue("overruns-pile-up")
+def test_so_do_slow_lanes_that_have_just_passed_over_a_window(workers, monkeypatch):
+    """While the bug is open, every thread is held until the end, so no length of waiting can pass."""
+    lanes, freed = range(MOST_AT_ONCE + TURNS), Event()
+    for slow_s in (-1, math.inf):  # an overrun, and then a window that takes no time
+        monkeypatch.setattr(module, "SLOW_S", slow_s)
+        wait([workers.start(lane, int) for lane in lanes])
+    try:
+        for lane in lanes:
+            workers.start(lane, freed.wait)
+        promised(wait([workers.start("another", int)], 3).done, "it waits for an overrun to end")
     finally:
         freed.set()
 
