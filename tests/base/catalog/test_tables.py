@@ -98,3 +98,28 @@ def test_a_change_applies_to_a_text_that_reports_until_its_successor_begins(base
         assert [record.tables_version for record in records] == [0, *[change.version] * 4]
         assert base.catalog.latest("warnings") == records[-1] and records[-1].state == "running"
         base.restart()
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda api, now_ms: api.pause(now_ms, "warnings"),
+        lambda api, now_ms: api.drop(now_ms, "warnings"),
+        lambda api, now_ms: api.load_table(now_ms, "thresholds", LOWER),
+    ],
+    ids=["pause", "drop", "table"],
+)
+def test_a_change_whose_answer_was_lost_takes_effect_once_and_is_answered_alike(base, disk, change, is_full):
+    first = change(base.api, 170_000)
+    base.restart()
+    records = base.catalog.records
+    if is_full:
+        disk.fill()
+    assert (change(base.api, 260_000), base.catalog.records) == (first, records)
+
+
+def test_an_earlier_table_or_one_of_other_types_is_a_new_version(base):
+    whole, decimal = (Lookup(LOWER.columns, ((1, two),)) for two in (2, Decimal("2.000")))
+    versions = [base.api.load_table(10_000, "thresholds", each).version for each in (whole, decimal, whole)]
+    assert versions == sorted(set(versions))

@@ -74,7 +74,11 @@ class CatalogApi:
     def load_table(self, now_ms: int, name: str, lookup: Lookup) -> TableChange:
         """Adds a lookup table or a new version of one, and replaces each running query that reads it by the
         same text over the new version. If any of them is refused, so is the table. One that runs by an
-        override keeps it: the operator has asked for nothing new of that query."""
+        override keeps it: the operator has asked for nothing new of that query.
+
+        Loading the newest version again changes nothing, and gets the answer that it got before."""
+        if loaded := self.catalog.loaded_as(name, lookup):
+            return self._answer_to(loaded)
         table = self.catalog.next_version(now_ms, name, lookup)
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: dict[int, QueryRecord] = {}  # by id
@@ -158,6 +162,20 @@ class CatalogApi:
         decision = decide(record.name, objections, self.enforces_season, override_energy)
         return entry if decision.admitted else None, decision
 
+    def _answer_to(self, table: TableVersion) -> TableChange:
+        """The texts that were admitted along with it tell from which windows it applies."""
+        first_windows_ms: dict[str, int] = {}
+        for record in self.catalog.records:
+            if record.admitted and (record.tables_version, record.submitted_ms) == (
+                table.version,
+                table.loaded_ms,
+            ):
+                advance_ms = self.catalog.entry(record.id).query.advance_ms
+                first_windows_ms.setdefault(
+                    record.name, self.catalog.first_start_ms(table.loaded_ms, advance_ms)
+                )
+        return TableChange(table.version, first_windows_ms)
+
     def _texts_to_renew(self, now_ms: int, query: Entry, table: str) -> list[Entry]:
         """A text that has been replaced reports until its successor's first window, which may be a day away.
         If it reads the table it is renewed, and so are its successors, which take over as before."""
@@ -186,7 +204,8 @@ class CatalogApi:
             ended_by(text, end_ms)._replace(paused=paused and (text.paused or text.id == latest.id))
             for text in texts
         ]
-        self.catalog.commit(now_ms, [new for new, old in zip(ended, texts, strict=True) if new != old])
+        if changed := [new for new, old in zip(ended, texts, strict=True) if new != old]:
+            self.catalog.commit(now_ms, changed)
 
     def _not_dropped(self, name: str) -> QueryRecord:
         if (record := self.admitted(name)).state == "dropped":

@@ -135,6 +135,14 @@ class Catalog:
     def tables_version(self) -> int:
         return self._tables[-1].version if self._tables else 0
 
+    def loaded_as(self, name: str, lookup: Lookup) -> TableVersion | None:
+        """The newest version of that table, if it is just this. As JSON, since 1 and 1.000 differ in type."""
+        versions = (table for table in reversed(self._tables) if table.name.lower() == name.lower())
+        newest = next(versions, None)
+        return (
+            newest if newest and (newest.name, newest.lookup.as_json()) == (name, lookup.as_json()) else None
+        )
+
     def next_version(self, now_ms: int, name: str, lookup: Lookup) -> TableVersion:
         """One that the catalog does not hold."""
         return TableVersion(self._store.next_table_version, name, now_ms, lookup)

@@ -1,0 +1,12 @@
+# A change that was sent again, because its answer was lost, could be answered falsely
+
+**How it showed.** In an independent check a pause took effect, its answer was lost, and the repeat met a full disk. It got 507, "Nothing has changed", so the client
+took the query for running. A table that was sent twice took effect twice, and the only answer that the client got named a later window than the one from which it applied.
+
+**Cause.** A drop or a pause committed even if it changed no record. Every load made a new version of the table.
+
+**Fix.** A change that changes nothing commits nothing. The newest version of a table, loaded again, gets the answer that it got before.
+
+**Test.** `tests/base/catalog/test_tables.py::test_a_change_whose_answer_was_lost_takes_effect_once_and_is_answered_alike`
+
+**Cost.** Loading the same table again no longer makes a new version.
