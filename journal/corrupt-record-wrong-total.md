@@ -14,4 +14,4 @@ survived: an overwritten past that is taken for a pause, and a pause of one samp
 
 **Independent check.** 3,000 logs with random damage, pauses and reboots showed no false pause, and both planted faults are caught. But where a write
 to a wrapped log was lost, the intact record of the lap before made a pause of the whole lap. A record that is older than the next to be overwritten
-now counts as damaged: `tests/node/test_log.py::test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pause_of_the_lap`. One case of that [is still open](lost-write-at-the-oldest-record.md).
+now counts as damaged: `tests/node/test_log.py::test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pause_of_the_lap`. One case of that [needed the lap as well](lost-write-at-the-oldest-record.md).

@@ -7,9 +7,12 @@ would not have excluded the source. No fault of the emulator loses a write once 
 **Cause.** Such a record is known by [being older than the oldest](corrupt-record-wrong-total.md). When it is itself the
 oldest, the flash holds just what a true pause after that record would leave.
 
-**Fix.** None: this is still open. It lasts for one sample for each write that was lost. Nothing in the log tells the two
-apart, so each record would need the number of its lap, which changes the format.
+**Fix.** A record's CRC is masked by the number of its lap, modulo 256. A boot learns the lap from the newest record, and
+a record of another lap than its place calls for counts as damaged. The older rule stays, for the lap in which the numbers repeat.
+To pass both, cells must lose 256 writes in a row, and then they pass for one sample.
 
-**Test.** `tests/node/test_log.py::test_nor_does_one_that_is_itself_the_next_to_be_overwritten`, which is expected to fail
+**Test.** `tests/node/test_log.py::test_nor_does_one_that_is_itself_the_next_to_be_overwritten`,
+`tests/node/test_log.py::test_nor_do_cells_that_keep_no_write_lap_after_lap`
 
-**Cost.** None.
+**Cost.** The format of the flash changes, but not the size of a record. At boot, when any lap may be found, random damage
+passes the check once in 2^24 times instead of 2^32. Readings that are sent still have all 32 bits.

@@ -11,7 +11,6 @@ from meshjoin.deployment import Column, Hardware, Table
 from meshjoin.emulator.flash import Chip, PowerCut
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.node.log import Log, horizon_ms, record_bytes, saved_times
-from tests.known_issues import known_issue, promised
 
 PERIOD_MS = 10_000
 TABLE = Table("stream", PERIOD_MS, 1, (Column("depth", 5, 2), Column("flow", 5, 0)))
@@ -183,7 +182,6 @@ def test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pa
     assert logger.covered(200_000, 350_000) == [(200_000, 300_002), (resumed_ms, 350_000)]
 
 
-@known_issue("lost-write-at-the-oldest-record")
 def test_nor_does_one_that_is_itself_the_next_to_be_overwritten():
     logger = Logger(records=20).sample(30)
     at = plan_area_bytes(logger.flash_bytes) + 11 * record_bytes(TABLE)
@@ -191,4 +189,39 @@ def test_nor_does_one_that_is_itself_the_next_to_be_overwritten():
     logger.sample(5).chip.write(at, stale)
     for _ in range(20):
         hole = logger.sample().log.hole_at(150_001, logger.now_ms)
-        promised(hole[2], f"readings were taken in {hole}, which passes for a pause")
+        assert hole[2], f"readings were taken in {hole}, which passes for a pause"
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize("position", [0, 3, 5])
+def test_nor_do_cells_that_keep_no_write_lap_after_lap(position, reboots):
+    logger = Logger(records=7).sample(13)
+    at = plan_area_bytes(logger.flash_bytes) + position * record_bytes(TABLE)
+    stale, since_ms = logger.chip.read(at, 2 * record_bytes(TABLE)), logger.now_ms
+    for number in range(100):
+        if reboots and number % 9 == 0:
+            logger.boot()
+        logger.sample().chip.write(at, stale)
+        if number >= 7:
+            assert logger.log.hole_at(since_ms + 1, logger.now_ms)[2]
+        logger.covered()
+
+
+def test_a_sound_log_loses_nothing_to_a_reboot_in_any_lap_or_place():
+    logger = Logger(records=7).sample(7)
+    for _ in range(7 * 300 // 5):
+        logger.boot()
+        logger.sample(4)
+        kept = [
+            reading for each in logger.log.read(0, logger.now_ms + 1, logger.now_ms) for reading in each[2]
+        ]
+        assert kept == logger.taken[-6:]
+
+
+def test_no_flipped_bit_in_the_newest_record_misleads_a_boot_about_the_lap():
+    for bit in range(8 * record_bytes(TABLE)):
+        logger = Logger(records=7).sample(10)
+        offset = plan_area_bytes(logger.flash_bytes) + 3 * record_bytes(TABLE) + bit // 8
+        logger.chip.write(offset, bytes([logger.chip.read(offset, 1)[0] ^ 1 << bit % 8]))
+        logger.boot()
+        assert logger.covered() == [(40_001, 90_002), (100_002, 100_003)]

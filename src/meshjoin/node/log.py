@@ -5,6 +5,9 @@ reading, and so does each boot. Ticks are at most a period apart. So two neighbo
 are further apart than that, or have a boot or a damaged record between them, mark a hole. A crash,
 a pause, a wipe, a rollback and an overwritten past all look the same, and none can pass for a span
 in which the sensor measured nothing.
+
+A write that got lost leaves an intact record of an earlier lap of the ring. So each checksum also
+tells its record's lap, and a record of the wrong lap counts as damaged.
 """
 
 import struct
@@ -20,6 +23,9 @@ from meshjoin.wire.series import Reading
 _BOOT, _BLANK, _READING = 1, 2, 3
 _CHECK_BYTES = 4
 _PAGE_RECORDS = 16
+_LAPS = 256  # then their numbers repeat. Any of them may be found at boot, which leaves 24 bits of the check
+_LAP_MASKS = [lap * 0x9E3779B1 % 2**32 for lap in range(_LAPS)]  # scattered, so no flipped bit is another lap
+_LAP_OF_MASK = {mask: lap for lap, mask in enumerate(_LAP_MASKS)}
 
 
 class Stretch(NamedTuple):
@@ -34,10 +40,11 @@ class _Record(NamedTuple):
     ts: int
     kind: int
     values: Values
+    lap: int
 
 
 class _Ring:
-    """Records of one size: 46 bits of time and 2 of kind, the values, and a CRC-32."""
+    """Records of one size: 46 bits of time and 2 of kind, the values, and a CRC-32 masked by the lap."""
 
     def __init__(self, flash: Flash, table: Table, flash_bytes: int) -> None:
         self._flash = flash
@@ -49,7 +56,8 @@ class _Ring:
 
     def write(self, position: int, record: _Record) -> None:
         body = self._body.pack(*divmod(record.ts << 2 | record.kind, 1 << 32), *record.values)
-        self._flash.write(self._start + position * self._size, body + zlib.crc32(body).to_bytes(_CHECK_BYTES))
+        check = zlib.crc32(body) ^ _LAP_MASKS[record.lap]
+        self._flash.write(self._start + position * self._size, body + check.to_bytes(_CHECK_BYTES))
         self._flash.sync()
 
     def read_back(self, first: int, stop: int) -> Iterator[tuple[_Record | None, int]]:
@@ -69,10 +77,11 @@ class _Ring:
 
     def _parse(self, data: bytes) -> _Record | None:
         body = data[:-_CHECK_BYTES]
-        if data == self._erased or zlib.crc32(body).to_bytes(_CHECK_BYTES) != data[-_CHECK_BYTES:]:
+        lap = _LAP_OF_MASK.get(zlib.crc32(body) ^ int.from_bytes(data[-_CHECK_BYTES:]))
+        if data == self._erased or lap is None:
             return None
         fields = self._body.unpack(body)
-        return _Record((fields[0] << 32 | fields[1]) >> 2, fields[1] & 3, fields[2:])
+        return _Record((fields[0] << 32 | fields[1]) >> 2, fields[1] & 3, fields[2:], lap)
 
 
 class Log:
@@ -80,12 +89,12 @@ class Log:
         self._ring = _Ring(flash, table, flash_bytes)
         self._period_ms = table.period_ms
         self._no_values = (0,) * len(table.columns)
-        _, newest = max(self._ring.intact(), default=(None, -1))
-        self._head = (newest + 1) % self._ring.capacity
-        self._append(_Record(now_ms, _BOOT, self._no_values))
+        newest, position = max(self._ring.intact(), default=(None, -1))
+        self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
+        self._append(now_ms, _BOOT, self._no_values)
 
     def append(self, now_ms: int, values: Values | None) -> None:
-        self._append(_Record(now_ms, _READING if values else _BLANK, values or self._no_values))
+        self._append(now_ms, _READING if values else _BLANK, values or self._no_values)
 
     def read(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
         """The parts of [start_ms, end_ms) that the log covers, oldest first."""
@@ -129,18 +138,21 @@ class Log:
                 until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
 
-    def _append(self, record: _Record) -> None:
-        self._ring.write(self._head, record)
-        self._head = (self._head + 1) % self._ring.capacity
+    def _append(self, now_ms: int, kind: int, values: Values) -> None:
+        lap, head = divmod(self._written, self._ring.capacity)
+        self._ring.write(head, _Record(now_ms, kind, values, lap % _LAPS))
+        self._written += 1
 
     def _newest_first(self) -> Iterator[_Record | None]:
-        """A record older than the one that is next to be overwritten was left by a write that got lost."""
-        oldest, _ = next(self._ring.read_back(self._head, self._head + 1))
-        for stop, floor in ((self._head, 0), (self._ring.capacity, self._head)):
+        """A lost write leaves a record of another lap, or one older than the next to be overwritten."""
+        newest_lap, head = divmod(self._written, self._ring.capacity)
+        oldest, _ = next(self._ring.read_back(head, head + 1))
+        oldest_ms = oldest.ts if oldest else 0
+        for stop, floor, lap in ((head, 0, newest_lap), (self._ring.capacity, head, newest_lap - 1)):
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
                 for record, _ in self._ring.read_back(first, stop):
-                    yield None if record and oldest and record.ts < oldest.ts else record
+                    yield record if record and record.lap == lap % _LAPS and record.ts >= oldest_ms else None
                 stop = first
 
 
