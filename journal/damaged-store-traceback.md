@@ -6,10 +6,12 @@
 
 **Fix.** `--resume` first has SQLite check every page, read-only. Damage that is found then, or later by a reader, is one line that names the file and says what to do. Readings and answers
 have checksums, as a damaged answer could crash Arrow. SQLite has none of its own, so the store keeps the sum of all its rows' checksums, and `--resume` checks that too.
-Still open: until then, a changed digit inside a report is served as it is (`test_a_report_that_is_damaged_while_the_base_runs_is_not_served`, expected to fail).
+A report also has a checksum of its own, which is checked whenever it is read, so a damaged one is neither served nor revised (`test_a_report_that_is_damaged_while_the_base_runs_is_not_served`).
+Still open: a row that damage hides is never read, so no checksum of its own can help. Until `--resume`, a changed time in an index can drop a chunk of readings from a listing
+(`test_damage_to_an_index_hides_no_readings_while_the_base_runs`, expected to fail). The other rows, such as queries, lookup tables and evidence, also have only the sum.
 
 **Test.** `tests/base/test_store_file.py::test_whichever_page_is_damaged_the_store_is_refused_and_left_alone`, and `tests/emulator/processes/test_restored_by_hand.py`
 
-**Cost.** `--resume` reads the whole store once before it starts. A restart of the base alone does not. A stored answer is 4 bytes longer. Each commit writes one more page, and a store that was edited by hand is refused.
+**Cost.** `--resume` reads the whole store once before it starts. A restart of the base alone does not. A stored answer is 4 bytes longer, and a report up to 7. A base that reads a damaged report stops. Each commit writes one more page, and a store that was edited by hand is refused.
 
 **Independent check.** A changed byte could turn an incomplete report into a complete one, and the store was resumed. The sum was added for that (`test_damage_that_leaves_a_row_well_formed_is_refused_too`).

@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -129,13 +130,33 @@ def test_damage_that_leaves_a_row_well_formed_is_refused_too(tmp_path, written, 
         require_sound(path)
 
 
-@known_issue("damage inside a row of the store is noticed only on resuming")
-def test_a_report_that_is_damaged_while_the_base_runs_is_not_served(tmp_path):
+@pytest.mark.parametrize(
+    ("written", "read"),
+    [(b"[77]", b"[  ]"), (b"[77]", b"[7,]"), (b"late", b"hole"), (b"\x79\x18", b"\x79\x19")],
+)
+def test_a_report_that_is_damaged_while_the_base_runs_is_not_served(tmp_path, written, read):
     path = with_a_report(tmp_path / "base.sqlite")
-    path.write_bytes(path.read_bytes().replace(b"[77]", b"[  ]"))
-    with suppress(UnreadableStore):
-        report = Archive(path, deployment_of("base", "rain")).report(1)
-        promised(report.status == "incomplete", report)
+    path.write_bytes(path.read_bytes().replace(written, read, 1))
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        Archive(path, deployment_of("base", "rain")).report(1)
+    with closing(Store(path, False, 0)) as store, pytest.raises(UnreadableStore, match="is damaged"):
+        store.open_reports(0)
+
+
+def test_a_sound_report_is_read_back_whatever_sqlite_makes_of_its_numbers(tmp_path):
+    report = Report(2**53 - 1, 1, "007", 0, 30_000, 31_000.0, 0, [], [], -1, 0, 0, 0, True, failure="1e3\0é")
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.add_report(report)
+    assert Archive(path, deployment_of("base", "rain")).reports() == [report]
+
+
+@known_issue("a damaged index of the store is noticed only on resuming")
+def test_damage_to_an_index_hides_no_readings_while_the_base_runs(tmp_path):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.add_readings(np.array([[1, 0x123456, 85]], np.int64))
+    path.write_bytes(path.read_bytes().replace(b"\x12\x34\x56", b"\x02\x34\x56"))
+    with suppress(UnreadableStore), closing(Store(path, False, 0)) as store:
+        promised(len(list(store.readings_since(0x123456, 1))) == 1, "a chunk of readings was passed over")
 
 
 def test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_log(tmp_path):

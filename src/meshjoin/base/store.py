@@ -23,7 +23,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UnreadableStore
-from meshjoin.base.store_file import count_commit, keep_checksum
+from meshjoin.base.store_file import (
+    count_commit,
+    damage_explained,
+    keep_checksum,
+    with_checksum,
+    without_checksum,
+)
 from meshjoin.deployment import Lookup
 
 SCHEMA_VERSION = 3
@@ -36,7 +42,8 @@ CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
-    provisional_rows INT, failure TEXT, follows_in_query INT, UNIQUE (query_id, window_start, revision));
+    provisional_rows INT, failure TEXT, follows_in_query INT, checksum INT,
+    UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
@@ -122,11 +129,11 @@ class Report(NamedTuple):
         return self.provisional_rows is not None
 
     def as_row(self) -> list[Any]:
-        return [json.dumps(value) if isinstance(value, list | tuple) else value for value in self]
+        return with_checksum([json.dumps(each) if isinstance(each, list | tuple) else each for each in self])
 
     @classmethod
     def of_row(cls, row: Sequence[Any]) -> "Report":
-        fields = dict(zip(cls._fields, row, strict=True))
+        fields = dict(zip(cls._fields, without_checksum(row), strict=True))
         fields |= {name: json.loads(fields[name]) for name in ("missing", "causes")}
         fields |= {name: tuple(json.loads(fields[name])) for name in ("excluded", "no_reading")}
         return cls(**fields)._replace(final=bool(fields["final"]))
@@ -251,7 +258,7 @@ class Store:
         """Why the latest write failed, if it did."""
         self.first_number = now_ms * NUMBERS_PER_MS + 1
         """Every number below this may have been given out before this start, and then lost."""
-        self._now_ms = now_ms
+        self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
         [(written_ms,)] = db.execute("SELECT max(written_ms) FROM clock")
         if now_ms > (written_ms or 0):
@@ -384,7 +391,7 @@ class Store:
             "AND window_end >= ?1 GROUP BY query_id, window_start"
         )
         sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
-        return [Report.of_row(row) for row in self._db.execute(sql, [since_ms])]
+        return self._reports(sql, [since_ms])
 
     def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
         """The same, of the windows that start in this span, however long ago."""
@@ -393,7 +400,7 @@ class Store:
             "AND window_start >= ? AND window_start < ? GROUP BY query_id, window_start"
         )
         sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY window_start, report"
-        return [Report.of_row(row) for row in self._db.execute(sql, [from_ms, until_ms])]
+        return self._reports(sql, [from_ms, until_ms])
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
@@ -478,6 +485,10 @@ class Store:
     def notices(self) -> list[Notice]:
         """The most recent, oldest first."""
         return (recent_notices(self._db) + self._unsaved_notices)[-RECENT_NOTICES:]
+
+    def _reports(self, sql: str, parameters: Sequence[int]) -> list[Report]:
+        with damage_explained(self._path):
+            return [Report.of_row(row) for row in self._db.execute(sql, parameters)]
 
     def _put(self, insert: str, row: Sequence[object]) -> None:
         with self.transaction():

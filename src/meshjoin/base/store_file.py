@@ -5,7 +5,8 @@ replaced, and so destroys both. Each commit therefore raises a count in the file
 to a file whose count is among its own, or comes just before them.
 
 SQLite notices only damage that breaks its own structure. So the store keeps the sum of its rows' checksums,
-which triggers bring up to date inside each commit.
+which triggers bring up to date inside each commit. That can be checked only by reading everything, so a
+report also has a checksum of its own, which is checked whenever it is read.
 
 The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
 """
@@ -14,9 +15,10 @@ import marshal
 import sqlite3
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from meshjoin.base.errors import UnreadableStore
 
@@ -77,6 +79,19 @@ def require_whole_pages(db: sqlite3.Connection) -> None:
     )
     if db.execute(f"SELECT total = {' + '.join(sums)} FROM checksum").fetchall() != [(True,)]:
         raise sqlite3.DatabaseError("its rows are not those that were written")
+
+
+def with_checksum(values: Sequence[object]) -> list[object]:
+    """Numbers count by their value alone, as SQLite gives back True and 1.0 as 1."""
+    plain = [float(value) if isinstance(value, int | float) else value for value in values]
+    return [*values, zlib.crc32(marshal.dumps(plain, _PLAIN_MARSHAL))]
+
+
+def without_checksum(row: Sequence[Any]) -> Sequence[Any]:
+    """Call it inside `damage_explained`."""
+    if with_checksum(row[:-1])[-1] != row[-1]:
+        raise sqlite3.DatabaseError("a row is not the one that was written")
+    return row[:-1]
 
 
 @contextmanager

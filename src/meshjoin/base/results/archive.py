@@ -278,9 +278,8 @@ class Archive:
         return Answerer(plan_query(sql, deployment), deployment)
 
     def _reports(self, where: str, parameters: Sequence[object]) -> list[Report]:
-        return [
-            Report.of_row(row) for row in self._select(f"SELECT * FROM reports WHERE {where}", parameters)
-        ]
+        sql = f"SELECT * FROM reports WHERE {where}"
+        return self._read(lambda db: [Report.of_row(row) for row in db.execute(sql, parameters).fetchall()])
 
     def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
         return self._read(lambda db: db.execute(sql, parameters).fetchall())
