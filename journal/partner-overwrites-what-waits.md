@@ -26,4 +26,4 @@ gauge's does. So the soak now runs twice on the same scenario and seed. With the
 them asked, it has the same but for the number of open windows, which is about 60.
 
 **Independent check.** Samples that all come late lost the partners' rows; mended as above. A second check found the soak's new lower bound, of no windows at all, too weak.
-With the partners asked, it now demands from 52 to 83 open ones, which follows from the log's size.
+With the partners asked, it now demands from 52 to 83 open ones, which follows from the log's size. A third check saw 58 and 60, whatever the hash seed, and the test failed when partners were asked at half a log or at a whole one.
