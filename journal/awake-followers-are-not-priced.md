@@ -12,3 +12,5 @@ listing that filters only the gauges. It was priced at 277 days, and lasted 111,
 
 **Cost.** None for the scenarios and presets that were priced again. A follower that is only woken by another query's
 weather is still not counted for this one.
+
+**Independent check.** The change was only read, and no flaw was seen. No other workload was run.

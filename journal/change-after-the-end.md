@@ -11,3 +11,6 @@ texts, now lies between that and the commit.
 **Test.** `tests/serve/test_backend.py::test_a_text_that_is_still_being_planned_as_the_run_ends_changes_nothing`
 
 **Cost.** None.
+
+**Independent check.** Every route that changes the store was read. Cancelling a question still went round `Backend.change`, and now goes through it:
+`tests/serve/test_backend.py::test_nor_does_a_cancellation_that_the_guard_let_in_before_the_end`.

@@ -16,3 +16,4 @@ Still open: a row that damage hides is never read, so no checksum of its own can
 
 **Independent check.** A changed byte could turn an incomplete report into a complete one, and the store was resumed. The sum was added for that (`test_damage_that_leaves_a_row_well_formed_is_refused_too`).
 A second check made 3,000 random commits, with odd values, undone transactions and a full store, and then `VACUUM`: the sum held. But after `ANALYZE` a healthy store was called damaged, and the base could not open it. SQLite's own tables are now left out (`test_the_statistics_that_sqlite_keeps_for_itself_are_no_damage`).
+A second check wrote 60 reports with odd text, NULLs and extreme numbers. Only -0.0, which no writer produces, was taken for damage. Reports have one writer, and are never updated.

@@ -16,3 +16,5 @@ To pass both, cells must lose 256 writes in a row, and then they pass for one sa
 
 **Cost.** The format of the flash changes, but not the size of a record. At boot, when any lap may be found, random damage
 passes the check once in 2^24 times instead of 2^32. Readings that are sent still have all 32 bits.
+
+**Independent check.** 66 logs of 2 to 33 records, with reboots, torn writes, rollbacks and wipes, some for more than 256 laps, hid no saved reading, and 38 small meshes were exact. No damage to one byte passes for another lap. Readings were hidden only with extra ticks and boots forced into one millisecond, and a sensor's timer never ticks twice in one.

@@ -134,6 +134,14 @@ def test_a_text_that_is_still_being_planned_as_the_run_ends_changes_nothing(mesh
     assert mesh.call(lambda base, _: base.catalog_version) == version
 
 
+def test_nor_does_a_cancellation_that_the_guard_let_in_before_the_end(mesh, client, monkeypatch):
+    question = client.ask(ONCE)
+    monkeypatch.setattr(backend.Backend, "has_ended", lambda _: True)  # the guard keeps the real one
+    with pytest.raises(Refused, match="the run has ended"):
+        client.cancel(question.id)
+    assert client.question(question.id).state != "cancelled"
+
+
 def test_the_past_season_of_a_submitted_query_is_not_gone_through_on_the_loop(mesh, client, monkeypatch):
     threads = noting_threads(monkeypatch, Season, "profile")
     client.submit(flood("other", mm=9))

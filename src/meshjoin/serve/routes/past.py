@@ -66,7 +66,7 @@ def get_question(question: Identified) -> Question:
 @router.post("/questions/{number}/cancel", dependencies=[OPERATOR], responses=UNKNOWN)
 def cancel_question(backend: Served, question: Identified) -> Question:
     """One that has already ended stays as it is."""
-    backend.host.call(lambda base, now_ms: base.past.cancel(now_ms, question.id))
+    backend.change(lambda base, now_ms: base.past.cancel(now_ms, question.id))
     return _identified(backend, question.id)
 
 
