@@ -10,3 +10,5 @@ took the query for running. A table that was sent twice took effect twice, and t
 **Test.** `tests/base/catalog/test_tables.py::test_a_change_whose_answer_was_lost_takes_effect_once_and_is_answered_alike`
 
 **Cost.** Loading the same table again no longer makes a new version.
+
+**Independent check.** 287 random changes were each sent twice, among restarts, full stores, chains of replacements and tables that differed only in type. Each repeat got the first answer and changed nothing. By reading, a repeat still gets 507 if the audit log has no room for it, and that says nothing of the earlier try.
