@@ -12,3 +12,6 @@ of another store in one line that says what to do. A page-by-page copy that is n
 **Cost.** Each commit writes one more page.
 
 **Independent check.** After 3,014 kills, in commits and checkpoints and with readers open, no log was wrongly taken for another store's. A test fails without each part of the rule.
+
+The script that first showed this grew its store by loading one table again and again. That [now changes nothing](repeated-change-answered-otherwise.md), so the script can no longer
+be set up. With one row that differs in each load, and no other change, it shows the bug at `fc189c9` and holds here.
