@@ -1,4 +1,5 @@
 import json
+from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
 
@@ -10,6 +11,7 @@ from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
+from tests.known_issues import known_issue, promised
 
 SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [9.123456789, 0], [9, 9], [0, 9], [0, 0]]]}
 THRESHOLDS = 'catchment,district,warning_mm\n1,"Ashby, North",6.5\n2,,\n'
@@ -132,3 +134,11 @@ def test_a_geometry_keeps_nothing_that_a_query_could_fail_to_read(tables):
     )
     [(shape,)] = read_scenario(tables.parent).deployment.lookups["zones"].rows
     assert json.loads(shape) == SQUARE
+
+
+@known_issue("a nameless column of a CSV table is left out in silence")
+def test_values_under_a_blank_name_are_not_dropped_in_silence(tables):
+    (tables / "thresholds.csv").write_text("a,,b\n1,2,3\n")
+    with suppress(ScenarioError):
+        lookup = read_scenario(tables.parent).deployment.lookups["thresholds"]
+        promised(lookup.rows == ((1, 2, 3),), lookup)

@@ -12,6 +12,7 @@ from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit
 from tests.base.disk import Disk, files_limited_to
 from tests.cli.test_scenario import meshjoin
+from tests.known_issues import known_issue, promised
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
 from tests.serve.test_console import browsing, press, tile
 
@@ -199,3 +200,13 @@ def test_the_audit_log_keeps_no_half_of_a_line(tmp_path):
         assert [audit.record(event) for event in ("first", "x" * 100)] == [True, False]
     assert audit.record("third")
     assert [line["event"] for line in lines_of(tmp_path / AUDIT_NAME)] == ["first", "third"]
+
+
+@known_issue("with no room for the audit log, a repeated change is told that nothing has changed")
+def test_a_repeat_that_the_audit_log_has_no_room_for_does_not_deny_the_first_try(mesh, client):
+    assert mesh.http("DELETE", "/api/v1/queries/flood").is_success
+    (mesh.folder / AUDIT_NAME).unlink()
+    (mesh.folder / AUDIT_NAME).symlink_to("/dev/full")
+    answer = mesh.http("DELETE", "/api/v1/queries/flood")
+    assert client.query("flood").state == "dropped"
+    promised("Nothing has changed" not in answer.text, answer.text)

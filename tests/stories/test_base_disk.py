@@ -186,3 +186,13 @@ def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are
         range(240_000, 1_140_000, 30_000), 9
     )
     promised(verdict.ok, "\n".join(map(str, verdict.violations)))
+
+
+@known_issue("a wipe takes the reports that no client has read yet")
+def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(329).run_until(lambda: mesh.reports(300), within_s=60)
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    promised(mesh.reports(300), "the window at 300 s reaches nobody")

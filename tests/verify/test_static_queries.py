@@ -5,6 +5,7 @@ import pytest
 
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import line_of, summary
 
 SELECTS = "SELECT count(*) AS n FROM nodes", "SELECT node FROM nodes", "SELECT 1 AS one"
@@ -19,3 +20,13 @@ def test_its_true_rows_pass_and_others_do_not(select):
     wrong = [[value + 7 for value in rows[1].to_pylist()]]
     pq.write_table(rows.set_column(1, rows.column_names[1], wrong), path)
     assert Promise.EXACT in verify(mesh.scenario, mesh.folder).broken()
+
+
+@known_issue("verify takes a column of bare NULLs for a wrong answer")
+def test_a_column_of_bare_nulls_is_not_called_false():
+    mesh = line_of("base", "rain", "soil", seconds=60).running(summary("q", "SELECT NULL AS n FROM rain"))
+    try:
+        mesh.keeps_every_promise()
+    except AssertionError as error:
+        assert "column n is string" in str(error)
+        promised(False, error)
