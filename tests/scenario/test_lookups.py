@@ -11,7 +11,7 @@ from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
 
 SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [9.123456789, 0], [9, 9], [0, 9], [0, 0]]]}
 THRESHOLDS = 'catchment,district,warning_mm\n1,"Ashby, North",6.5\n2,,\n'
@@ -136,9 +136,26 @@ def test_a_geometry_keeps_nothing_that_a_query_could_fail_to_read(tables):
     assert json.loads(shape) == SQUARE
 
 
-@known_issue("a nameless column of a CSV table is left out in silence")
 def test_values_under_a_blank_name_are_not_dropped_in_silence(tables):
     (tables / "thresholds.csv").write_text("a,,b\n1,2,3\n")
     with suppress(ScenarioError):
         lookup = read_scenario(tables.parent).deployment.lookups["thresholds"]
         promised(lookup.rows == ((1, 2, 3),), lookup)
+
+
+@pytest.mark.parametrize(
+    "name", ["tables/t.csv", "nodes.csv", "faults.csv", "links.csv", "schedule.csv"]
+)
+def test_the_index_that_pandas_writes_is_refused_with_advice_in_any_file(tables, name):
+    header = "node,kind,x,y,start_s,end_s,nodes,src,dst,pdr,query,submit_s,drop_s"
+    (tables.parent / name).write_text(f",{header}\n0,0,base,0,0\n")
+    with pytest.raises(
+        ScenarioError, match=f"{name}:2: '0' stands in a column .*index=False"
+    ):
+        read_scenario(tables.parent)
+
+
+def test_commas_with_nothing_between_them_are_no_columns(tables):
+    (tables / "limits.csv").write_text("a,,b,,\n1,,3,,\n4\n,,,,\n")
+    lookup = read_scenario(tables.parent).deployment.lookups["limits"]
+    assert lookup == Lookup(("a", "b"), ((1, 3), (4, None)))

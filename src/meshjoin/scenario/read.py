@@ -86,7 +86,7 @@ def as_history(rows: Measurements) -> History:
 
 def _read_stations(path: Path, settings: Settings, text_columns: Container[str]) -> tuple[Station, ...]:
     rows = list(read_rows(path, NODE_COLUMNS))
-    names = [name for name in rows[0].cells if name and name not in NODE_COLUMNS] if rows else []
+    names = [name for name in rows[0].cells if name not in NODE_COLUMNS] if rows else []
     measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
     if taken := [name for name in names if name.lower() in measured | RESERVED_COLUMNS]:
         raise ScenarioError.at(path, 1, f"{taken[0]} is already the name of a table's column")

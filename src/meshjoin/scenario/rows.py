@@ -93,14 +93,21 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
     header = next((cells for _, cells in records), [])
     if lacking := [name for name in required if name not in header]:
         raise ScenarioError.at(path, 1, f"the header lacks {', '.join(lacking)}")
-    if len(set(header)) < len(header):
+    names = list(filter(None, header))  # a spreadsheet may end each line with commas
+    if len(set(names)) < len(names):
         raise ScenarioError.at(path, 1, "the header names a column twice")
     for line, cells in records:
         if any(cells[len(header) :]):
             raise ScenarioError.at(path, line, f"{len(cells)} cells for {len(header)} columns")
+        cells += [""] * (len(header) - len(cells))
+        placed = list(zip(header, cells, strict=False))
+        if stray := next((cell for name, cell in placed if cell and not name), ""):
+            hint = "" if header[0] else " (pandas leaves its index out if given index=False)"
+            raise ScenarioError.at(
+                path, line, f"{stray[:80]!r} stands in a column that has no name{hint}"
+            )
         if any(cells):
-            cells += [""] * (len(header) - len(cells))
-            yield Row(path, line, dict(zip(header, cells, strict=False)))
+            yield Row(path, line, {name: cell for name, cell in placed if name})
 
 
 def _records(path: Path) -> Iterator[tuple[int, list[str]]]:

@@ -99,8 +99,6 @@ def read_field_rows(path: Path, required: Sequence[str], remarks: Remarks) -> It
         if name != header and name not in required
     ]
     for row in read_rows(path, ()):
-        if row.cells.get(""):
-            raise row.error(f"{row.cells['']!r} stands in a column that has no name")
         yield Row(path, row.line, {name: row.cells[header] for header, name in names.items()})
 
 
