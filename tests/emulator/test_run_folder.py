@@ -1,13 +1,15 @@
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
-from meshjoin.emulator.run_folder import clear
+from meshjoin.emulator.folder_lock import FolderLock
+from meshjoin.emulator.run_folder import RunFolder, clear
 from meshjoin.emulator.virtual import Simulation
 from tests.emulator.meshes import line
 from tests.emulator.programs import RELAYS
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
+from tests.stories.mesh import line_of, summary
 
 
 @pytest.mark.parametrize("text", ['{"experiment": 7}', "[]", "not JSON"])
@@ -19,6 +21,7 @@ def test_a_folder_with_the_run_json_of_another_tool_is_left_alone(tmp_path, text
 
 
 LIKE_OURS = ["base.sqlite-monday", "mesh.key.old", "mqtt.conf", "rows/flood.csv", "base.backups/mine.sqlite"]
+LIKE_OURS += ["readings/mine.parquet", "rows/old/q.parquet", "base.backups/notes.log", "nodes/mine.flash"]
 
 
 @pytest.mark.parametrize("name", ["notes.txt", "scenario/scenario.toml", "base.sqlite.bak", *LIKE_OURS])
@@ -31,7 +34,6 @@ def test_so_is_a_run_that_holds_anything_that_it_did_not_write(tmp_path, name):
     assert (tmp_path / name).exists() and (tmp_path / "run.json").exists()
 
 
-@known_issue("force-deletes-foreign-folder")
 def test_a_parquet_file_that_was_saved_among_the_rows_is_left_alone(tmp_path):
     Simulation(line(), tmp_path, software=RELAYS).finish()
     (mine := tmp_path / "rows" / "my_analysis.parquet").parent.mkdir(exist_ok=True)
@@ -39,6 +41,33 @@ def test_a_parquet_file_that_was_saved_among_the_rows_is_left_alone(tmp_path):
     with suppress(FileExistsError):
         clear(tmp_path)
     promised(mine.exists(), "it was deleted")
+
+
+@pytest.fixture
+def with_rows():
+    """A run with a storm, whose query was replaced by another select list."""
+    mesh = line_of("base", "rain", seconds=400).running(summary("q2", "SELECT node FROM rain"))
+    mesh.measure(rain=9.0)
+    assert mesh.base.desk.replace(mesh.simulation.now_ms, summary("q2", "SELECT mm, ts FROM rain")).admitted
+    mesh.verdict()
+    assert {path.name for path in mesh.folder.glob("r*/*")} >= {"q2.parquet", "q2.2.parquet", "rain.parquet"}
+    return mesh
+
+
+def test_its_own_rows_and_readings_are_told_from_files_that_are_named_like_them(with_rows):
+    (mine := with_rows.folder / "rows" / "q2.2024.parquet").touch()
+    with pytest.raises(FileExistsError, match=mine.name):
+        clear(with_rows.folder)
+    mine.unlink()
+    clear(with_rows.folder)
+    assert not [*with_rows.folder.iterdir()]
+
+
+def test_resuming_deletes_only_its_own_rows(with_rows):
+    (mine := with_rows.folder / "rows" / "my_analysis.parquet").touch()
+    with closing(FolderLock(with_rows.folder)) as lock:
+        RunFolder(with_rows.folder, with_rows.deployment, RELAYS, lock)
+    assert [*mine.parent.iterdir()] == [mine]
 
 
 @pytest.mark.parametrize("name", [".", "../link"])

@@ -143,15 +143,11 @@ def test_values_under_a_blank_name_are_not_dropped_in_silence(tables):
         promised(lookup.rows == ((1, 2, 3),), lookup)
 
 
-@pytest.mark.parametrize(
-    "name", ["tables/t.csv", "nodes.csv", "faults.csv", "links.csv", "schedule.csv"]
-)
+@pytest.mark.parametrize("name", ["tables/t.csv", "nodes.csv", "faults.csv", "links.csv", "schedule.csv"])
 def test_the_index_that_pandas_writes_is_refused_with_advice_in_any_file(tables, name):
     header = "node,kind,x,y,start_s,end_s,nodes,src,dst,pdr,query,submit_s,drop_s"
     (tables.parent / name).write_text(f",{header}\n0,0,base,0,0\n")
-    with pytest.raises(
-        ScenarioError, match=f"{name}:2: '0' stands in a column .*index=False"
-    ):
+    with pytest.raises(ScenarioError, match=f"{name}:2: '0' stands in a column .*index=False"):
         read_scenario(tables.parent)
 
 

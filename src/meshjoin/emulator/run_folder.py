@@ -7,11 +7,11 @@ first and again last, so it marks a folder as ours, and one that says
 
 import csv
 import json
-import shutil
+import re
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
-from fnmatch import fnmatchcase
 from functools import partial
 from io import BytesIO
 from pathlib import Path
@@ -41,14 +41,20 @@ FAILURES_NAME = "failures.log"
 OUR_FILES = (
     *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin"),
     *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv"),
-    *("readings", "readings/*.parquet", "rows", "rows/*.parquet"),
-    *(NODES_NAME, *(f"{NODES_NAME}/*.{part}" for part in ("flash", "undo", "undo/*", "pid", "away", "disk"))),
-    *(STORE_NAME, *(f"{STORE_NAME}-{part}" for part in ("wal", "shm", "journal"))),
-    *("base.backups", "base.backups/*.copy", "base.backups/*.log", "base.backups/draft*"),
+    *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
+    *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
+    *(
+        name + part
+        for name in (STORE_NAME, "base.backups/draft")
+        for part in ("", "-wal", "-shm", "-journal")
+    ),
+    *("base.backups", "base.backups/#.copy", "base.backups/#.log"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
-    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.[0-9]", "mqtt.cursor"),
+    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor"),
 )
-"""All that a run, its service and `meshjoin report` leave in the folder. With drafts, all that may go."""
+"""What a run, its service and `meshjoin report` leave in the folder. `#` is a number, and `*` any name.
+With drafts, and the files of its own queries and tables, that is all that may go."""
+_OURS = re.compile("|".join(OUR_FILES).replace(".", r"\.").replace("#", "-?[0-9]+").replace("*", "[^/]+"))
 ROW_GROUP_ROWS = 50_000
 SAVED = pa.schema({"node": pa.int32(), "ts": pa.int64()})
 FRAMES = pa.schema(
@@ -92,15 +98,30 @@ def clear(path: Path) -> None:
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
     with closing(FolderLock(path)):
         entries = sorted(path.rglob("*"))
+        named = _row_files(path) | {_readings_file(path, name) for name in facts_of(path).get("tables", ())}
         for entry in entries:
             name = entry.relative_to(path).as_posix().removesuffix(disk.DRAFT_SUFFIX)
-            if not any(fnmatchcase(name, ours) for ours in OUR_FILES):
+            if not (entry in named or _OURS.fullmatch(name)):
                 raise FileExistsError(f"no run wrote {entry}, so its folder is left alone: move it out first")
         for entry in sorted(reversed(entries), key=lambda entry: entry.name == "run.json"):  # that goes last
             if entry.is_dir() and not entry.is_symlink():
                 entry.rmdir()
             else:
                 entry.unlink()
+
+
+def _row_files(path: Path) -> set[Path]:
+    """One for each text that was admitted, at most. queries.json is written before them, and goes after them."""
+    texts = Counter[str]()
+    with suppress(FileNotFoundError, ValueError):
+        records = json.loads((path / "queries.json").read_text())
+        texts.update(record["name"] for record in records if record["admitted"])
+    stems = (f"{name}.{n + 1}" if n else name for name, count in texts.items() for n in range(count))
+    return {path / "rows" / f"{stem}.parquet" for stem in stems}
+
+
+def _readings_file(path: Path, table: str) -> Path:
+    return path / "readings" / f"{table}.parquet"
 
 
 def _claim_vacant(path: Path) -> FolderLock:
@@ -194,12 +215,13 @@ class RunFolder:
         **facts: object,
     ) -> None:
         """To resume a run, give its lock. The long records begin empty, to be filled again from the log."""
-        if resumed:
-            shutil.rmtree(path / "rows", ignore_errors=True)
+        for stale in _row_files(path) if resumed else ():
+            stale.unlink(missing_ok=True)
         self.lock = resumed or _claim_vacant(path)
         self.path = path
         self.store_path = path / STORE_NAME
-        self._deployment, self._software, self._facts = deployment, software, facts
+        self._deployment, self._software = deployment, software
+        self._facts = facts | {"tables": list(deployment.settings.tables)}
         self.write_log: Callable[[], None] = lambda: None
         """Brings the write-ahead log up to date, if the run keeps one."""
         self.await_room: Callable[[Exception], None] = _give_up
@@ -255,7 +277,7 @@ class RunFolder:
         """What the sensors really measured, where that is not what the scenario says."""
         for name, table in self._deployment.settings.tables.items():
             own = [(s.node, traces[s.node]) for s in self._deployment.stations if s.kind == name]
-            write_measurements(self.path / "readings" / f"{name}.parquet", table, gathered(table, own))
+            write_measurements(_readings_file(self.path, name), table, gathered(table, own))
 
     def finish(
         self,

@@ -103,9 +103,7 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
         placed = list(zip(header, cells, strict=False))
         if stray := next((cell for name, cell in placed if cell and not name), ""):
             hint = "" if header[0] else " (pandas leaves its index out if given index=False)"
-            raise ScenarioError.at(
-                path, line, f"{stray[:80]!r} stands in a column that has no name{hint}"
-            )
+            raise ScenarioError.at(path, line, f"{stray[:80]!r} stands in a column that has no name{hint}")
         if any(cells):
             yield Row(path, line, {name: cell for name, cell in placed if name})
 
