@@ -10,7 +10,10 @@ first, so a second run is still refused the port.
 
 **Test.** `tests/serve/test_access.py`
 
-**Cost.** None. Once the run's own process has ended, nothing holds the port: use one below 1024, or a proxy with TLS,
-on a machine that is shared.
+**Cost.** A console must be signed in again after `--resume`. `api.json` and `GET /identity` have gained temporary tokens.
 
-**Independent check.** The fix holds while the run's process lives. After it, a console that is still open sends its token to whoever listens, and `--resume` honours that token. This is open: new tokens would break the promise that clients carry on across a resumption, and over plain HTTP the thief can serve the console's own page. It is an expected failure in `tests/serve/test_access.py`.
+**Independent check.** The fix held while the run's process lived. After it, a console that was still open sent its token to whoever listened, and `--resume` honoured
+that token. So did `meshjoin status`. Now each role also has a temporary token, which `--resume` replaces. The printed link holds one, the console exchanges
+any other for one and forgets the other, and a client that is given the run's folder reads the current one from it
+(`test_a_console_that_outlives_its_run_gives_away_no_token_that_works_again` and the two after it). The lasting tokens still work after a resumption, as promised, so a script
+that sends one to a stopped run's port still gives it away.

@@ -8,9 +8,12 @@ import sys
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
+from playwright.sync_api import expect
 
 from meshjoin.serve.access import LOOPBACK, reserve_port
-from tests.known_issues import known_issue, promised
+from meshjoin.serve.client import Client
+from meshjoin.serve.errors import ApiError
+from tests.known_issues import promised
 from tests.serve.meshes import PATIENCE_S, eventually, live_mesh
 from tests.serve.test_console import browsing
 
@@ -64,7 +67,6 @@ def test_a_port_whose_last_connections_still_linger_can_be_had():
     reserve_port(*address).close()
 
 
-@known_issue("a stopped run's port can be taken")
 def test_a_console_that_outlives_its_run_gives_away_no_token_that_works_again(tmp_path):
     with ExitStack() as stack:
         with live_mesh(tmp_path) as mesh:
@@ -88,3 +90,42 @@ def test_a_console_that_outlives_its_run_gives_away_no_token_that_works_again(tm
         finally:
             resumed.send_signal(signal.SIGINT)
     promised(answer.status_code == 401, answer.text)
+
+
+def resume_service(mesh, folder):
+    mesh.stop_service()
+    mesh.access = mesh.access.resumed(mesh.access.host, mesh.access.port)
+    mesh.access.save(folder)
+    mesh.start_service()
+
+
+def test_a_console_keeps_no_token_that_was_typed_into_it_and_asks_again_after_a_resumption(mesh, tmp_path):
+    with browsing(mesh) as page:
+        page.goto(mesh.access.url)
+        for _ in range(2):
+            page.locator("#token").fill(mesh.access.viewer_token, timeout=PATIENCE_S * 1000)
+            page.keyboard.press("Enter")
+            page.locator("button.query").wait_for()
+            kept = page.evaluate("[...Object.values(sessionStorage), document.getElementById('token').value]")
+            assert kept == [mesh.access.temporary_viewer_token, ""]
+            assert mesh.http("DELETE", "/api/v1/queries/flood", kept[0]).status_code == 403
+            resume_service(mesh, tmp_path)
+            expect(page.locator("#sign-in-problem")).to_contain_text("again", timeout=PATIENCE_S * 1000)
+
+
+def test_a_client_of_the_folder_sends_only_tokens_that_end_with_the_run_and_carries_on(mesh, tmp_path):
+    mesh.access.save(tmp_path)
+    with Client.for_run(tmp_path) as client:
+        sent = []
+        client._http.event_hooks = {
+            "request": [lambda each: sent.append(each.headers["Authorization"])]
+        }
+        assert client.queries()
+        resume_service(mesh, tmp_path)
+        assert mesh.http("GET", "/api/v1/identity", sent[0].removeprefix("Bearer ")).status_code == 401
+        assert client.queries() and mesh.http("GET", "/api/v1/identity").is_success
+
+        (elsewhere := mesh.access.resumed(LOOPBACK, 1)).save(tmp_path)
+        with pytest.raises(ApiError):
+            client.queries()
+        assert elsewhere.temporary_operator_token not in str(sent)

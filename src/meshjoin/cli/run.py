@@ -8,7 +8,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
-from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -128,7 +127,7 @@ def run(
     with reserve_port(host or LOOPBACK, port) as reserved, _machines(cluster, medium_port) as machines:
         loaded = _prepare(scenario, out, force)
         host, port = reserved.getsockname()
-        access = replace(access, host=host, port=port) if access else Access.new(host, port)
+        access = access.resumed(host, port) if access else Access.new(host, port)
         service = Service(
             "meshjoin.serve.service:serve", {"access": access, "origin": loaded.origin, "broker": broker}
         )

@@ -2,6 +2,9 @@
 
 They are chosen once for a run and kept in its folder, readable by its owner alone. So they outlive
 any restart of the base, and the command line needs only the folder to find them.
+
+Once the run has stopped, anyone may take its port and hear what a client sends. So each role also has a
+temporary token, which a resumed run does not honour. The console and the command line send only that.
 """
 
 import json
@@ -9,7 +12,7 @@ import secrets
 import socket
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from enum import StrEnum
 from pathlib import Path
 from typing import Self
@@ -25,6 +28,10 @@ class Role(StrEnum):
     OPERATOR = "operator"
 
 
+def _new_token() -> str:
+    return secrets.token_hex(16)
+
+
 @dataclass(frozen=True)
 class Access:
     host: str
@@ -32,10 +39,16 @@ class Access:
     run_id: str
     operator_token: str
     viewer_token: str
+    temporary_operator_token: str = field(default_factory=_new_token, compare=False)
+    temporary_viewer_token: str = field(default_factory=_new_token, compare=False)
 
     @classmethod
     def new(cls, host: str, port: int) -> Self:
-        return cls(host, port, secrets.token_hex(4), secrets.token_hex(16), secrets.token_hex(16))
+        return cls(host, port, secrets.token_hex(4), _new_token(), _new_token())
+
+    def resumed(self, host: str, port: int) -> Self:
+        """With new temporary tokens."""
+        return type(self)(host, port, self.run_id, self.operator_token, self.viewer_token)
 
     @classmethod
     def load(cls, run_folder: Path) -> Self:
@@ -57,13 +70,17 @@ class Access:
     @property
     def console_url(self) -> str:
         """Browsers never send the part after `#`, so the token reaches no log."""
-        return f"{self.url}/#token={self.operator_token}"
+        return f"{self.url}/#token={self.temporary_operator_token}"
+
+    def temporary_token(self, role: Role) -> str:
+        return self.temporary_operator_token if role == Role.OPERATOR else self.temporary_viewer_token
 
     def role_in(self, headers: Mapping[str, str]) -> Role | None:
         scheme, _, token = headers.get("authorization", "").partition(" ")
-        for role, known in ((Role.OPERATOR, self.operator_token), (Role.VIEWER, self.viewer_token)):
-            if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
-                return role
+        for role, lasting in ((Role.OPERATOR, self.operator_token), (Role.VIEWER, self.viewer_token)):
+            for known in (lasting, self.temporary_token(role)):
+                if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
+                    return role
         return None
 
 

@@ -9,6 +9,7 @@ with Client.for_run("runs/tonight") as mesh:
 import json
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -45,9 +46,19 @@ class Client:
 
     @classmethod
     def for_run(cls, run_folder: Path | str) -> Self:
-        """As an operator of the mesh that is writing this folder."""
-        access = Access.load(Path(run_folder))
-        return cls(access.url, access.operator_token)
+        """As an operator of the mesh that is writing this folder, even after that run has been resumed."""
+        folder = Path(run_folder).absolute()
+        access = Access.load(folder)
+
+        def signed(request: httpx.Request) -> httpx.Request:
+            with suppress(OSError):
+                if (now := Access.load(folder)) == access:  # else its token is not for this port
+                    request.headers["Authorization"] = f"Bearer {now.temporary_operator_token}"
+            return request
+
+        client = cls(access.url, access.temporary_operator_token)
+        client._http.auth = signed
+        return client
 
     def __enter__(self) -> Self:
         return self

@@ -48,6 +48,7 @@ class Health(BaseModel):
 
 class Identity(BaseModel):
     role: Role
+    temporary_token: str
 
 
 class Station(BaseModel):

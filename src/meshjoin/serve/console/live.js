@@ -1,7 +1,7 @@
 // Keeps the state in step with the base: reports by stream, and the rest by asking once a second.
 // Both carry on by themselves after the base has been away.
 
-import { get, reportsAfter } from "./api.js";
+import { get, reportsAfter, token } from "./api.js";
 import { followSelection } from "./selection.js";
 import { state, update } from "./state.js";
 import { KEPT_WINDOWS, forgetBetween, remember } from "./windows.js";
@@ -12,9 +12,9 @@ const PATIENCE_MS = 15_000; // a frozen base accepts a connection and then says 
 const rest = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
 
 export async function connect() {
-  const [{ role }, deployment, [last]] = await Promise.all(
-    ["/identity", "/deployment", "/latest?limit=1"].map((path) => get(path)),
-  );
+  const { role, temporary_token } = await get("/identity");
+  token.set(temporary_token); // whoever takes the port after the run will be sent it
+  const [deployment, [last]] = await Promise.all(["/deployment", "/latest?limit=1"].map((path) => get(path)));
   update({ role, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
   await refresh();
   const histories = state.queries.map(({ name }) => get(`/latest?query=${name}&limit=${KEPT_WINDOWS}`));
@@ -37,7 +37,8 @@ export async function refresh() {
 async function keepPolling() {
   for (;;) {
     await rest();
-    await refresh().catch(() => update({ connected: false }));
+    // A run that has been resumed wants a new token, and a fresh page asks for one.
+    await refresh().catch(({ status }) => (status === 401 ? location.reload() : update({ connected: false })));
   }
 }
 

@@ -27,7 +27,7 @@ async function start() {
   } catch (error) {
     byId("sign-in").hidden = false;
     byId("sign-in-problem").textContent = error.status
-      ? "That token is not valid."
+      ? "That token is not valid. After a run is resumed, sign in again."
       : "The base did not answer.";
     return;
   }
@@ -50,6 +50,7 @@ async function start() {
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   token.set(byId("token").value.trim());
+  byId("token").value = "";
   start();
 };
 

@@ -14,9 +14,9 @@ router = APIRouter(tags=["mesh"])
 
 
 @router.get("/identity")
-def get_identity(role: Annotated[Role, ANY_TOKEN]) -> Identity:
-    """What this token may do."""
-    return Identity(role=role)
+def get_identity(backend: Served, role: Annotated[Role, ANY_TOKEN]) -> Identity:
+    """What this token may do, and one that may do the same until the run is stopped."""
+    return Identity(role=role, temporary_token=backend.access.temporary_token(role))
 
 
 @router.get("/deployment", response_model=Deployment)
