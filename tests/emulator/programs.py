@@ -216,6 +216,7 @@ class Archive:
 
     def export(self, run_folder):
         """Lines of JSON, under a name that a run may write."""
+        (run_folder / "queries.json").write_text('[{"name": "notes", "admitted": true}]')
         (run_folder / "rows").mkdir(exist_ok=True)
         (run_folder / "rows" / "notes.parquet").write_text(self.text())
 

@@ -47,7 +47,7 @@ def test_a_parquet_file_that_was_saved_among_the_rows_is_left_alone(tmp_path):
 def with_rows():
     """A run with a storm, whose query was replaced by another select list."""
     mesh = line_of("base", "rain", seconds=400).running(summary("q2", "SELECT node FROM rain"))
-    mesh.measure(rain=9.0)
+    mesh.simulation.world.storm(0, 0, 1e6, 10_000, {"rain": {0: 250}})
     assert mesh.base.desk.replace(mesh.simulation.now_ms, summary("q2", "SELECT mm, ts FROM rain")).admitted
     mesh.verdict()
     assert {path.name for path in mesh.folder.glob("r*/*")} >= {"q2.parquet", "q2.2.parquet", "rain.parquet"}

@@ -111,7 +111,7 @@ def clear(path: Path) -> None:
 
 
 def _row_files(path: Path) -> set[Path]:
-    """One for each text that was admitted, at most. queries.json is written before them, and goes after them."""
+    """At most one for each admitted text. queries.json is written before them, and goes after them."""
     texts = Counter[str]()
     with suppress(FileNotFoundError, ValueError):
         records = json.loads((path / "queries.json").read_text())
