@@ -117,9 +117,7 @@ def test_a_client_of_the_folder_sends_only_tokens_that_end_with_the_run_and_carr
     mesh.access.save(tmp_path)
     with Client.for_run(tmp_path) as client:
         sent = []
-        client._http.event_hooks = {
-            "request": [lambda each: sent.append(each.headers["Authorization"])]
-        }
+        client._http.event_hooks = {"request": [lambda each: sent.append(each.headers["Authorization"])]}
         assert client.queries()
         resume_service(mesh, tmp_path)
         assert mesh.http("GET", "/api/v1/identity", sent[0].removeprefix("Bearer ")).status_code == 401

@@ -12,7 +12,7 @@ from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit
 from tests.base.disk import Disk, files_limited_to
 from tests.cli.test_scenario import meshjoin
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
 from tests.serve.test_console import browsing, press, tile
 
@@ -202,7 +202,6 @@ def test_the_audit_log_keeps_no_half_of_a_line(tmp_path):
     assert [line["event"] for line in lines_of(tmp_path / AUDIT_NAME)] == ["first", "third"]
 
 
-@known_issue("with no room for the audit log, a repeated change is told that nothing has changed")
 def test_a_repeat_that_the_audit_log_has_no_room_for_does_not_deny_the_first_try(mesh, client):
     assert mesh.http("DELETE", "/api/v1/queries/flood").is_success
     (mesh.folder / AUDIT_NAME).unlink()
@@ -210,3 +209,29 @@ def test_a_repeat_that_the_audit_log_has_no_room_for_does_not_deny_the_first_try
     answer = mesh.http("DELETE", "/api/v1/queries/flood")
     assert client.query("flood").state == "dropped"
     promised("Nothing has changed" not in answer.text, answer.text)
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("POST", "queries", {"sql": flood("second")}),
+        ("PUT", "queries/flood", {"sql": flood(mm=9)}),
+        ("POST", "queries/flood/pause", None),
+        ("PUT", "tables/limits", {"text": "most\n8\n"}),
+        ("POST", "questions", {"sql": "SELECT node, ts FROM rain", "from_ms": 0, "to_ms": 500}),
+    ],
+)
+def test_with_no_room_for_the_audit_log_a_change_is_refused_and_a_repeat_is_answered(
+    mesh, method, path, body
+):
+    def send(has_room):
+        (mesh.folder / AUDIT_NAME).unlink(missing_ok=True)
+        if not has_room:
+            (mesh.folder / AUDIT_NAME).symlink_to("/dev/full")
+        answer = mesh.http(method, f"/api/v1/{path}", json=body)
+        return answer.status_code, answer.json(), mesh.call(lambda base, _: base.catalog_version)
+
+    version = mesh.call(lambda base, _: base.catalog_version)
+    assert send(has_room=False)[::2] == (507, version)
+    assert (first := send(has_room=True))[2] > version
+    assert send(has_room=False) == first

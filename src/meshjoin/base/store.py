@@ -254,6 +254,8 @@ class Store:
             keep_checksum(db)
         except sqlite3.OperationalError as error:
             raise StoreError(f"the base's store cannot be opened: {error}") from error
+        self.refusal: str | None = None
+        """While it is set, every write fails for that reason."""
         self.failure: str | None = None
         """Why the latest write failed, if it did."""
         self.first_number = now_ms * NUMBERS_PER_MS + 1
@@ -271,6 +273,8 @@ class Store:
     def transaction(self, now_ms: int | None = None) -> Iterator[None]:
         """All the writes inside it, or none. One that is inside another is part of it."""
         db = self._db
+        if self.refusal:
+            raise StoreError(self.refusal)
         if db.in_transaction:
             yield
             return

@@ -20,7 +20,7 @@ from meshjoin.base.store import Notice, QueryRecord
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.guard import HAS_ENDED
+from meshjoin.serve.guard import HAS_ENDED, NOT_AUDITED, is_unaudited
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
@@ -146,12 +146,17 @@ class Backend:
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
+        refusal = NOT_AUDITED if is_unaudited.get() else None
 
         def in_its_turn(base: Base, now_ms: int) -> T:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             base.orders.carry_out(now_ms)
-            return function(base, now_ms)
+            base.store.refusal = refusal
+            try:
+                return function(base, now_ms)
+            finally:
+                base.store.refusal = None
 
         try:
             if not texts:

@@ -3,6 +3,7 @@
 Tokens travel only in the Authorization header, never in a cookie, so another site cannot make a
 browser act for its user. An operator's request is in the audit log before it is carried out, so a
 crash can leave a change that was asked for and not made, but never one that was made unrecorded.
+With no room in that log, a change to the catalog is still answered if it has nothing left to change.
 An endpoint may add to the record of its answer, by setting `request.state.audited`.
 """
 
@@ -10,6 +11,7 @@ import json
 import secrets
 import time
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any
 
 from starlette.concurrency import run_in_threadpool
@@ -24,11 +26,16 @@ LARGEST_BODY_BYTES = 131_072
 READING_METHODS = ("GET", "HEAD", "OPTIONS")
 HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
+CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
+NOT_AUDITED = "the audit log cannot be written"
 SAFETY_HEADERS = [
     (b"content-security-policy", b"default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"),
     (b"x-content-type-options", b"nosniff"),
     (b"cache-control", b"no-cache"),
 ]
+
+is_unaudited = ContextVar("is_unaudited", default=False)
+"""Of the request in hand. It must then leave the store as it is."""
 
 
 def problem(status: int, reason: str, headers: dict[str, str] | None = None) -> Response:
@@ -63,8 +70,10 @@ class Guard:
             return await problem(409, HAS_ENDED)(scope, receive, send)
         if changes:
             text = (body or b"").decode(errors="replace")
-            if not await run_in_threadpool(self._audit.record, "asked", **facts, body=text):
-                reason = "the audit log cannot be written. Nothing has changed: try again when there is room"
+            changes = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
+            is_unaudited.set(not changes)
+            if not changes and not scope["path"].startswith(CATALOG_PATHS):
+                reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
                 return await problem(507, reason)(scope, receive, send)
 
         async def answer(message: Message) -> None:
