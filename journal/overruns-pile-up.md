@@ -14,5 +14,6 @@ A window that was passed over is tried later: see [passing-failure-is-final](pas
 **Cost.** A few windows at the end of a long run of overruns get their answer only in a revision.
 
 **Independent check.** Untried windows were final, and revisions could pile up like first reports; both mended. Ten endless lanes with a 1 s advance,
-on the real threads with time scaled, had at most 2,600 windows waiting. But a window that is passed over is quick, so its lane's next try takes
-an ordinary thread, and the other queries' answers waited up to 20 s. That lateness is not mended.
+on the real threads with time scaled, had at most 2,600 windows waiting. But a window that is passed over is quick, so its lane's next try took
+an ordinary thread, and the other queries' answers waited up to 20 s. Now only a quick window that was really tried brings a lane back
+(`tests/base/results/test_workers.py::test_so_do_slow_lanes_that_have_just_passed_over_a_window`). A lane's very first overrun still takes an ordinary thread.

@@ -4,13 +4,13 @@ import math
 from concurrent.futures import wait
 from contextlib import closing
 from functools import partial
-from threading import Event
+from threading import Event, current_thread
 
 import pytest
 
 from meshjoin.base.results import workers as module
 from meshjoin.base.results.workers import MOST_AT_ONCE, TURNS, OnThreads
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
 
 PATIENCE_S = 30  # only a failing test waits this long
 
@@ -43,7 +43,6 @@ def test_lanes_that_are_slow_every_time_leave_threads_for_the_others(workers, mo
         freed.set()
 
 
-@known_issue("overruns-pile-up")
 def test_so_do_slow_lanes_that_have_just_passed_over_a_window(workers, monkeypatch):
     """While the bug is open, every thread is held until the end, so no length of waiting can pass."""
     lanes, freed = range(MOST_AT_ONCE + TURNS), Event()
@@ -56,6 +55,18 @@ def test_so_do_slow_lanes_that_have_just_passed_over_a_window(workers, monkeypat
         promised(wait([workers.start("another", int)], 3).done, "it waits for an overrun to end")
     finally:
         freed.set()
+
+
+def test_a_slow_lane_is_set_aside_only_until_a_real_try_is_quick(workers, monkeypatch):
+    def is_set_aside():
+        workers.note_try("lane")
+        return current_thread().name.startswith("slow")
+
+    found = []
+    for slow_s in (-1, -1, math.inf, math.inf):
+        monkeypatch.setattr(module, "SLOW_S", slow_s)
+        found.append(workers.start("lane", is_set_aside).result(PATIENCE_S))
+    assert found == [False, True, True, False]
 
 
 def test_a_lane_keeps_its_order_past_work_that_fails(workers):

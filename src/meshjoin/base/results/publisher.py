@@ -139,7 +139,13 @@ class Publisher:
         if not statement.previous:
             overruns = self._overruns.setdefault(statement.entry.record.id, overruns)
             overruns.newest_ms = max(overruns.newest_ms, statement.start_ms)
-        return self._workers.start(statement.lane, lambda: _answer(statement, stored, overruns))
+
+        def work() -> Answer | None:
+            if (answer := _answer(statement, stored, overruns)) and answer.failure != PASSED_OVER:
+                self._workers.note_try(statement.lane)
+            return answer
+
+        return self._workers.start(statement.lane, work)
 
     def _report(self, now_ms: int, statement: Statement, answer: Answer) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)

@@ -5,8 +5,8 @@ with hundreds of windows to answer gets no more turns than a query with one.
 
 Only a few turns are taken at once, since each may need a sandbox process of its own. A piece of work that
 outlasts its turn goes on, and the turn passes to the next lane. So a slow query holds up only its own lane.
-A lane whose last piece was very slow waits for threads that are set aside. So queries that overrun in every
-window cannot take all the threads, however many they are.
+After a very slow piece, a lane waits for threads that are set aside, until it has had a real try that was
+quick. So queries that overrun in every window cannot take all the threads, however many they are.
 """
 
 import time
@@ -30,6 +30,9 @@ class Workers(Protocol):
     def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
         """The work must touch neither the store nor anything else that the loop may change."""
 
+    def note_try(self, lane: Hashable) -> None:
+        """Called by a piece of work, unless it is quick only because it tries nothing."""
+
     def close(self) -> None: ...
 
 
@@ -39,6 +42,9 @@ class AtOnce:
     def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
         _fulfil(result := Future[T](), work)
         return result
+
+    def note_try(self, lane: Hashable) -> None:
+        pass
 
     def close(self) -> None:
         pass
@@ -62,7 +68,8 @@ class OnThreads:
             try:
                 return work()
             finally:
-                self._slow.add(lane) if time.monotonic() - began_s > SLOW_S else self._slow.discard(lane)
+                if time.monotonic() - began_s > SLOW_S:
+                    self._slow.add(lane)
 
         def take_turn() -> None:
             if lane in self._slow:
@@ -81,6 +88,9 @@ class OnThreads:
             queue()
         self._last[lane] = result
         return result
+
+    def note_try(self, lane: Hashable) -> None:
+        self._slow.discard(lane)
 
     def close(self) -> None:
         """What has not been started never will be."""
