@@ -11,4 +11,4 @@ took the query for running. A table that was sent twice took effect twice, and t
 
 **Cost.** Loading the same table again no longer makes a new version.
 
-**Independent check.** 287 random changes were each sent twice, among restarts, full stores, chains of replacements and tables that differed only in type. Each repeat got the first answer and changed nothing. A repeat still got 507 if the audit log had no room for it. Such a request now goes on with the store closed to it, so a repeat gets its true answer and anything new gets 507 (`tests/serve/test_bad_news.py::test_with_no_room_for_the_audit_log_a_change_is_refused_and_a_repeat_is_answered`). That repeat is missing from the audit log, which has the first try.
+**Independent check.** 287 random changes were each sent twice, among restarts, full stores, chains of replacements and tables that differed only in type. Each repeat got the first answer and changed nothing. A repeat still got 507 if the audit log had no room for it. Such a request now goes on with the store closed to it, so a repeat gets its true answer and anything new gets 507 (`tests/serve/test_bad_news.py::test_with_no_room_for_the_audit_log_only_a_repeat_is_answered`). That repeat is missing from the audit log, which has the first try.

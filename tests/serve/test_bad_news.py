@@ -221,9 +221,7 @@ def test_a_repeat_that_the_audit_log_has_no_room_for_does_not_deny_the_first_try
         ("POST", "questions", {"sql": "SELECT node, ts FROM rain", "from_ms": 0, "to_ms": 500}),
     ],
 )
-def test_with_no_room_for_the_audit_log_a_change_is_refused_and_a_repeat_is_answered(
-    mesh, method, path, body
-):
+def test_with_no_room_for_the_audit_log_only_a_repeat_is_answered(mesh, method, path, body):
     def send(has_room):
         (mesh.folder / AUDIT_NAME).unlink(missing_ok=True)
         if not has_room:

@@ -7,13 +7,13 @@ import pytest
 
 from meshjoin.base import program
 from meshjoin.base.past.questions import Asked
-from meshjoin.base.results.workers import OnThreads
+from meshjoin.base.results.workers import AtOnce, OnThreads
 from tests.stories.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete
 
 PROBE, OTHER_PROBE = 3, 4
 
 
-class ByHand:
+class ByHand(AtOnce):
     """Workers that finish only when the test says so."""
 
     is_instant = False

@@ -8,7 +8,6 @@ from dataclasses import replace
 import numpy as np
 
 from meshjoin.base.evidence.intake import Intake
-from meshjoin.base.past.questions import Asked
 from meshjoin.deployment import Deployment, Radio, Station
 from meshjoin.net.dissemination import Dissemination
 from meshjoin.net.link import Link
@@ -197,18 +196,6 @@ def test_windows_are_revised_under_a_deadline_of_five_seconds():
     assert mesh.run_to(400).reports(300)[-1].missing == [2]
     named = mesh.run_to(400 + CATCH_UP_S).reports(300)[-1].missing
     promised(not named, named)
-
-
-@known_issue("question-calls-hole-late")
-def test_a_question_about_a_reboot_names_a_hole():
-    other = summary("other", "SELECT node, ts FROM soil WHERE saturation > 99")
-    mesh = line_of("base", "rain soil", seconds=2_000).running(other)
-    mesh.run_to(500).fault("crash", 1, for_s=30)
-    past = mesh.run_to(1_000).base.past
-    asked = Asked("SELECT node, ts, mm FROM rain WHERE mm > 8", 300_000, 900_000)
-    number = past.ask(mesh.simulation.now_ms, asked).id
-    mesh.run_until(lambda: past.get(number).ended_ms, within_s=1_000)
-    promised(past.get(number).missing == [(1, "hole")], past.get(number).missing)
 
 
 @known_issue("crowd-jams-its-own-air")

@@ -1,0 +1,40 @@
+"""Questions about a past in which a source was down."""
+
+import pytest
+
+from meshjoin.base.past.questions import PATIENCE_MS, Asked
+from tests.known_issues import promised
+from tests.stories.mesh import line_of, summary
+
+
+def test_a_question_about_a_reboot_names_a_hole():
+    other = summary("other", "SELECT node, ts FROM soil WHERE saturation > 99")
+    mesh = line_of("base", "rain soil", seconds=2_000).running(other)
+    mesh.run_to(500).fault("crash", 1, for_s=30)
+    past = mesh.run_to(1_000).base.past
+    asked = Asked("SELECT node, ts, mm FROM rain WHERE mm > 8", 300_000, 900_000)
+    number = past.ask(mesh.simulation.now_ms, asked).id
+    mesh.run_until(lambda: past.get(number).ended_ms, within_s=1_000)
+    promised(past.get(number).missing == [(1, "hole")], past.get(number).missing)
+
+
+@pytest.mark.parametrize(
+    ("select", "rows"),
+    [
+        ("SELECT node, ts FROM rain WHERE mm > 8", 6),
+        ("SELECT r.ts, s.ts FROM rain r JOIN soil s ON r.ts // 10000 = s.ts // 10000 WHERE r.mm > 8", 6),
+        ("SELECT count(*) AS n FROM rain WHERE mm > 8", 1),
+    ],
+)
+def test_it_fetches_what_matters_beside_the_hole_and_waits_for_no_more(select, rows):
+    other = summary("other", "SELECT node, ts FROM soil WHERE saturation > 99")
+    mesh = line_of("base", "rain soil", seconds=2_000).running(other)
+    mesh.run_to(500).fault("crash", 1, for_s=30)
+    mesh.run_to(600).measure(rain=9.0)
+    mesh.run_to(660).measure(rain=0.0)
+    past = mesh.run_to(1_000).base.past
+    number = past.ask(mesh.simulation.now_ms, Asked(select, 300_000, 900_000)).id
+    mesh.run_until(lambda: past.get(number).ended_ms, within_s=1_000)
+    answer = past.get(number)
+    assert (answer.missing, answer.rows) == ([(1, "hole")], rows)
+    assert answer.ended_ms - answer.asked_ms < PATIENCE_MS
