@@ -7,12 +7,12 @@ run was called inexact.
 sorted it by `ts` and `node`. Under a join the order also follows from DuckDB's plan, and so from the sizes of the
 tables, which differ because the engine lacks the readings that stayed at home.
 
-**Fix.** The verifier reads a window's tables in the engine's documented order. It still allows just one answer. Under a
-join the false alarm is still open: allowing every choice among equals would take an evaluator of SQL of our own.
+**Fix.** The verifier reads a window's tables in the engine's documented order, and with no join it allows just one answer. Under a
+join, where `arg_min` or `arg_max` is a whole column of the answer, it lists the rows that tie for the extreme, and allows the value of any of them.
+A choice that the query goes on to use can still raise a false alarm: following it would take an evaluator of SQL of our own.
 
-**Test.** `tests/verify/test_ties.py::test_a_tie_within_one_table_is_no_violation`, and `::test_nor_is_one_under_a_join`,
-which is expected to fail
+**Test.** `tests/verify/test_ties.py`, whose last test is expected to fail
 
-**Cost.** The verifier sorts each window of a summary.
+**Cost.** The verifier sorts each window of a summary, and runs one with a tie again.
 
-**Independent check.** An engine that was made to name the other of two tied probes was called false, so the verifier still allows just one answer. The test fails without the fix.
+**Independent check.** An engine that was made to name the other of two tied probes was called false, so the verifier still allows just one answer within a table. The test fails without the fix.

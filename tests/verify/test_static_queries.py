@@ -5,7 +5,7 @@ import pytest
 
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
 from tests.stories.mesh import line_of, summary
 
 SELECTS = "SELECT count(*) AS n FROM nodes", "SELECT node FROM nodes", "SELECT 1 AS one"
@@ -22,7 +22,6 @@ def test_its_true_rows_pass_and_others_do_not(select):
     assert Promise.EXACT in verify(mesh.scenario, mesh.folder).broken()
 
 
-@known_issue("verify takes a column of bare NULLs for a wrong answer")
 def test_a_column_of_bare_nulls_is_not_called_false():
     mesh = line_of("base", "rain", "soil", seconds=60).running(summary("q", "SELECT NULL AS n FROM rain"))
     try:
@@ -30,3 +29,13 @@ def test_a_column_of_bare_nulls_is_not_called_false():
     except AssertionError as error:
         assert "column n is string" in str(error)
         promised(False, error)
+
+
+@pytest.mark.parametrize("select", ["SELECT NULL AS n FROM rain", "SELECT NULL AS n, count(*) FROM rain"])
+def test_but_a_value_in_it_is(select):
+    mesh = line_of("base", "rain", "soil", seconds=60).running(summary("q", select))
+    mesh.keeps_every_promise()
+
+    rows = pq.read_table(path := mesh.folder / "rows" / "q.parquet")
+    pq.write_table(rows.set_column(1, "n", [["7"] * len(rows)]), path)
+    assert Promise.EXACT in verify(mesh.scenario, mesh.folder).broken()

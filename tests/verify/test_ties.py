@@ -1,5 +1,12 @@
 """SQL leaves open which of several equal rows `arg_max` takes. The verifier must not blame the choice."""
 
+from dataclasses import replace
+
+import pyarrow.parquet as pq
+import pytest
+
+from meshjoin.verify.verdict import verify
+from meshjoin.verify.violation import Promise
 from tests.known_issues import known_issue, promised
 from tests.stories.mesh import columns_of, line_of, summary
 
@@ -9,9 +16,37 @@ def test_a_tie_within_one_table_is_no_violation():
     line_of("base", "soil", "soil", seconds=60).running(summary("q", select)).keeps_every_promise()
 
 
-@known_issue("verify-blames-a-tie")
 def test_nor_is_one_under_a_join():
     select = """SELECT r.node, arg_max(s.node, s.saturation) AS wettest
+        FROM rain r JOIN soil s ON r.x + 180 = s.x WHERE r.y = 0 GROUP BY 1"""
+    mesh = columns_of("base", "rain rain rain", "soil soil soil soil", seconds=60)
+    verdict = mesh.running(summary("q", select)).verdict()
+    promised(not verdict.violations, verdict.violations)
+
+
+@pytest.mark.parametrize("call", ["arg_max(s.node, s.saturation)", "MIN_BY(s.node, -s.saturation)"])
+def test_under_a_join_any_of_the_tied_is_true_and_nothing_else_is(call):
+    select = f"""SELECT r.node, {call} AS wettest, count(DISTINCT s.node) AS probes
+        FROM rain r JOIN soil s ON r.x + 180 = s.x GROUP BY 1"""
+    mesh = columns_of("base", "rain", "soil soil soil", seconds=60).running(summary("q", select), until_s=1)
+    mesh.measure(soil=50.0)
+    mesh.measure(at=[2, 4], soil=90.0)
+    mesh.keeps_every_promise()
+    motes, rows = mesh.simulation.world.motes, pq.read_table(path := mesh.folder / "rows" / "q.parquet")
+    measured = replace(mesh.scenario, readings={node: motes[node].sensor.trace for node in (1, 2, 3, 4)})
+
+    def is_true(wettest, probes=3):
+        changed = rows.set_column(2, "wettest", [[wettest] * len(rows)])
+        pq.write_table(changed.set_column(3, "probes", [[probes] * len(rows)]), path)
+        return Promise.EXACT not in verify(measured, mesh.folder).broken()
+
+    assert [node for node in (1, 2, 3, 4, None) if is_true(node)] == [2, 4]
+    assert not is_true(2, probes=2) and not is_true(4, probes=2)
+
+
+@known_issue("verify-blames-a-tie")
+def test_nor_is_a_tie_that_the_query_goes_on_to_use():
+    select = """SELECT r.node, arg_max(s.node, s.saturation) + 100 AS wettest
         FROM rain r JOIN soil s ON r.x + 180 = s.x WHERE r.y = 0 GROUP BY 1"""
     mesh = columns_of("base", "rain rain rain", "soil soil soil soil", seconds=60)
     verdict = mesh.running(summary("q", select)).verdict()

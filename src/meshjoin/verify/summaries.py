@@ -6,12 +6,14 @@ report is instead compared with the query's own text, run again without the node
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 
 from meshjoin.verify.failures import rows_if_any
 from meshjoin.verify.record import Report
+from meshjoin.verify.ties import with_ties_as_in
 from meshjoin.verify.truth import Meaning, Row, Truth, Variant
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation, listed
@@ -30,25 +32,28 @@ def check_window(
 ) -> Iterator[Violation]:
     """Each row of `given` ends with whether it is provisional."""
     start_ms, end_ms = revisions[0].window_start, revisions[0].window_end
-    whole = rows_if_any(truth, meaning, start_ms)
+    whole, tied_as = rows_if_any(truth, meaning, start_ms), partial(with_ties_as_in, truth, meaning, start_ms)
     for report in (report for report in revisions if not report.failure):
         rows, title, exact = given.get(report.report, []), report.title, whole
+        counted = Variant(np.where(np.isin(truth.ids, report.excluded), -1, end_ms))
         if report.excluded or exact is None:
-            until_ms = np.where(np.isin(truth.ids, report.excluded), -1, end_ms)
-            exact = truth.window_rows(meaning, start_ms, Variant(until_ms))
+            exact = truth.window_rows(meaning, start_ms, counted)
         stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
+        exact = tied_as(stated, exact, counted)
         if false := beyond(stated, exact):
             yield Violation(Promise.EXACT, f"{title}: {_some(false, 'false or repeated')}")
         elif lacking := beyond(exact, stated):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: {_some(lacking, 'lacking')}")
-        elif whole is not None and (rash := beyond(firm, whole)):
+        elif whole is not None and (rash := beyond(firm, tied_as(firm, whole))):
             yield Violation(Promise.EXACT, f"{title}: {_some(rash, 'not provisional, and not true')}")
         if len(firm) < len(stated) and not report.missing:
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")
         if unnamed := set(report.excluded) - set(report.missing):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: excludes {listed(unnamed)} without naming them")
-        other = another_world(truth, meaning, report, report.excluded, word)
-        if other and (beyond(other.rows, exact) or beyond(exact, other.rows)):
+        if not (other := another_world(truth, meaning, report, report.excluded, word)):
+            continue
+        there = tied_as(exact, other.rows, other.variant)
+        if beyond(there, exact) or beyond(exact, there):
             detail = f"vouches for an answer that changes if {other.description}"
             yield Violation(Promise.OVER_THE_AIR, f"{title}: {detail}")
 

@@ -33,7 +33,8 @@ def shape_problem(given: pa.Schema, meaning: Meaning) -> str | None:
     for field, true_type in zip(fields, meaning.types, strict=True):
         is_text = pa.types.is_string(field.type) or pa.types.is_large_string(field.type)
         alike = (pa.types.is_floating(field.type), is_text) == (is_float(true_type), true_type == "VARCHAR")
-        if not alike and not pa.types.is_null(field.type):
+        is_untyped = pa.types.is_null(field.type) or true_type == '"NULL"'  # its values are still compared
+        if not alike and not is_untyped:
             return f"column {field.name} is {field.type}, where the truth is {true_type}"
     return None
 

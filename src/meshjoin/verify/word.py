@@ -28,6 +28,7 @@ Word = dict[int, Integers]
 class World(NamedTuple):
     description: str
     rows: list[Row]  # the query's answer there
+    variant: Variant
 
 
 def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> Word:
@@ -86,11 +87,12 @@ def another_world(
         ("the lowest values", np.where(silent, LOWEST, 0)),
         ("high and low values", np.where((np.cumsum(silent) + turn) % 2, HIGHEST, LOWEST) * silent),
     )[turn % 3]
+    variant = Variant(np.where(counted, word_ms, -1), extra)
     try:
-        rows = truth.window_rows(meaning, report.window_start, Variant(np.where(counted, word_ms, -1), extra))
+        rows = truth.window_rows(meaning, report.window_start, variant)
     except NotAQuestion:
         return None  # the query fails on such readings, so there is no answer to compare
-    return World(f"the sources that had not been heard from went on to measure {values}", rows)
+    return World(f"the sources that had not been heard from went on to measure {values}", rows, variant)
 
 
 def _matched(truth: Truth, start_ms: int, one: Integers, other: Integers) -> Mask:
