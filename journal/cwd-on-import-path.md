@@ -15,4 +15,4 @@ process that its user starts with `-m` and without `-P`, and to `ray start`.
 
 **Cost.** None.
 
-**Independent check.** The tests still pass without `-P`, since `PYTHONSAFEPATH` alone covers the command. `-P` matters only to a program that calls the driver itself, and has no test of its own.
+**Independent check.** The tests still pass without `-P`, since `PYTHONSAFEPATH` alone covers the command. `-P` matters only to a program that calls the driver itself, and now has a test of its own: `test_nor_do_the_children_of_a_program_that_uses_the_package_without_the_command`.

@@ -1,4 +1,6 @@
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from meshjoin.emulator.sensor import Sensor
 from tests.emulator.meshes import trace
@@ -30,3 +32,16 @@ def test_a_sensor_that_has_stopped_for_good_still_ticks_once_a_period(times_ms):
     sensor = Sensor(trace(times_ms, 7), period_ms=10)
     ticks(sensor, len(times_ms))
     assert ticks(sensor, 1_000) == [(sum(times_ms) + 10 * n, None) for n in range(1, 1_001)]
+
+
+@settings(deadline=None, derandomize=True)
+@given(st.sets(st.integers(0, 60)), st.integers(1, 12), st.lists(st.none() | st.integers(0, 15), max_size=60))
+def test_no_tick_shares_its_millisecond_with_an_earlier_tick_or_a_reboot(times_ms, period_ms, steps):
+    """The log relies on it. A step is a tick, or the time after which the node is back from an outage."""
+    sensor, now_ms = Sensor(trace(sorted(times_ms), 7), period_ms), 0
+    for away_ms in steps:
+        if away_ms is None:
+            [(now_ms, _)] = ticks(sensor, 1)
+        else:
+            sensor.skip_past(now_ms := now_ms + away_ms)
+        assert sensor.due_ms > now_ms

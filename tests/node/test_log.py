@@ -207,6 +207,16 @@ def test_nor_do_cells_that_keep_no_write_lap_after_lap(position, reboots):
         logger.covered()
 
 
+@pytest.mark.parametrize("position", [0, 3])
+def test_nor_do_they_when_the_number_of_their_lap_comes_round(position):
+    logger = Logger(records=7).sample(13)
+    at = plan_area_bytes(logger.flash_bytes) + position * record_bytes(TABLE)
+    stale, since_ms = logger.chip.read(at, 2 * record_bytes(TABLE)), logger.now_ms
+    for number in range(7 * 258):
+        logger.sample().chip.write(at, stale)
+        assert number < 7 or logger.log.hole_at(since_ms + 1, logger.now_ms)[2], number
+
+
 def test_a_sound_log_loses_nothing_to_a_reboot_in_any_lap_or_place():
     logger = Logger(records=7).sample(7)
     for _ in range(7 * 300 // 5):

@@ -88,6 +88,8 @@ class Log:
     def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int) -> None:
         self._ring = _Ring(flash, table, flash_bytes)
         self._period_ms = table.period_ms
+        lap_ms = horizon_ms(table, flash_bytes) // most_records_per_period(table)
+        self._longest_pause_ms = _LAPS // 2 * lap_ms  # half, since boots take up records too
         self._no_values = (0,) * len(table.columns)
         newest, position = max(self._ring.intact(), default=(None, -1))
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
@@ -127,13 +129,14 @@ class Log:
     def hole_at(self, time_ms: int, now_ms: int) -> tuple[int, int, bool]:
         """The whole of the hole that includes this moment, and whether flash may have been lost in it.
 
-        It is a mere pause only if it lies between two intact neighbours, of which the later is no boot."""
+        It is a mere pause only if it lies between two intact neighbours, of which the later is no boot,
+        and is too short for the earlier to be left over from the last lap that had the same number."""
         until_ms, may_have_lost = now_ms, False
         for record in self._newest_first():
             if record is None or record.ts > until_ms:
                 may_have_lost = True
             elif record.ts < time_ms:
-                return record.ts + 1, until_ms, may_have_lost
+                return record.ts + 1, until_ms, may_have_lost or until_ms - record.ts > self._longest_pause_ms
             else:
                 until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
