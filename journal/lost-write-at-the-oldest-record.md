@@ -17,4 +17,4 @@ Cells that lost 256 writes in a row passed both, for one sample. So a gap as lon
 **Cost.** The format of the flash changes, but not the size of a record. At boot, when any lap may be found, random damage
 passes the check once in 2^24 times instead of 2^32. Readings that are sent still have all 32 bits. A true pause of so many laps is named as a hole that may have held readings.
 
-**Independent check.** 66 logs of 2 to 33 records, with reboots, torn writes, rollbacks and wipes, some for more than 256 laps, hid no saved reading, and 38 small meshes were exact. No damage to one byte passes for another lap. Readings were hidden only with extra ticks and boots forced into one millisecond, and a sensor's timer never ticks twice in one, nor in that of a reboot (`tests/emulator/test_sensor.py::test_no_tick_shares_its_millisecond_with_an_earlier_tick_or_a_reboot`). A scenario that gives a node two readings at one `ts` is refused.
+**Independent check.** 66 logs of 2 to 33 records, with reboots, torn writes, rollbacks and wipes, some for more than 256 laps, hid no saved reading, and 38 small meshes were exact. No damage to one byte passes for another lap. Readings were hidden only with extra ticks and boots forced into one millisecond, and a sensor's timer never ticks twice in one (`tests/emulator/test_sensor.py::test_no_two_ticks_share_a_millisecond`). One tick among boots does no harm (`tests/node/test_log.py::test_boots_in_the_millisecond_of_a_tick_hide_no_reading`). A scenario that gives a node two readings at one `ts` is refused.

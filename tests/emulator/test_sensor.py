@@ -36,8 +36,8 @@ def test_a_sensor_that_has_stopped_for_good_still_ticks_once_a_period(times_ms):
 
 @settings(deadline=None, derandomize=True)
 @given(st.sets(st.integers(0, 60)), st.integers(1, 12), st.lists(st.none() | st.integers(0, 15), max_size=60))
-def test_no_tick_shares_its_millisecond_with_an_earlier_tick_or_a_reboot(times_ms, period_ms, steps):
-    """The log relies on it. A step is a tick, or the time after which the node is back from an outage."""
+def test_no_two_ticks_share_a_millisecond(times_ms, period_ms, steps):
+    """The log relies on it. A step is a tick, or how long a run was stopped before it was resumed."""
     sensor, now_ms = Sensor(trace(sorted(times_ms), 7), period_ms), 0
     for away_ms in steps:
         if away_ms is None:

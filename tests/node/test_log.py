@@ -217,6 +217,22 @@ def test_nor_do_they_when_the_number_of_their_lap_comes_round(position):
         assert number < 7 or logger.log.hole_at(since_ms + 1, logger.now_ms)[2], number
 
 
+@pytest.mark.parametrize(("before", "after"), [(0, 1), (1, 0), (1, 1), (2, 0), (0, 2), (2, 2)])
+def test_boots_in_the_millisecond_of_a_tick_hide_no_reading(before, after):
+    for written in range(5, 19):  # so that the ring's end falls among them
+        logger = Logger(records=9).sample(written)
+        logger.wait(PERIOD_MS)
+        for _ in range(before):
+            logger.boot(after_ms=0)
+        logger.sample(gap_ms=0)
+        for _ in range(after):
+            logger.boot(after_ms=0)
+        logger.boot()
+        stretches = logger.sample().log.read(0, logger.now_ms + 1, logger.now_ms + 1)
+        kept = [reading for each in stretches for reading in each.readings]
+        assert len(kept) >= 3 and kept == logger.taken[-len(kept) :]
+
+
 def test_a_sound_log_loses_nothing_to_a_reboot_in_any_lap_or_place():
     logger = Logger(records=7).sample(7)
     for _ in range(7 * 300 // 5):
