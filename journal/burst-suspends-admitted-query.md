@@ -13,10 +13,10 @@ the share of pairs that history shows matching, and at four columns at least.
 **Test.** `tests/base/catalog/test_budget.py::test_a_join_whose_rows_would_overflow_in_the_declared_burst_is_refused`
 
 **Cost.** Such a join needs a shorter window. Pricing a query over a table that can burst takes two more calls of the
-sandbox for each join. Two clusters that burst at once can still overflow a window, which is then reported as incomplete
+sandbox for each join. Three clusters that burst at once can still overflow a window, which is then reported as incomplete
 with the reason.
 
 **Independent check.** Small seed 5224 is now refused a five-minute join of gauges with each other. That is right: with no
 history all its pairs may match, and in the declared burst they make over 4 million rows. Its own storm makes 286,000, so
-`meshjoin swarm` fails that seed. Two clusters at once are an expected failure:
-`test_a_join_whose_rows_would_overflow_if_two_clusters_burst_at_once_is_refused`.
+`meshjoin swarm` fails that seed. Two clusters at once overflowed, and are
+[now priced](second-cluster-overflows.md).

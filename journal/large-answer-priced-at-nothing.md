@@ -22,7 +22,6 @@ query with millions of groups is refused however few it keeps.
 on the base's loop. `UNION`, `EXCEPT`, `INTERSECT`, `FETCH FIRST`, `LEFT JOIN ... IS NULL` and listings that tie two times
 were refused for rows that they do not have, and a summary with `r.ts <= s.ts` was priced at one partner a reading. All
 are mended and among the tests; conditions on times are now tried on a grid. Rows that come through a subquery that
-joins or groups are still not counted:
-`test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups` is an expected failure.
+joins or groups were not counted, and [now are](rows-through-a-subquery.md).
 A second check found that `LEFT JOIN ... WHERE s.saturation IS NULL` was taken to keep no pair even if that column is
 nullable. That is mended: `test_rows_that_are_chosen_for_a_gap_in_a_nullable_column_are_counted`.

@@ -97,6 +97,8 @@ def test_queries_share_the_time_of_the_base(submit):
 COLUMNS = "r.node AS gauge, r.ts AS gauge_ts, r.mm, s.node AS probe, s.ts AS probe_ts, s.saturation"
 NEAR = "ON ST_DWithin(r.pos, s.pos, 200)"
 
+PAIRS = f"WITH p AS (SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR})"
+
 
 def with_burst(deployment, table, burst):
     tables = dict(deployment.settings.tables)
@@ -172,6 +174,13 @@ def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(su
         f"SELECT r.node FROM rain r JOIN soil s {NEAR} UNION SELECT node FROM soil",
         f"SELECT node FROM rain EXCEPT SELECT r.node FROM rain r JOIN soil s {NEAR}",
         f"SELECT r.node, r.ts FROM rain r LEFT JOIN soil s {NEAR} WHERE s.node IS NULL",
+        f"FROM (SELECT node, pos, max(mm) FROM rain GROUP BY ALL) r JOIN soil s {NEAR}",
+        f"FROM (SELECT *, rank() OVER (ORDER BY mm) AS n FROM rain) r JOIN soil s {NEAR} WHERE n = 1",
+        f"{PAIRS} FROM p WHERE gauge = 1",
+        f"{PAIRS} FROM p WHERE abs(gauge_ts - probe_ts) < 5000",
+        f"{PAIRS} SELECT gauge, median(mm) FROM p WHERE mm > 0 GROUP BY gauge",
+        f"SELECT DISTINCT * FROM (SELECT r.node AS a, s.node AS b FROM rain r JOIN soil s {NEAR})",
+        f"FROM (SELECT r.node, s.node, sum(mm) m FROM rain r JOIN soil s {NEAR} GROUP BY ALL) WHERE m > 0",
     ],
 )
 def test_a_summary_of_the_same_readings_with_few_rows_is_admitted(submit, select):
@@ -184,13 +193,17 @@ def test_a_subquery_over_a_table_function_is_priced_like_any_other(submit):
     assert submit(select, "TUMBLING (SIZE 1 MINUTE)").admitted
 
 
-@known_issue("rows that admission cannot count")
 @pytest.mark.parametrize(
     "select",
     [
         f"SELECT {COLUMNS} FROM (SELECT DISTINCT * FROM rain) r JOIN soil s {NEAR}",
         f"WITH r AS (SELECT node, ts, pos, max(mm) AS mm FROM rain GROUP BY ALL) FROM r JOIN soil s {NEAR}",
         f"WITH p AS (SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}) FROM p WHERE mm >= 0",
+        f"FROM rain r JOIN soil s {NEAR}",
+        f"WITH r AS (SELECT *, lag(mm) OVER (PARTITION BY node) AS was FROM rain) FROM r JOIN soil s {NEAR}",
+        f"FROM (SELECT DISTINCT {COLUMNS} FROM rain r JOIN soil s {NEAR}) WHERE mm >= 0",
+        f"{PAIRS}, wet AS (FROM p WHERE mm > 0) SELECT gauge FROM wet WHERE saturation > 0",
+        f"{PAIRS} SELECT n.x, p.mm FROM nodes n JOIN p ON n.node = p.gauge",
     ],
 )
 def test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups(
@@ -200,12 +213,32 @@ def test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_j
     promised(not decision.admitted, "admitted, with 4.7 million rows or more in each window")
 
 
-@known_issue("two clusters that burst at once")
 def test_a_join_whose_rows_would_overflow_if_two_clusters_burst_at_once_is_refused(submit):
     """Each village then has 2.1 million rows, and a window may have four."""
     select = f"SELECT r.node, r.ts, s.node, s.ts FROM rain r JOIN soil s {NEAR}"
     stormy = with_burst(villages(2, pairs=6), "rain", 20)
     promised(not submit(select, "TUMBLING (SIZE 9 MINUTES)", deployment=stormy).admitted, "admitted")
+
+
+@known_issue("rows that admission cannot count")
+def test_a_join_that_reads_a_union_is_priced_by_its_rows(submit):
+    halves = "FROM rain WHERE mm < 5 UNION ALL FROM rain WHERE mm >= 5"
+    select = f"SELECT {COLUMNS} FROM ({halves}) r JOIN soil s {NEAR}"
+    promised(
+        not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted, "admitted"
+    )
+
+
+@known_issue("three clusters that burst at once")
+def test_a_join_whose_rows_would_overflow_if_three_clusters_burst_at_once_is_refused(submit):
+    select = f"SELECT r.node, r.ts, s.node, s.ts FROM rain r JOIN soil s {NEAR}"
+    stormy = with_burst(villages(3, pairs=5), "rain", 20)
+    promised(not submit(select, "TUMBLING (SIZE 9 MINUTES)", deployment=stormy).admitted, "admitted")
+
+
+def test_a_join_is_still_timed_where_a_subquery_groups_its_rows_away(submit):
+    select = "FROM (SELECT a.node, b.node, count(*) AS n FROM soil a, soil b GROUP BY ALL) WHERE n > 1"
+    assert "282,240,000 combinations" in submit(select, "TUMBLING (SIZE 70 MINUTES)").reason
 
 
 @pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])

@@ -4,8 +4,8 @@ The cost is counted and not timed, so admission decides alike on any machine. Of
 that `counting` finds, the base pairs up only those that pass their own table's filters, and only those that
 match become rows. With no history, all are taken to.
 
-It is an estimate: it knows nothing of two clusters that burst at once, or of joins between subqueries that
-themselves join or group. The limits that hold regardless are the sandbox's, `Join`'s and `pair_listing`'s.
+It is an estimate, which leaves room for two clusters that burst at once, and not for more. The limits that
+hold regardless are the sandbox's, `Join`'s and `pair_listing`'s.
 """
 
 import weakref
@@ -52,15 +52,17 @@ class Cost:
 
 
 def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
-    query, tree = answerer.query, unnested(answerer.tree)
+    query, tree = answerer.query, unnested(answerer.tree, deployment)
     counter = Counter(Scopes(tree, deployment), answerer.sandbox, deployment, query.size_ms)
     joins = answerer.joins if tree == answerer.tree else _joins_of(tree, deployment) or answerer.joins
     passing, matching = np.max(
         [_peak_shares(join, deployment) for join in joins] or [(1, 1)], axis=0
     ).tolist()
     kept = _most(counter.combinations(), passing)
-    rows = 0.0 if query.over_partials else _most(counter.rows(tree, query.is_summary), matching)
-    answer_bytes = rows * max(len(answerer.schema), LEAST_COLUMNS) * VALUE_BYTES
+    rows = () if query.over_partials else counter.rows(tree, query.is_summary)
+    answer_bytes = _most(rows, matching) * max(len(answerer.schema), LEAST_COLUMNS) * VALUE_BYTES
+    if answerer.pair_listing:  # any other limit is at least twice its budget, which is room enough
+        answer_bytes = max(answer_bytes, _most(rows, matching, clusters=2) * LEAST_COLUMNS * VALUE_BYTES)
     if answerer.pair_listing or query.over_partials:
         call_s = SANDBOX_CALL_S if query.over_partials else 0.0
         return Cost(kept, kept / KERNEL_PAIRS_PER_S + call_s, answer_bytes)
@@ -75,8 +77,8 @@ def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
     return Cost(tried, time_s, SANDBOX_COPIES * answer_bytes + held_bytes + readings * reading_bytes)
 
 
-def _most(counts: Iterable[Count], share: float) -> float:
-    return max((count.passing(share) for count in counts), default=0.0) if share else 0.0
+def _most(counts: Iterable[Count], share: float, clusters: int = 1) -> float:
+    return max((count.passing(share, clusters) for count in counts), default=0.0) if share else 0.0
 
 
 def _joins_of(tree: exp.Expr, deployment: Deployment) -> Sequence[Join]:

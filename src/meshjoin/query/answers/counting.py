@@ -9,9 +9,9 @@ that are near enough from west to east, which on a large map is fifteen times as
 with ST_Distance it tries them all.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from math import ceil, inf, prod, sqrt
+from math import ceil, inf, prod
 from typing import NamedTuple
 
 import numpy as np
@@ -19,14 +19,15 @@ import pyarrow as pa
 from sqlglot import exp, parse_one
 
 from meshjoin.deployment import Deployment, Table
+from meshjoin.query.answers.keys import keys_of, power_of
 from meshjoin.query.answers.station_joins import StationJoin, Use, qualified
-from meshjoin.query.answers.unnesting import query_behind
+from meshjoin.query.answers.unnesting import kept_power, query_behind
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, required_of
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Sandbox
 from meshjoin.query.sql.dialect import DIALECT, call_name, printed
-from meshjoin.query.sql.scalars import is_scalar, is_scalar_step
+from meshjoin.query.sql.scalars import is_scalar
 from meshjoin.query.sql.scope import Reference, Scope, Scopes, Source
 
 MOST_TRIED_TIMES = 250_000  # combinations of them, on which a condition on times is tried
@@ -37,11 +38,12 @@ class Count(NamedTuple):
     in_cluster: float = 0.0  # the part of that in which the cluster has a reading
     bursting: float = 0.0  # what that part becomes in a burst
 
-    def passing(self, share: float) -> float:
-        """If this share passes the filters. Sensors burst in a storm, so the cluster is the first to pass."""
+    def passing(self, share: float, clusters: int = 1) -> float:
+        """If this share passes the filters, and so many clusters like the worst burst at once. Sensors burst
+        in a storm, so those are the first to pass."""
         if not share or not self.in_cluster:
             return share and share * self.usual
-        in_storm = min(share * self.usual, self.in_cluster)
+        in_storm = min(share * self.usual, clusters * self.in_cluster)
         return share * self.usual + in_storm * (self.bursting / self.in_cluster - 1)
 
 
@@ -56,7 +58,7 @@ class Counter:
         for scope in self._scopes:
             join = StationJoin(scope, self._scopes)
             for use in (use for use in join.uses() if use.pairs_readings):
-                each_has = {each: self.readings(each.sensor) for each in _sensors(join, use)}
+                each_has = self._each_has(join, use)
                 for clauses in _with_one_strip(use.clauses) if are_tried else [use.clauses]:
                     yield from self._count(clauses, each_has)
 
@@ -95,7 +97,7 @@ class Counter:
             sides = [query.this] if isinstance(query, exp.Except) else [query.this, query.expression]
             counts = [count for side in sides for count in self.rows(side, True, is_set)]
         elif scope := next((scope for scope in self._scopes if scope.select is query), None):
-            keys = _keys(scope, is_summary, is_set)
+            keys = keys_of(scope, is_summary, is_set)
             counts = list(self._own_rows(scope, keys))
             if keys is None and not scope.conjuncts:
                 counts += [c for each in scope.sources for c in self.rows(query_behind(each.node), True)]
@@ -110,19 +112,21 @@ class Counter:
                 or _must_be_absent(scope, use.source)
             ):
                 continue
-            each_has: dict[Source, float] = {s: self.readings(s.sensor) for s in _sensors(join, use)}
+            each_has = self._each_has(join, use)
             if keys is None:
                 yield from self._count(use.clauses, self._tied(scope, each_has))
                 continue
-            # A time tells readings apart. Measured values repeat, so that they tell only some apart.
-            timed = {key.source for key in keys if key.name == "ts"} & each_has.keys()
-            valued = ({key.source for key in keys if not key.is_static} & each_has.keys()) - timed
+            timed = [source for source in each_has if power_of(source, keys) == 1]
             statics = [key for key in keys if key.is_static and key.source in (*join.firm, use.source)]
             shown = [_column(key.source, key.name) for key in statics]
-            times = prod(sqrt(each_has[source]) for source in valued)
-            each_has = self._tied(scope, {s: each_has[s] for s in each_has if s in timed})
+            times = prod(each_has[s] ** power_of(s, keys) for s in each_has if s not in timed)
+            each_has = self._tied(scope, {s: each_has[s] for s in timed})
             for count in self._count(use.clauses, each_has, shown):
                 yield Count(*(times * each for each in count))
+
+    def _each_has(self, join: StationJoin, use: Use) -> dict[Source, float]:
+        sensors = (source for source in (*join.firm, use.source) if source.sensor)
+        return {source: self.readings(source.sensor) ** kept_power(source.node) for source in sensors}
 
     def _tied(self, scope: Scope, each_has: dict[Source, float]) -> dict[Source, float]:
         """Less the combinations that fail the conditions on their times alone, as tried on a grid."""
@@ -157,13 +161,18 @@ class Counter:
         readings = prod(each_has.values())
         try:
             yield Count(usual := readings * self._run(f"SELECT count(*) FROM {rows}")[0][0].as_py())
-            tables = {each.sensor: None for each in each_has if each.sensor and each.sensor.burst > 1}
+            bursts = {s: s.sensor.burst ** kept_power(s.node) for s in each_has if s.sensor}
+            tables = {each.sensor: None for each in each_has if each.sensor and bursts[each] > 1}
             for table in tables if usual else ():
-                sides = [f"n{at}" for at, source in enumerate(each_has) if source.sensor == table]
-                by_node = self._run(f"SELECT {sides[0]}, count(*) FROM {rows} GROUP BY 1")
+                sides = {f"n{at}": bursts[s] for at, s in enumerate(each_has) if s.sensor == table}
+                by_node = self._run(
+                    f"SELECT {max(sides, key=sides.__getitem__)}, count(*) FROM {rows} GROUP BY 1"
+                )
                 weights = dict(zip(by_node[0].to_pylist(), by_node[1].to_pylist(), strict=True))
                 cluster = ", ".join(map(str, self.cluster(table, weights)))
-                times = " * ".join(f"if({side} IN ({cluster}), {table.burst}::DOUBLE, 1)" for side in sides)
+                times = " * ".join(
+                    f"if({side} IN ({cluster}), {burst}::DOUBLE, 1)" for side, burst in sides.items()
+                )
                 part = self._run(f"SELECT count(*), sum({times}) FROM {rows} WHERE {times} > 1")
                 yield Count(usual, readings * part[0][0].as_py(), readings * part[1][0].as_py())
         except (QueryError, QueryFailed) as failure:
@@ -174,10 +183,6 @@ class Counter:
             sandbox = self._sandbox
             self._answers[select] = sandbox.run(sandbox.prepare(select), sandbox.no_readings)
         return self._answers[select]
-
-
-def _sensors(join: StationJoin, use: Use) -> list[Source]:
-    return [source for source in dict.fromkeys([*join.firm, use.source]) if source.sensor]
 
 
 def _column(source: Source, name: str) -> str:
@@ -191,42 +196,6 @@ def _limit(query: exp.Expr) -> float:
             count = limit.args.get("expression") or limit.args.get("count")  # LIMIT or FETCH
             return int(count.name) if count else 1
     return inf
-
-
-def _keys(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | None:
-    """The columns in which the SELECT's rows differ, or None if each combination may have a row."""
-    select = scope.select
-    distinct, group, qualify = map(select.args.get, ("distinct", "group", "qualify"))
-    has_star = any(item.is_star for item in select.expressions)
-    shown = [column for item in select.expressions for column in _outside_aggregates(item.unalias())]
-    if group:
-        return _references(scope, [*shown, *group.find_all(exp.Column)])
-    if distinct and (on := distinct.args.get("on")):
-        return _references(scope, list(on.find_all(exp.Column)))
-    if qualify:
-        parts = (
-            part for window in select.find_all(exp.Window) for part in window.args.get("partition_by") or ()
-        )
-        return _references(scope, [column for part in parts for column in part.find_all(exp.Column)])
-    is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
-    return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
-
-
-def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:
-    parts = item.walk(prune=lambda part: not is_scalar_step(part))
-    return (part for part in parts if isinstance(part, exp.Column))
-
-
-def _references(scope: Scope, columns: Collection[exp.Column]) -> list[Reference]:
-    """A time that is only part of an expression, such as its minute, counts as a measured value does."""
-    found = []
-    for column in columns:
-        if reference := scope.resolve(column):
-            is_whole = isinstance(column.parent, exp.Select | exp.Alias | exp.Group | exp.Tuple | exp.Window)
-            if reference.name == "ts" and not is_whole and (sensor := reference.source.sensor):
-                reference = Reference(reference.source, sensor.columns[0].name.lower())
-            found.append(reference)
-    return found
 
 
 def _must_be_absent(scope: Scope, source: Source) -> bool:

@@ -1,31 +1,49 @@
 """A statement with its joins brought into view, so that they can be priced. It is never used for an answer.
 
-A subquery or a WITH that only picks rows and columns of one table is merged into the SELECT that reads it.
-A full or a right join becomes an inner one, which tries as many pairs.
+A subquery or a WITH is merged into the SELECT that reads it. If it groups, each of its tables is marked with
+how many of a station's readings that leaves. What it computes from several rows stays a name that nothing
+resolves, so a condition on that is taken to pass. A full or a right join becomes an inner one, which tries
+as many pairs.
 """
 
 from sqlglot import exp
 
+from meshjoin.deployment import Deployment
+from meshjoin.query.answers.keys import keys_of, power_of
 from meshjoin.query.model import fold_case
 from meshjoin.query.sql.scalars import is_scalar
-from meshjoin.query.sql.scope import has_only
+from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
 MOST_MERGES, MOST_PARTS = 16, 500  # a merge copies expressions, so that a statement could grow without end
 
+_CLAUSES = ("distinct", "expressions", "from_", "joins", "where", "group", "having", "qualify", "order")
+_GROUPED = "grouped join"  # a WITH that nothing reads, and that stands for the work of a merged subquery
 
-def unnested(statement: exp.Expr) -> exp.Expr:
+
+def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
     tree = statement.copy()
+    for clause in list(tree.find_all(exp.From)):  # where FROM comes first, sqlglot hangs joins on its table
+        if isinstance(select := clause.parent, exp.Select) and (joins := clause.this.args.pop("joins", None)):
+            select.set("joins", [*joins, *(select.args.get("joins") or ())])
     for join in tree.find_all(exp.Join):
         if join.side in ("FULL", "RIGHT"):
             join.set("side", None)
             join.set("kind", None)
     for _ in range(MOST_MERGES):
+        scopes = {id(scope.select): scope for scope in Scopes(tree, deployment)}
         items = (clause.this for clause in tree.find_all(exp.From, exp.Join))
-        item = next((item for item in items if _only_picks(item, query_behind(item))), None)
-        if item is None or sum(1 for _ in tree.walk()) > MOST_PARTS:
+        behind = ((item, scopes.get(id(query_behind(item)))) for item in items)
+        found = next(((item, inner) for item, inner in behind if inner and _can_merge(item, inner)), None)
+        if found is None or sum(1 for _ in tree.walk()) > MOST_PARTS:
             break
-        _merge(item)
+        _merge(*found)
+        _drop_unread(tree)
     return tree
+
+
+def kept_power(table: exp.Expr) -> float:
+    """Of a station's n readings, the subqueries that were merged leave n ** power rows."""
+    return table.meta.get("kept_power", 1)
 
 
 def query_behind(item: exp.Expr) -> exp.Expr | None:
@@ -43,36 +61,82 @@ def query_behind(item: exp.Expr) -> exp.Expr | None:
     return None
 
 
-def _only_picks(item: exp.Expr, inner: exp.Expr | None) -> bool:
-    if not isinstance(inner, exp.Select) or not has_only(inner, "expressions", "from_", "where"):
+def _can_merge(item: exp.Expr, inner: Scope) -> bool:
+    select, outer = inner.select, item.parent_select
+    if not outer or item.alias_column_names or not inner.is_plain or not has_only(select, *_CLAUSES):
         return False
-    source, outer = inner.args.get("from_"), item.parent_select
-    if not source or not isinstance(source.this, exp.Table) or query_behind(source.this) or not outer:
+    if any(source.columns is None for source in inner.sources):
         return False
-    if not isinstance(source.this.this, exp.Identifier):  # a function, such as range()
+    joins, names = outer.args.get("joins") or (), [each for each in select.expressions if each.alias]
+    if any(join.args.get("using") for join in joins) and (len(inner.sources) > 1 or names):
         return False
-    if any(join.args.get("using") for join in outer.args.get("joins") or ()) and _computed(inner):
+    if (
+        len(inner.sources) > 1
+        and isinstance(join := item.parent, exp.Join)
+        and (join.side or join.is_semi_or_anti_join)
+    ):
         return False
-    is_named = bool(item.alias_or_name) and not item.alias_column_names
-    return is_named and all(each.is_star or is_scalar(each.unalias()) for each in inner.expressions)
+    ranks = {fold_case(each.alias) for each in names if each.find(exp.Window)}
+    tested = (
+        each for clause in (outer.args.get("where"), *joins) if clause for each in clause.find_all(exp.Column)
+    )
+    if any(fold_case(column.name) in ranks and column.parent_select is outer for column in tested):
+        return False  # such a condition may keep one row in thousands
+    keys, sensors = keys_of(inner, True, False), {source for source in inner.sources if source.sensor}
+    told_apart = {key.source for key in keys or () if key.name in ("node", "pos", "ts")}
+    return keys is None or (bool(sensors) and sensors <= told_apart)
 
 
-def _computed(select: exp.Select) -> dict[str, exp.Expr]:
-    return {fold_case(each.alias): each.this for each in select.expressions if isinstance(each, exp.Alias)}
-
-
-def _merge(item: exp.Expr) -> None:
-    inner, outer, alias = query_behind(item), item.parent_select, item.alias_or_name
-    assert isinstance(inner, exp.Select) and outer
-    inner = inner.copy()
-    for column in inner.find_all(exp.Column):
-        if column.parent_select is inner:
-            column.set("table", exp.to_identifier(alias, quoted=True))
-    computed = _computed(inner)
-    item.replace(exp.table_(inner.args["from_"].this.this, alias=exp.to_identifier(alias, quoted=True)))
+def _merge(item: exp.Expr, inner: Scope) -> None:
+    outer, clause, alias = item.parent_select, item.parent, item.alias_or_name or "unnamed"
+    assert outer and clause
+    merged, meanings = _renamed(inner, alias)
+    joins = merged.args.get("joins") or []
+    if joins and keys_of(inner, True, False) is not None and isinstance(root := item.root(), exp.Query):
+        root.with_(exp.to_identifier(_GROUPED, quoted=True), inner.select.copy(), copy=False)
+    if not outer.args.get("joins") and [type(each) for each in outer.expressions] == [exp.Star]:
+        outer.set("expressions", [exp.column(name, quoted=True) for name in meanings] or outer.expressions)
     for column in list(outer.find_all(exp.Column)):
         is_its_own = column.parent_select is outer and fold_case(column.table) in ("", fold_case(alias))
-        if is_its_own and (meaning := computed.get(fold_case(column.name))):
+        if is_its_own and (meaning := meanings.get(fold_case(column.name))):
             column.replace(meaning.copy() if isinstance(meaning, exp.Column) else exp.paren(meaning))
-    if where := inner.args.get("where"):
+    item.replace(merged.args["from_"].this)
+    if joins:
+        if on := clause.args.get("on"):
+            outer.where(on.pop(), copy=False)
+        after, others = 0 if clause.index is None else clause.index + 1, outer.args.get("joins") or []
+        outer.set("joins", [*others[:after], *joins, *others[after:]])
+    if where := merged.args.get("where"):
         outer.where(where.this, copy=False)
+
+
+def _renamed(inner: Scope, alias: str) -> tuple[exp.Select, dict[str, exp.Expr]]:
+    """A copy whose tables are named after the alias, and what the names of its columns stand for."""
+    copy, keys = inner.select.copy(), keys_of(inner, True, False)
+    names = {s: f"{alias} {s.alias}" if len(inner.sources) > 1 else alias for s in inner.sources}
+    clauses = [copy.args["from_"], *(copy.args.get("joins") or ())]
+    for source, table in zip(inner.sources, (clause.this for clause in clauses), strict=True):
+        table.set("alias", exp.TableAlias(this=exp.to_identifier(names[source], quoted=True)))
+        table.meta["kept_power"] = min(kept_power(table), power_of(source, keys))
+    for old, new in zip(inner.select.find_all(exp.Column), list(copy.find_all(exp.Column)), strict=True):
+        if old.parent_select is inner.select and (reference := inner.resolve(old)):
+            new.set("table", exp.to_identifier(names[reference.source], quoted=True))
+    meanings: dict[str, exp.Expr] = {}
+    for each in copy.expressions:
+        if each.is_star:
+            starred = (s for s in inner.sources if fold_case(each.text("table")) in ("", s.alias))
+            own = [(name, names[source]) for source in starred for name in sorted(source.columns or ())]
+            for name, table in own:
+                meanings.setdefault(name, exp.column(name, table, quoted=True))
+        elif is_scalar(each.unalias()) and (name := fold_case(each.output_name)):
+            meanings.setdefault(name, each.unalias())
+    return copy, meanings
+
+
+def _drop_unread(tree: exp.Expr) -> None:
+    """A WITH that has been merged would be priced once more, and without its readers' conditions."""
+    read = {_GROUPED, *(fold_case(table.name) for table in tree.find_all(exp.Table))}
+    for clause in list(tree.find_all(exp.With)):
+        clause.set("expressions", [each for each in clause.expressions if fold_case(each.alias) in read])
+        if not clause.expressions:
+            clause.pop()

@@ -1,0 +1,20 @@
+# Millions of rows were admitted if they came through a subquery that joins or groups
+
+**How it showed.** A join over `(SELECT DISTINCT * FROM rain)`, or a filter on a `WITH` that joins, had 4.7 million rows
+in each window. It was admitted, and no window could be answered. So was a plain join that began with `FROM`.
+
+**Cause.** For pricing, only a subquery that picks from one table was merged into its reader. The rest were tables of
+unknown size, and were left out. Where `FROM` comes first, the parser hangs the joins on the first table.
+
+**Fix.** `query/answers/unnesting.py` also merges a subquery that joins, ranks, or groups by station or by time. Each of
+its tables is marked with how many of a station's readings the grouping leaves. The reader's conditions then count as
+they would in one SELECT. **Still not counted:** a join that reads a `UNION`, a subquery with `LIMIT`, one that groups
+several stations together, or one whose ranking the reader tests. A window of theirs that overflows is reported as
+incomplete, with the reason.
+
+**Test.**
+`tests/base/catalog/test_budget.py::test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups`,
+and `test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reverse. What is open:
+`test_a_join_that_reads_a_union_is_priced_by_its_rows`, an expected failure.
+
+**Cost.** Such a statement is refused where its flat form is. A condition on an aggregate is taken to pass.

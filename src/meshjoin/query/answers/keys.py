@@ -1,0 +1,51 @@
+"""What tells the rows of a SELECT apart, as far as its text shows. Only prices depend on this."""
+
+from collections.abc import Collection, Iterator, Sequence
+
+from sqlglot import exp
+
+from meshjoin.query.sql.scalars import is_scalar_step
+from meshjoin.query.sql.scope import Reference, Scope, Source
+
+
+def power_of(source: Source, keys: Sequence[Reference] | None) -> float:
+    """A station's n readings leave n ** power rows that differ in these keys. A time tells all readings
+    apart. Measured values repeat, so that they tell only some apart."""
+    names = {key.name for key in keys or () if key.source is source and not key.is_static}
+    return 1 if keys is None or "ts" in names else 0.5 if names else 0
+
+
+def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | None:
+    """The columns in which the SELECT's rows differ, or None if each combination may have a row."""
+    select = scope.select
+    distinct, group, qualify = map(select.args.get, ("distinct", "group", "qualify"))
+    has_star = any(item.is_star for item in select.expressions)
+    shown = [column for item in select.expressions for column in _outside_aggregates(item.unalias())]
+    if group:
+        return None if has_star else _references(scope, [*shown, *group.find_all(exp.Column)])
+    if distinct and (on := distinct.args.get("on")):
+        return _references(scope, list(on.find_all(exp.Column)))
+    if qualify:
+        parts = (
+            part for window in select.find_all(exp.Window) for part in window.args.get("partition_by") or ()
+        )
+        return _references(scope, [column for part in parts for column in part.find_all(exp.Column)])
+    is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
+    return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
+
+
+def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:
+    parts = item.walk(prune=lambda part: not is_scalar_step(part))
+    return (part for part in parts if isinstance(part, exp.Column))
+
+
+def _references(scope: Scope, columns: Collection[exp.Column]) -> list[Reference]:
+    """A time that is only part of an expression, such as its minute, counts as a measured value does."""
+    found = []
+    for column in columns:
+        if reference := scope.resolve(column):
+            is_whole = isinstance(column.parent, exp.Select | exp.Alias | exp.Group | exp.Tuple | exp.Window)
+            if reference.name == "ts" and not is_whole and (sensor := reference.source.sensor):
+                reference = Reference(reference.source, sensor.columns[0].name.lower())
+            found.append(reference)
+    return found
