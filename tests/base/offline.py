@@ -9,8 +9,9 @@ from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.publisher import Publisher
-from meshjoin.base.results.windows import Standing, Windows
+from meshjoin.base.results.windows import Windows
 from meshjoin.base.store import Store
 from meshjoin.net.timing import usual_shape
 from meshjoin.node import fragments

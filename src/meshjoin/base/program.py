@@ -30,8 +30,9 @@ from meshjoin.base.overview import Overview
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.radio import Radio
 from meshjoin.base.results.batches import pack_batches
+from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.publisher import Publisher
-from meshjoin.base.results.windows import Standing, Windows
+from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import HUSH_MS, Event, Phase, Round
 from meshjoin.base.scheduler import Scheduler

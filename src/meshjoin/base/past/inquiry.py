@@ -23,7 +23,7 @@ from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
 from meshjoin.base.evidence.views import View
 from meshjoin.base.results.answers import PROVISIONAL
-from meshjoin.base.results.windows import Standing
+from meshjoin.base.results.examiner import Standing
 from meshjoin.base.store import Store
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join

@@ -27,7 +27,7 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.base.past.cost import Cost, energy_objections, estimate, size_objections
 from meshjoin.base.past.inquiry import Finding, Inquiry, unknown_ms
 from meshjoin.base.results.answers import packed, reason_for
-from meshjoin.base.results.windows import Standing
+from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.workers import Workers
 from meshjoin.base.store import QueryRecord, Store, StoreError
 from meshjoin.query.model import QueryError

@@ -1,0 +1,190 @@
+"""One window against the evidence: what it lacks, whom to ask for that, and whom its report names.
+
+Nothing here decides when. That is left to `Windows`.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.backfill.needs import (
+    Need,
+    Needs,
+    gathered,
+)
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
+from meshjoin.base.evidence.views import View
+from meshjoin.base.results.answers import may_pass
+from meshjoin.base.results.publisher import Statement
+from meshjoin.base.store import Report
+from meshjoin.deployment import BASE
+from meshjoin.net.ports import NEVER
+from meshjoin.planner.workload import Workload
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Totals
+
+FEW_AWAITED = 4
+
+
+class Standing(NamedTuple):
+    """How each station stands now. It decides who is waited for and who is named, never what is true."""
+
+    reachable: np.ndarray
+    cut_off: np.ndarray  # found so in this round
+    given_up_ms: np.ndarray  # the end of the latest round after which that was found, and confirmed
+    away_ms: (
+        np.ndarray
+    )  # a moment at which it was most likely cut off, as it was long silent before and after
+    failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
+    is_due: np.ndarray  # it should have spoken unasked
+
+
+@dataclass(eq=False)
+class Window:
+    entry: Entry
+    start_ms: int
+    end_ms: int
+    latest: Report | None = None
+    gaps: list[Gaps | None] = field(default_factory=list)  # by block
+    needs: Needs = field(default_factory=dict)  # of the sources that may yet fill them
+    involved: np.ndarray | None = None  # the stations whose word could change its gaps
+    judged_at: int = -1  # the dossier's version
+    held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
+    is_answering: bool = False  # its statement is with the publisher
+    is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
+    retry_ms: int = 0  # if it is owed a try, when that is due
+
+    @property
+    def is_owed_a_try(self) -> bool:
+        return bool(self.latest and may_pass(self.latest.failure))
+
+    @property
+    def awaited(self) -> list[int]:
+        return [*self.needs, *[BASE] * self.is_owed_a_try]
+
+
+class Examiner:
+    def __init__(self, workload: Workload, dossier: Dossier) -> None:
+        self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
+
+    def find_needs(self, window: Window, standing: Standing) -> None:
+        window.gaps, window.judged_at, needs = [], self._dossier.version, []
+        joins = self._joins(window)
+        for join, view in joins:
+            window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
+            only = frozenset([join])
+            for station in _to_ask(gaps, view, window.is_ageing) if gaps else ():
+                if span := view.span_to_ask_for(station):
+                    # No band settles a source that has lost part of the window, so it must send its readings.
+                    needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
+        window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
+        involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
+        # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
+        sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
+        involved += [np.flatnonzero(join.sources) for join in sums]
+        window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
+
+    def partners_needs(self, window: Window, awaited: set[int]) -> Needs:
+        """What would be needed next, if these few sources turned out to pass their predicates. Late in the
+        day, there is no time to find that out first."""
+        needs = []
+        for (join, view), gaps in (
+            zip(self._joins(window), window.gaps, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
+        ):
+            if gaps:
+                left, right = np.isin(gaps.left, list(awaited)), np.isin(gaps.right, list(awaited))
+                for station in (
+                    set(np.union1d(gaps.left[right], gaps.right[left]).tolist()) - window.needs.keys()
+                ):
+                    if span := view.span_to_ask_for(station):
+                        needs.append((station, Need(*span, frozenset([join]))))
+        return gathered(needs)
+
+    def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
+        return stations is None or bool((self._dossier.changed_at[stations] > window.judged_at).any())
+
+    def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
+        """None if a revision would have to name a source that may be within reach."""
+        query, stations = window.entry.query, self._deployment.stations
+        key, span, joins = (window.entry.record.id, 0), (window.start_ms, window.end_ms), self._joins(window)
+        named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
+        # A summary leaves out whoever it names, which it cannot do for a source that is inside a partial sum.
+        may_name = ~self._dossier.merged(key, *span) if query.over_partials and query.is_summary else True
+        for (join, view), gaps in zip(joins, window.gaps, strict=True):
+            was_down |= missed_by_being_down(join, view)
+            no_reading |= view.no_reading & join.sources
+            if gaps:
+                wanted = np.isin(np.arange(len(stations)), gaps.wanted)
+                is_lost |= wanted & view.has_lost
+                choices = [named, is_lost, *self._whom_to_name(window, wanted, standing, is_last_word)]
+                if (chosen := gaps.name(choice & may_name for choice in choices)) is None:
+                    return None
+                named |= chosen
+        named = without_stand_ins([gaps for gaps in window.gaps if gaps], named)
+        excluded = np.flatnonzero(named).tolist() if query.is_summary else []
+        causes = np.where(
+            is_lost | ~named, "hole", np.where(standing.failed_ms >= window.start_ms, "unreachable", "late")
+        )
+        return Statement(
+            window.entry,
+            window.start_ms,
+            window.latest,
+            missing={
+                stations[station].node: str(causes[station]) for station in np.flatnonzero(named | was_down)
+            },
+            excluded=tuple(stations[station].node for station in excluded),
+            no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
+            final=not window.needs,
+            readings=joins[0][1].readings if joins else self._dossier.ledger.readings(*span),
+            partials=self._dossier.partials(key, joins[0][0], *span, excluded)
+            if query.over_partials
+            else None,
+        )
+
+    def watched_from_ms(self, window: Window) -> int:
+        """A first report may name a source that has been cut off at any moment since."""
+        is_long = window.end_ms - window.start_ms > self._deployment.settings.deadline_ms
+        return window.start_ms if is_long else window.end_ms
+
+    def _whom_to_name(
+        self, window: Window, wanted: np.ndarray, standing: Standing, is_last_word: bool
+    ) -> list[np.ndarray]:
+        """One source of each unsettled pair, from the first of these masks that has one. Where the deadline
+        leaves a choice, it is the source that was in trouble, not the partner that there was then no time to
+        ask."""
+        if window.latest:  # a revision names nobody new without proof
+            before = np.isin([station.node for station in self._deployment.stations], window.latest.missing)
+            return [wanted & (before | standing.cut_off), before, wanted & is_last_word]
+        was_cut_off = standing.given_up_ms >= window.end_ms
+        has_failed = standing.failed_ms >= self.watched_from_ms(window)
+        is_silent, is_due = has_failed & ~standing.reachable, standing.is_due
+        sure = [wanted & was_cut_off, was_cut_off, wanted & standing.cut_off]
+        likely = [
+            wanted & (standing.away_ms >= window.end_ms),
+            wanted & is_silent & is_due,
+            wanted & is_silent,
+            is_silent,
+            wanted & has_failed,
+            has_failed,
+        ]
+        return [*sure, *likely, wanted & is_due, wanted]
+
+    def _joins(self, window: Window) -> list[tuple[Join, View]]:
+        blocks, query_id = window.entry.query.blocks, window.entry.record.id
+        return [
+            (self._workload.join(block), self._dossier.view((query_id, at), window.start_ms, window.end_ms))
+            for at, block in enumerate(blocks)
+        ]
+
+
+def _to_ask(gaps: Gaps, view: View, with_partners: bool) -> list[int]:
+    """A partner is worth asking only if the source that the pair waits on may yet answer."""
+    if not with_partners:
+        return gaps.wanted.tolist()
+    is_open = (gaps.waits_on_left & view.askable[gaps.left]) | (
+        gaps.waits_on_right & view.askable[gaps.right]
+    )
+    return np.union1d(gaps.wanted, [*gaps.left[is_open], *gaps.right[is_open]]).astype(int).tolist()
