@@ -34,7 +34,7 @@ from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
-from meshjoin.base.round import HUSH_MS, Event, Phase, Round
+from meshjoin.base.round import Event, Phase, Round
 from meshjoin.base.scheduler import Scheduler
 from meshjoin.base.store import CatalogCopy, Store, StoreError
 from meshjoin.deployment import BASE, Deployment
@@ -220,7 +220,7 @@ class Base:
             self._plan(now_ms)
         if round_.is_time_to_open(now_ms, self._time_left_ms):
             windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
-        if round_.next_end_ms - now_ms <= HUSH_MS:
+        if round_.is_end_near(now_ms):
             round_.apply(Event.END_IS_NEAR)
         controller.reconciler.note_lost(self._downlink.expire(now_ms))
         if windows.is_answering:

@@ -109,6 +109,10 @@ class Round:
         quiet_ms = now_ms - max(self._batch_ms, self._any_batch_ms)
         return self.is_jammed and quiet_ms < FLOWING_TRIES * self._timing.crowded_ms
 
+    def is_end_near(self, now_ms: int) -> bool:
+        """The hush must leave most of a short round for repair."""
+        return self.next_end_ms - now_ms <= min(HUSH_MS, (self.next_end_ms - self.end_ms) // 3)
+
     def is_time_to_open(self, now_ms: int, time_left_ms: int) -> bool:
         """Once in a round. A slow wave must not hold up the requests for sources that are no part of it."""
         is_time = not self.is_collecting or now_ms - self.end_ms >= COLLECTING_SHARES[0] * time_left_ms
