@@ -3,8 +3,6 @@
 Each story ends with what is promised. When one is mended, its mark goes, and it moves to its subject's file.
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from meshjoin.base.evidence.intake import Intake
@@ -174,29 +172,6 @@ def test_a_gauge_whose_query_was_dropped_while_it_slept_is_fetched_when_it_retur
     assert mesh.run_to(3_400).base.windows.incomplete_windows
     left = mesh.run_to(3_400 + CATCH_UP_S).base.windows.incomplete_windows
     promised(not left, left)
-
-
-@known_issue("long-absence-caught-up-slowly")
-def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
-    away_s = 14 * 3_600
-    queries = [query(f"q{n}", where=f"r.mm > {8 + n / 10} AND s.saturation >= 95") for n in range(40)]
-    mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(*queries)
-    mesh.measure(soil=97.0)
-    mesh.run_to(400).fault("sleep", 2, for_s=away_s)
-    assert mesh.run_to(400 + away_s).base.windows.incomplete_windows > 60_000
-    left = mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
-    promised(not left, left)
-
-
-@known_issue("short-deadline-never-revised")
-def test_windows_are_revised_under_a_deadline_of_five_seconds():
-    deployment = deployment_of("base", "rain", "soil", seconds=900, radio=Radio(loss=0))
-    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, deadline_ms=5_000)))
-    mesh.running(FLASH_FLOOD).measure(**STORM)
-    mesh.run_to(280).fault("sleep", 2, for_s=120)
-    assert mesh.run_to(400).reports(300)[-1].missing == [2]
-    named = mesh.run_to(400 + CATCH_UP_S).reports(300)[-1].missing
-    promised(not named, named)
 
 
 @known_issue("question-calls-hole-late")

@@ -16,6 +16,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.base.evidence.news import News
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, counted
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.base.results.publisher import Evidence
@@ -57,8 +58,7 @@ class Dossier:
         self._new_readings: list[tuple[int, ...]] = []
         self._new_spans: list[tuple[int, Span]] = []
         self._new_batches: list[Coverage] = []
-        self.version = 0
-        self.changed_at = np.zeros(self._size, int)  # by station: the version that last said anything of it
+        self.news = News(self._size)
         self._spans: dict[tuple[int, int], SpanView] = {}
         self._floor_ms = floor_ms
         self._recalled: tuple[int, int] | None = None
@@ -69,7 +69,7 @@ class Dossier:
             return
         self.ledger.narrow(station, span)
         self._new_spans.append((station, span._replace(start_ms=max(span.start_ms, self.ledger.floor_ms))))
-        self._touch(station)
+        self._touch(station, span.start_ms, span.end_ms)
 
     def add_readings(self, station: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
         """These are all that the source took in the span."""
@@ -79,7 +79,8 @@ class Dossier:
     def add_batch(self, coverage: Coverage) -> None:
         self._rounds.add(coverage)
         self._new_batches.append(coverage)
-        self._touch(list(coverage.covered))
+        longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)
+        self._touch(list(coverage.covered), coverage.start_ms - longest_ms, coverage.end_ms)
 
     def view(self, key: BlockKey, start_ms: int, end_ms: int) -> View:
         rounds = self._rounds.vouching(key, start_ms, end_ms)
@@ -170,6 +171,7 @@ class Dossier:
         floor_ms = min(floor_ms, self._recalled[0]) if self._recalled else floor_ms
         self.ledger.forget_before(floor_ms)
         self._rounds.forget_before(floor_ms)
+        self.news.forget_before(floor_ms)
         self._spans = {span: view for span, view in self._spans.items() if span[0] >= floor_ms}
         self._views.clear()
 
@@ -195,9 +197,8 @@ class Dossier:
         mask[list(stations)] = True  # type: ignore[call-overload]
         return mask
 
-    def _touch(self, stations: int | list[int]) -> None:
-        self.version += 1
-        self.changed_at[stations] = self.version
+    def _touch(self, stations: int | list[int], start_ms: int, end_ms: int) -> None:
+        self.news.note(stations, start_ms, end_ms)
         if self._views:
             self._views.clear()
 
@@ -208,7 +209,7 @@ class Dossier:
         self._load(floor_ms, NEVER)
         if self._recalled:
             self.recall(*self._recalled)
-        self._touch(list(range(self._size)))
+        self._touch(list(range(self._size)), 0, NEVER)
 
     def _load(self, start_ms: int, end_ms: int) -> None:
         """What the store holds of this span, and what it has yet to be given. Word of a source counts only

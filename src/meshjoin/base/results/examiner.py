@@ -51,7 +51,7 @@ class Window:
     gaps: list[Gaps | None] = field(default_factory=list)  # by block
     needs: Needs = field(default_factory=dict)  # of the sources that may yet fill them
     involved: np.ndarray | None = None  # the stations whose word could change its gaps
-    judged_at: int = -1  # the dossier's version
+    judged_at: int = -1  # the version of the dossier's news
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
@@ -71,7 +71,8 @@ class Examiner:
         self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
 
     def find_needs(self, window: Window, standing: Standing) -> None:
-        window.gaps, window.judged_at, needs = [], self._dossier.version, []
+        window.gaps, window.judged_at, needs = [], self._dossier.news.version, []
+        self._dossier.news.watch(window.start_ms, window.end_ms)
         joins = self._joins(window)
         for join, view in joins:
             window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
@@ -104,7 +105,7 @@ class Examiner:
         return gathered(needs)
 
     def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
-        return stations is None or bool((self._dossier.changed_at[stations] > window.judged_at).any())
+        return stations is None or bool((self._dossier.news.changed_at[stations] > window.judged_at).any())
 
     def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""

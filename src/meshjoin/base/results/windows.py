@@ -115,6 +115,9 @@ class Windows:
                 windows.append(Window(entry, start_ms, start_ms + size_ms))
                 start_ms += advance_ms
         self._note_ageing(now_ms)
+        self._change_shelf(now_ms, standing)
+
+    def _change_shelf(self, now_ms: int, standing: Standing) -> None:
         with suppress(StoreError):
             self._note_held(now_ms)
             self._shelve(now_ms, standing)
@@ -219,8 +222,10 @@ class Windows:
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
-        for station in np.flatnonzero(self.dossier.changed_at > self._seen_version).tolist():
-            self._unrevised |= self._waiting_for.get(station, {})
+        news = self.dossier.news
+        for station in np.flatnonzero(news.changed_at > self._seen_version).tolist():
+            changed_at, waiting = news.of(station), self._waiting_for.get(station, ())
+            self._unrevised |= {w: None for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at}
         for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
             node = self._deployment.stations[station].node  # it can now be named, in place of a partner
             self._unrevised |= {
@@ -228,7 +233,7 @@ class Windows:
                 for w in self._waiting_for.get(station, ())
                 if w.latest and node not in w.latest.missing
             }
-        self._seen_version, self._was_cut_off, ready = self.dossier.version, standing.cut_off, []
+        self._seen_version, self._was_cut_off, ready = news.version, standing.cut_off, []
         self._note_retries(now_ms)
         for window in self._next_to_judge():
             self._judge(window, standing)
@@ -237,7 +242,12 @@ class Windows:
             if not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS:
                 ready.append(window)
         self._publish(now_ms, ready, standing)
-        changed_at = self.dossier.changed_at
+        is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._open)
+        if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
+            self._change_shelf(now_ms, standing)
+        return self._backlog(standing)
+
+    def _backlog(self, standing: Standing) -> Needs:
         needs = {  # any answer will show that it is back
             station: Need(first_ms, first_ms + 1, frozenset())
             for station, (first_ms, _) in self._shelf.spans.items()
@@ -246,8 +256,12 @@ class Windows:
         for station, windows in self._waiting_for.items():
             if not standing.reachable[station]:
                 needs[station] = next(reversed(windows)).needs[station]
-            # A window that was judged before the source's latest word may have what it seems to lack.
-            elif fresh := {w.needs[station] for w in windows if w.judged_at >= changed_at[station]}:
+                continue
+            # A window that was judged before the source's latest word on it may have what it seems to lack.
+            changed_at = self.dossier.news.of(station)
+            if fresh := {
+                w.needs[station] for w in windows if w.judged_at >= changed_at(w.start_ms, w.end_ms)
+            }:
                 needs[station] = oldest_run(fresh)
         return needs
 

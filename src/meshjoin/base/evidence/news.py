@@ -1,0 +1,50 @@
+"""When there was last any word of each source, and about what time.
+
+A source that is back speaks in every round. That is no reason to judge the windows of its absence again.
+Time is kept in coarse stretches, so a window may seem to have news and have none, but never the reverse.
+"""
+
+from collections.abc import Callable
+from functools import cache
+
+import numpy as np
+
+STRETCH_MS = 300_000
+
+
+class News:
+    def __init__(self, stations: int) -> None:
+        self.version = 0
+        self.changed_at = np.zeros(stations, int)  # by station: the version that last said anything of it
+        self._stretches: dict[int, np.ndarray] = {}  # the same, for each that has been asked about
+
+    def note(self, stations: int | list[int], start_ms: int, end_ms: int) -> None:
+        self.version += 1
+        self.changed_at[stations] = self.version
+        numbers = _stretches_of(start_ms, end_ms)
+        for number in min(numbers, self._stretches, key=len):
+            if number in numbers and number in self._stretches:
+                self._stretches[number][stations] = self.version
+
+    def watch(self, start_ms: int, end_ms: int) -> None:
+        """From now on, news of this span is told from other news."""
+        for number in _stretches_of(start_ms, end_ms):
+            if number not in self._stretches:
+                self._stretches[number] = self.changed_at.copy()
+
+    def of(self, station: int) -> Callable[[int, int], int]:
+        """For any span, the version that last said anything of the station in it. It holds until the next."""
+
+        @cache
+        def changed_at(start_ms: int, end_ms: int) -> int:
+            each = (self._stretches.get(n, self.changed_at) for n in _stretches_of(start_ms, end_ms))
+            return max(int(versions[station]) for versions in each)
+
+        return changed_at
+
+    def forget_before(self, floor_ms: int) -> None:
+        self._stretches = {n: each for n, each in self._stretches.items() if n >= floor_ms // STRETCH_MS}
+
+
+def _stretches_of(start_ms: int, end_ms: int) -> range:
+    return range(start_ms // STRETCH_MS, (end_ms - 1) // STRETCH_MS + 1)

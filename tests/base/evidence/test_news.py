@@ -1,0 +1,19 @@
+from random import Random
+
+from meshjoin.base.evidence.news import STRETCH_MS, News
+
+
+def test_news_of_a_span_is_never_missed_whatever_is_watched_or_forgotten():
+    dice, news, noted = Random(1), News(2), []
+    for _ in range(500):
+        start_ms, end_ms = sorted(dice.sample(range(0, 12 * STRETCH_MS, STRETCH_MS // 2), 2))
+        if (luck := dice.random()) < 0.5:
+            news.note(station := dice.randrange(2), start_ms, end_ms)
+            noted += [(news.version, start_ms, end_ms)] * station
+        elif luck < 0.7:
+            news.watch(start_ms, end_ms)
+        elif luck < 0.8:
+            news.forget_before(start_ms)
+        else:
+            latest = max((version for version, a, b in noted if a < end_ms and start_ms < b), default=0)
+            assert news.of(1)(start_ms, end_ms) >= latest

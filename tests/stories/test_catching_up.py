@@ -1,0 +1,29 @@
+"""Incomplete windows are revised within ten minutes of their sources' return."""
+
+from dataclasses import replace
+
+from meshjoin.deployment import Radio
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query
+
+CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
+
+
+def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
+    away_s = 14 * 3_600
+    queries = [query(f"q{n}", where=f"r.mm > {8 + n / 10} AND s.saturation >= 95") for n in range(40)]
+    mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(*queries)
+    mesh.measure(soil=97.0)
+    mesh.run_to(400).fault("sleep", 2, for_s=away_s)
+    assert mesh.run_to(400 + away_s).base.windows.incomplete_windows > 60_000
+    left = mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
+    assert not left
+
+
+def test_windows_are_revised_under_a_deadline_of_five_seconds():
+    deployment = deployment_of("base", "rain", "soil", seconds=900, radio=Radio(loss=0))
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, deadline_ms=5_000)))
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    mesh.run_to(280).fault("sleep", 2, for_s=120)
+    assert mesh.run_to(400).reports(300)[-1].missing == [2]
+    named = mesh.run_to(400 + CATCH_UP_S).reports(300)[-1].missing
+    assert not named
