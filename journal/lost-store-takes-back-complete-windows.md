@@ -1,19 +1,24 @@
-# After a loss of the store, a complete window can come again as incomplete, and an incomplete one can stay so
+# After a loss of the store, a complete window can come again as incomplete
 
 **How it showed.** In an independent check, windows that a client had seen `complete` were reported again after a rollback, incomplete and with fewer rows.
 
 **Cause.** The base has one disk. A rollback takes a report together with the readings behind it, and the window is owed again within a deadline of the return, from the nodes' logs.
 
-**Fix.** None is possible with one disk. A source that is away then must be named, and the window is complete again when it returns. If the source has lost its log too, the readings exist
-nowhere in the mesh or the base. Putting them back from the emulator would be a second disk that no fault can strike, and word that the base never got over the air. A client that
-holds a `complete` report should keep it: its rows are true.
+**Fix.** None is possible with one disk. Take a window that was complete, whose source has lost its log and whose report the rollback has taken. Its readings are then in no flash and not in the
+store, and no frame that is still to come depends on them. So the base cannot tell this run from one in which the source measured something else, and must do the same in both. It has three choices:
 
-A wipe has a sibling: a window that was incomplete is never revised, since a query goes on from its first window that had *no* report, and reports no others. The nodes may still hold
-its readings, and a question about the past fetches them. Mending that needs a change to which windows are owed: [a wiped base may report none that had fallen due](../docs/scenarios.md).
-A revision must also add only the rows that were lacking, and the store no longer knows which those are.
+- It reports the window as complete. The rows are then wrong in one of the two runs.
+- It leaves the window out. The store and the run folder then lack an owed window for good, and so does every client that had not yet read it. That loses the rows of the sources that *did* survive, to spare other clients a repeat.
+- It reports what survives, and names the source. That is what it does.
 
-**Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it` and `test_a_window_that_was_incomplete_at_a_wipe_is_still_revised`, both expected to fail
+Only a second copy tells the two runs apart. Putting one back from the emulator would be a disk that no fault can strike, and word that the base never got over the air.
+A source that is merely away is named for the same reason, and the window is complete again when it returns. A client that holds a `complete` report should keep it: its rows are true.
+
+After a wipe, a window that a reader has had complete is not reported again, unless its report was made in the last second or another reader lacks it. One that was incomplete
+[is now reported afresh, and revised](wipe-takes-unread-reports.md).
+
+**Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it`, expected to fail
 
 **Cost.** None.
 
-**Independent check.** Both verdicts stand. To keep either promise the base would have to be handed reports, and so readings and who was down, without hearing a frame.
+**Independent check.** The verdict stands. To keep the promise the base would have to be handed reports, and so readings and who was down, without hearing a frame.

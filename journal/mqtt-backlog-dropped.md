@@ -11,4 +11,4 @@ exits 1. `--resume --mqtt` on the finished run sends the rest. A cursor that can
 
 **Cost.** A run whose broker is away ends 30 s later.
 
-**Independent check.** A run that was stopped with its broker away, resumed without `--mqtt`, and resumed again with it, delivered all that its store held. But reports that wait for the broker are lost if the store is wiped, and the consumer sees only that `follows` has jumped back. The queue is the base's one disk, and [a wiped base may not report those windows again](lost-store-takes-back-complete-windows.md), so this stays an expected failure: `tests/serve/test_mqtt.py::test_windows_that_waited_for_the_broker_reach_it_after_a_wipe`. The change to the tests' broker only keeps its port as it was kept before.
+**Independent check.** A run that was stopped with its broker away, resumed without `--mqtt`, and resumed again with it, delivered all that its store held. But reports that waited for the broker were lost if the store was wiped. That is [mended since](wipe-takes-unread-reports.md). The change to the tests' broker only keeps its port as it was kept before.

@@ -208,7 +208,7 @@ class Archive:
             version += kind in ("submit", "drop")
         return CatalogCopy(version, 0, [tuple(record) for record in records.values()], (), wiped_ms)
 
-    def last_windows(self):
+    def last_windows(self, by_ms):
         return []
 
     def joined_in_mesh(self, saved, found):

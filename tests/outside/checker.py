@@ -81,7 +81,9 @@ class Check:
     def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
         question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
-        owed = term.owed_after(wipe, firsts, self._outages.due_ms) if wipe else term.owed_starts_ms
+        owed = term.owed_starts_ms
+        if wipe:
+            owed = term.owed_after(wipe, firsts, self._outages.due_ms, self._lacked_at(wipe, term, firsts))
         if not is_final:
             owed = owed[: len(firsts)]
         unlike = sorted(set(firsts) ^ set(owed))
@@ -105,6 +107,15 @@ class Check:
             if is_final:
                 self._check_catching_up(revisions)
                 self.counts.update(windows=1, revisions=len(revisions) - 1)
+
+    def _lacked_at(self, wipe: Outage, term: Term, firsts_ms: list[int]) -> set[int]:
+        """A window must come again if the last that the clients had of it waited for a source. It may, if
+        that was incomplete for another reason, or came just before the wipe."""
+        seen = (report for _, report in sorted(self._lost.items()) if self._terms.of(report) is term)
+        last = {r["window_start_ms"]: r for r in seen if r["reported_at_ms"] < wipe.surely_until_ms}
+        must = {ms for ms, r in last.items() if any(each["cause"] != "hole" for each in r["missing"])}
+        may = {ms for ms, r in last.items() if r["missing"] or r["reported_at_ms"] >= wipe.earliest_ms}
+        return must | may.intersection(firsts_ms)
 
     def _check_order(self, term: Term, revisions: list[Event]) -> None:
         first = revisions[0]

@@ -5,7 +5,7 @@ request was sent and the moment when it was answered.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
@@ -37,14 +37,25 @@ class Term:
     def owed_starts_ms(self) -> list[int]:
         return list(range(self.from_ms, self.until_ms - self.question.size_ms + 1, self.question.advance_ms))
 
-    def owed_after(self, wipe: Outage, firsts_ms: list[int], due_ms: Callable[[int], int]) -> list[int]:
+    def owed_after(
+        self,
+        wipe: Outage,
+        firsts_ms: list[int],
+        due_ms: Callable[[int], int],
+        lacked_ms: Collection[int] = (),
+    ) -> list[int]:
         """Of the store that followed the wipe, which has reported `firsts_ms`. It goes on from the first
         window that had no report: one that was not yet due, and at the latest one that had not ended.
-        A query that was dropped by the end of the wipe need not go on."""
-        size_ms, from_ms = self.question.size_ms, min(firsts_ms, default=math.inf)
+        A query that was dropped by the end of the wipe need not go on. Before all those come the windows
+        that the clients `lacked` the last word on."""
+        size_ms, again = self.question.size_ms, [ms for ms in self.owed_starts_ms if ms in lacked_ms]
+        firsts_ms = [ms for ms in firsts_ms if ms not in lacked_ms]
+        from_ms = min(firsts_ms, default=math.inf)
         open_ms = [ms for ms in self.owed_starts_ms if due_ms(ms + size_ms) >= wipe.earliest_ms]
         owed = [ms for ms in open_ms if ms >= from_ms or ms + size_ms > wipe.surely_from_ms]
-        return owed[: len(firsts_ms)] if self.is_dropped and self.stopped_ms <= wipe.latest_ms else owed
+        owed = [ms for ms in owed if ms not in lacked_ms]
+        has_ended = self.is_dropped and self.stopped_ms <= wipe.latest_ms
+        return sorted(again + (owed[: len(firsts_ms)] if has_ended else owed))
 
     def give_way_to(self, successor: "Term") -> None:
         """It still owes the windows that start before its successor's first, so no moment is left out."""

@@ -24,3 +24,11 @@ def test_only_a_query_that_was_dropped_by_the_end_of_the_wipe_need_not_go_on():
     assert is_enough(390, 390, stopped_ms=410_000, is_dropped=True)
     assert not is_enough(390, 390, stopped_ms=410_000)
     assert not is_enough(390, 390, stopped_ms=430_000, is_dropped=True)
+
+
+def test_a_window_that_the_clients_lacked_is_owed_again_and_excuses_no_other():
+    term = Term("", Question("flood", "", 30_000, 30_000, range(0)), 120_000, 600_000)
+    owed_ms = [180_000, *range(390_000, 600_000, 30_000)]
+    for firsts_ms in (owed_ms, owed_ms[1:], [150_000, *owed_ms], [180_000, *owed_ms[2:]]):
+        is_enough = firsts_ms == term.owed_after(WIPE, firsts_ms, lambda end_ms: end_ms + 60_000, {180_000})
+        assert is_enough == (firsts_ms == owed_ms)

@@ -16,10 +16,9 @@ from paho.mqtt.enums import CallbackAPIVersion
 
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.mqtt import CURSOR_NAME
+from meshjoin.serve.cursors import BROKER_NAME
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
-from tests.known_issues import known_issue, promised
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, live_mesh
 from tests.serve.programs import program
 
@@ -87,7 +86,7 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
             so_far = list(client.reports())
             return len([*so_far, *islice(client.watch(after=so_far[-1].report), 3)])
 
-        eventually(lambda: consumer.messages and (mesh.run / CURSOR_NAME).exists())
+        eventually(lambda: consumer.messages and (mesh.run / BROKER_NAME).exists())
         for kill_base in (False, True):
             broker.stop()
             wait_for_more_reports()
@@ -127,7 +126,7 @@ def test_a_run_that_ends_while_the_broker_is_away_fails_and_can_send_its_reports
         numbers = pq.read_table(run / "reports.parquet")["report"].to_pylist()
         assert (ran.returncode, f"{len(numbers)} reports have not reached" in ran.stderr) == (1, True)
 
-        (run / CURSOR_NAME).write_bytes(b"\0\0")  # as a power cut may leave it
+        (run / BROKER_NAME).write_bytes(b"\0\0")  # as a power cut may leave it
         broker.start()
         (edit := scenario / "tables" / "added.csv").parent.mkdir(exist_ok=True)
         edit.write_text("mm\n1\n")
@@ -138,7 +137,6 @@ def test_a_run_that_ends_while_the_broker_is_away_fails_and_can_send_its_reports
         assert [report["report"] for report in consumer.reports()] == numbers
 
 
-@known_issue("reports that wait for the broker are lost with the store")
 def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
     with (
         closing(Mosquitto(tmp_path)) as broker,
@@ -158,4 +156,4 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
         [newest] = client.latest()
         eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
         lost = waiting - {report["window_start_ms"] for report in consumer.reports()}
-        promised(not lost, lost)
+        assert not lost

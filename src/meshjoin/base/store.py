@@ -32,7 +32,7 @@ from meshjoin.base.store_file import (
 )
 from meshjoin.deployment import Lookup
 
-SCHEMA_VERSION = 3
+SCHEMA_VERSION = 4
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
@@ -69,6 +69,7 @@ LATEST_MS = 2**62  # no span ends later
 RECENT_NOTICES = 10
 RECENT_QUESTIONS = 100
 CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
+NO_WIPE = 0, (), (), ()
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
 Row = tuple[Any, ...]
@@ -169,6 +170,16 @@ class CatalogCopy(NamedTuple):
     reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
     paused: Sequence[int] = ()  # the ids of the queries that were paused then
     questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
+    unsettled_ms: Sequence[tuple[int, Sequence[int]]] = ()  # by query id: see `Wipe`
+
+
+class Wipe(NamedTuple):
+    """What the base has been told of its latest. Windows go by their starts, under the id of their query."""
+
+    ended_ms: int
+    reported_ms: dict[int, int]  # the last window before it
+    paused: set[int]
+    unsettled_ms: dict[int, Sequence[int]]  # in order: the windows whose last word has not reached a reader
 
 
 class Notice(NamedTuple):
@@ -210,7 +221,7 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
 
 def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
-    wiped_ms, reported_ms, paused = _state(db, WIPE) or (0, (), ())
+    wiped_ms, reported_ms, paused, _ = _state(db, WIPE) or NO_WIPE
     return CatalogCopy(
         _state(db, CATALOG_VERSION) or 0,
         tables_version,
@@ -332,10 +343,9 @@ class Store:
         return self.state(CATALOG_VERSION) or 0
 
     @property
-    def wipe(self) -> tuple[int, dict[int, int], set[int]]:
-        """`wiped_ms`, `reported_ms` and `paused` of the latest `CatalogCopy`."""
-        wiped_ms, reported_ms, paused = self.state(WIPE) or (0, (), ())
-        return wiped_ms, dict(reported_ms), set(paused)
+    def wipe(self) -> Wipe:
+        ended_ms, reported_ms, paused, unsettled_ms = self.state(WIPE) or NO_WIPE
+        return Wipe(ended_ms, dict(reported_ms), set(paused), dict(unsettled_ms))
 
     def restore(self, now_ms: int, copy: CatalogCopy) -> None:
         """Takes only what is newer than its own."""
@@ -351,8 +361,8 @@ class Store:
                     "SET unfinished = excluded.unfinished, record = excluded.record WHERE unfinished",
                     copy.questions,
                 )
-            if copy.wiped_ms > self.wipe[0]:
-                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.paused))
+            if copy.wiped_ms > self.wipe.ended_ms:
+                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.paused, copy.unsettled_ms))
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():

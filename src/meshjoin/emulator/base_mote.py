@@ -9,7 +9,7 @@ import sqlite3
 from contextlib import suppress
 from itertools import dropwhile
 
-from meshjoin.base.store import CatalogCopy
+from meshjoin.base.store import CatalogCopy, Report
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
@@ -18,9 +18,14 @@ from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
 from meshjoin.emulator.run_folder import RunFolder
-from meshjoin.scenario.model import Fault
+from meshjoin.node.log import horizon_ms
+from meshjoin.scenario.model import Fault, Scenario
+from meshjoin.serve.cursors import Cursors
 
 BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
+IN_TRANSIT_MS = (
+    1_000  # a report as new as this may have been sent, and not have arrived. Inside those 2 s too
+)
 
 
 class BaseMote(Mote):
@@ -31,7 +36,7 @@ class BaseMote(Mote):
         medium: Medium,
         batteries: Batteries,
         folder: RunFolder,
-        history_ms: int,
+        scenario: Scenario,
     ) -> None:
         super().__init__(station, None, agenda, medium, batteries, [])
         self.orders: list[Order] = []
@@ -39,7 +44,10 @@ class BaseMote(Mote):
         self.confirmed = Confirmed()
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
-        self._backups = Backups(folder.store_path, history_ms, durably=folder.can_be_resumed)
+        self._backups = Backups(folder.store_path, scenario.longest_back_ms, durably=folder.can_be_resumed)
+        settings = scenario.deployment.settings
+        logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
+        self._logged_ms = max(logs_ms, default=0)
 
     def start(self, device: Device) -> None:
         super().start(device)
@@ -72,13 +80,26 @@ class BaseMote(Mote):
         self.note_changes()
         if fault.kind == "wipe":
             with suppress(sqlite3.OperationalError):
-                self.confirmed.add(CatalogCopy(reported_ms=self._folder.archive().last_windows()))
+                self._ask_the_readers(fault.start_ms - IN_TRANSIT_MS)
         self._folder.write_ahead()
         self._folder.insist(self._backups.update, fault.start_ms)
         if fault.kind == "wipe":
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+
+    def _ask_the_readers(self, by_ms: int) -> None:
+        """As the store is wiped. They know which windows they have had the last word on, and nothing but
+        the starts of those is passed on. A window that has left the nodes' logs cannot be made again."""
+        archive, cursors = self._folder.archive(), Cursors.of_run(self._folder.path)
+
+        def is_unsettled(report: Report) -> bool:
+            if (read := cursors.of(report.query)) is None:
+                return False
+            return not report.final or report.report > read or report.reported_at > by_ms
+
+        last_words = archive.last_words(by_ms - self._logged_ms) if cursors != (None, {}) else ()
+        self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), filter(is_unsettled, last_words))
 
     def _boot(self) -> None:
         lacking = self.confirmed.lacking_in(self.note_changes())

@@ -5,10 +5,11 @@ Nothing is judged again, so no refusal can turn into an admission, nor the other
 The copy holds nothing that the mesh has told: the base must fetch that again.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
-from meshjoin.base.store import CatalogCopy, QueryRecord, Row
+from meshjoin.base.store import CatalogCopy, QueryRecord, Report, Row
 
 
 class Order(NamedTuple):
@@ -48,6 +49,7 @@ class Confirmed:
         self._questions: dict[int, Row] = {}  # by id
         self._reported_ms: dict[int, int] = {}
         self._paused: Sequence[int] = ()
+        self.unsettled_ms: dict[int, Sequence[int]] = {}
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -65,7 +67,22 @@ class Confirmed:
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._reported_ms |= news.reported_ms
+        self.unsettled_ms |= news.unsettled_ms
         self._questions |= {row[0]: row for row in news.questions}
+
+    def note_wipe(self, last_ms: Mapping[int, int], unsettled: Iterable[Report]) -> None:
+        """`last_ms` is the start of each query's last window in the store. That may be one which an earlier
+        wipe had left unsettled, and the later of those are then still owed."""
+        starts_ms = defaultdict(set)
+        for query_id, earlier_ms in self.unsettled_ms.items():
+            starts_ms[query_id] = {ms for ms in earlier_ms if ms > last_ms.get(query_id, -1)}
+        for report in unsettled:
+            starts_ms[report.query_id].add(report.window_start)
+        reported_ms = [
+            (query_id, max(ms, self._reported_ms.get(query_id, 0))) for query_id, ms in last_ms.items()
+        ]
+        unsettled_ms = [(query_id, sorted(each)) for query_id, each in starts_ms.items()]
+        self.add(CatalogCopy(reported_ms=reported_ms, unsettled_ms=unsettled_ms))
 
     def note(self, stored: CatalogCopy) -> None:
         """An old store has nothing to tell."""
@@ -87,6 +104,7 @@ class Confirmed:
             tuple(self._reported_ms.items()),
             self._paused,
             [row for row in self._questions.values() if row not in held],
+            tuple(self.unsettled_ms.items()),
         )
 
 

@@ -46,7 +46,7 @@ OUR_FILES = (
     *(STORE_NAME, *(f"{STORE_NAME}-{part}" for part in ("wal", "shm", "journal"))),
     *("base.backups", "base.backups/*.copy", "base.backups/*.log", "base.backups/draft*"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
-    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.[0-9]", "mqtt.cursor"),
+    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.[0-9]", "mqtt.cursor", "clients.cursor"),
 )
 """All that a run, its service and `meshjoin report` leave in the folder. With drafts, all that may go."""
 ROW_GROUP_ROWS = 50_000

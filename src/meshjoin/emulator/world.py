@@ -51,9 +51,7 @@ class World:
         )
         self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
         stations, surroundings = scenario.deployment.stations, (self.agenda, self.medium, self.batteries)
-        self.base = BaseMote(
-            stations[scenario.deployment.index_of[BASE]], *surroundings, folder, scenario.longest_back_ms
-        )
+        self.base = BaseMote(stations[scenario.deployment.index_of[BASE]], *surroundings, folder, scenario)
         self.motes = {
             s.node: self.base
             if s.node == BASE
@@ -167,6 +165,8 @@ class World:
         if self.storms:
             self.folder.write_readings(traces)
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
+        if unsettled_ms := self.base.confirmed.unsettled_ms:
+            facts["owed_again"] = list(unsettled_ms.items())
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)

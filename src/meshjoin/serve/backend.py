@@ -20,6 +20,7 @@ from meshjoin.base.store import Notice, QueryRecord
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
+from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
 from meshjoin.serve.guard import HAS_ENDED
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
@@ -71,6 +72,7 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment)
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
+        self.cursors = ClientCursors(host.store_path.parent)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
@@ -80,16 +82,25 @@ class Backend:
         self._clock = host.now_ms, time.monotonic()
 
     def follow(self, stop: threading.Event) -> None:
-        """Keeps the tally fresh, logs the store's notices, and notes when the base's clock last moved."""
+        """Keeps the tally and the cursors fresh, logs the store's notices, and notes when the clock moved."""
         logged: list[Notice] = []
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
+            self.cursors.save()
             for notice in (notices := self.archive.notices()):
                 if notice not in logged:
                     log("notice", logging.WARNING, **notice._asdict())
             logged = notices
             if self.host.now_ms != self._clock[0]:
                 self._clock = self.host.now_ms, time.monotonic()
+        self.cursors.save()
+
+    def note_reader(self, query: str, after: int) -> None:
+        """A client has asked for the reports that follow. It may be the first to wait for any."""
+        if query.lower() not in self.cursors.handed and (
+            query == EVERY_QUERY or any(query.lower() == each.name.lower() for each in self.archive.queries())
+        ):
+            self.cursors.note(query, min(after, self.tally.last_report))
 
     def has_ended(self) -> bool:
         """The run is over and its folder is written, so nothing may change any more."""

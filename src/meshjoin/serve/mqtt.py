@@ -2,7 +2,8 @@
 
 The queue is the base's store itself. All that is kept here is the number of the last report that the
 broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
-a crash of the base can repeat a few reports, which their ids give away, but cannot lose one.
+a crash of the base can repeat a few reports, which their ids give away, but cannot lose one. If the store is
+wiped, the windows of the reports that were still waiting are reported afresh: see `cursors`.
 """
 
 import logging
@@ -18,10 +19,10 @@ from paho.mqtt.enums import CallbackAPIVersion
 from meshjoin import disk
 from meshjoin.base.store import Report
 from meshjoin.serve.broker import Broker
+from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 
-CURSOR_NAME = "mqtt.cursor"
 AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
@@ -32,10 +33,8 @@ LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
 class Publisher:
     def __init__(self, broker: Broker, results: Results, run_folder: Path) -> None:
         self._broker, self._results = broker, results
-        self._cursor = run_folder / CURSOR_NAME
-        self.acknowledged = 0
-        with suppress(FileNotFoundError, ValueError):  # without a cursor, all is sent again
-            self.acknowledged = int(self._cursor.read_text())
+        self._cursor = run_folder / BROKER_NAME
+        self.acknowledged = Cursors.of_run(run_folder).broker or 0
         self._acknowledgements = threading.Semaphore(0)
         self._client = client = Client(CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}")
         client.username_pw_set(broker.user, broker.password)
@@ -65,6 +64,7 @@ class Publisher:
         running.join()
 
     def run(self, stop: threading.Event) -> None:
+        self._advance(self.acknowledged)  # so that a broker which has had nothing yet is known to wait
         self._client.connect_async(self._broker.host, self._broker.port)
         self._client.loop_start()
         while not stop.is_set():

@@ -92,6 +92,9 @@ class Record:
     reports: list[Report]  # in order of publication
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
+    owed_again_ms: Mapping[
+        int | None, list[int]
+    ]  # by query id: the windows that its readers lacked at a wipe
 
     def lookups(self, version: int) -> dict[str, Lookup]:
         """The tables that operators had loaded by then, by their names in lower case."""
@@ -134,6 +137,7 @@ def read_record(folder: Path) -> Record:
             for entry in read_json(folder / "admission.json")
         ]
         history = _read_history(folder / "queries.json")
+        owed_again_ms = dict(run.get("owed_again", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
     memory = read_rows(folder / "memory.csv", ["node", "peak_ram_bytes", "peak_flash_bytes"])
@@ -151,6 +155,7 @@ def read_record(folder: Path) -> Record:
             row.integer("node"): (row.integer("peak_ram_bytes"), row.integer("peak_flash_bytes"))
             for row in memory
         },
+        owed_again_ms=owed_again_ms,
     )
 
 

@@ -45,7 +45,7 @@ class ResultCheck:
         for version in history.versions:
             yield from windows.check_order(version)
             yield from windows.check_revisions(version.reports)
-            yield from windows.check_deadlines(version.question, version.reports, settings, self._outages)
+            yield from windows.check_deadlines(version, settings, self._outages)
             self._use_tables(version.tables_version)
             try:
                 yield from self._check_answers(self._truth.meaning_of(version.question), version)
@@ -85,7 +85,7 @@ class ResultCheck:
                 reports, partial(summaries.check_window, truth, meaning, given, self._word)
             )
         else:
-            yield from self._check_listing(meaning, version, rows)
+            yield from self._check_listing(meaning, _with_all_windows(version), rows)
 
     def _check_listing(
         self, meaning: Meaning, version: Version, rows: pa.Table | None
@@ -123,3 +123,12 @@ class ResultCheck:
         with ThreadPoolExecutor(self._threads) as pool:
             for found in pool.map(lambda each: list(check(each)), windows.by_window(reports).values()):
                 yield from found
+
+
+def _with_all_windows(version: Version) -> Version:
+    """Its range of windows, widened to hold those that are owed again."""
+    if not version.again_starts_ms:
+        return version
+    allowed = version.allowed_starts_ms
+    starts_ms = [*version.again_starts_ms, *allowed[:1], *allowed[-1:]]
+    return replace(version, allowed_starts_ms=range(min(starts_ms), max(starts_ms) + 1, allowed.step))

@@ -34,6 +34,9 @@ class Version:
     revised_until_ms: int
     tables_version: int = 0
     must_fit: bool = True  # the scenario says that the base can afford it
+    again_starts_ms: frozenset[int] = (
+        frozenset()
+    )  # also owed: a wipe took them before a reader had them whole
 
 
 class History:
@@ -42,6 +45,7 @@ class History:
         self.versions: list[Version] = []
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
         self._scenario, self._operated, self._outages = scenario, operated, outages
+        self._owed_again_ms = record.owed_again_ms
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         by_name = defaultdict(list)
@@ -107,14 +111,17 @@ class History:
             firsts_ms = [self._asked(each, None).owed_starts_ms.start for each in later]
             owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
+        again_ms = frozenset[int]()
         if self._outages.base_remembers_from_ms:
-            owed, allowed = self._after_the_wipe(question, owed, allowed, [submission, *later][-1], reports)
+            again_ms = frozenset(ms for ms in self._owed_again_ms.get(submission.id, ()) if ms in allowed)
+            new = [report for report in reports if report.window_start not in again_ms]
+            owed, allowed = self._after_the_wipe(question, owed, allowed, [submission, *later][-1], new)
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
         is_scheduled = any(_same_text(query.sql, submission.sql) for query in self._scenario.queries)
         must_fit = is_scheduled and submission.name not in self._scenario.may_refuse
         question = replace(question, owed_starts_ms=owed)
-        return Version(question, allowed, reports, until_ms, tables_version, must_fit)
+        return Version(question, allowed, reports, until_ms, tables_version, must_fit, again_ms)
 
     def _after_the_wipe(
         self, question: Question, owed: range, allowed: range, last: Submission, reports: list[Report]

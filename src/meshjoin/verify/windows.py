@@ -10,7 +10,6 @@ from itertools import pairwise
 
 from meshjoin.deployment import Settings
 from meshjoin.verify.outages import Outages
-from meshjoin.verify.question import Question
 from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, seconds
@@ -55,7 +54,11 @@ def check_order(version: Version) -> Iterator[Violation]:
     reports = version.reports
     for report in reports:
         size_ms = report.window_end - report.window_start
-        if report.window_start not in version.allowed_starts_ms or size_ms != version.question.size_ms:
+        is_allowed = report.window_start in version.allowed_starts_ms
+        if (
+            not (is_allowed or report.window_start in version.again_starts_ms)
+            or size_ms != version.question.size_ms
+        ):
             yield Violation(Promise.IN_ORDER, f"{report.title}: this window is not owed")
         if report.reported_at < report.window_end:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")
@@ -79,12 +82,10 @@ def check_revisions(reports: Sequence[Report]) -> Iterator[Violation]:
                 yield Violation(Promise.NOT_LOST, f"{later.title}: follows a complete report")
 
 
-def check_deadlines(
-    question: Question, reports: Sequence[Report], settings: Settings, outages: Outages
-) -> Iterator[Violation]:
-    windows = by_window(reports)
+def check_deadlines(version: Version, settings: Settings, outages: Outages) -> Iterator[Violation]:
+    question, windows = version.question, by_window(version.reports)
     last_reported_ms = max(windows, default=-1)
-    for start_ms in question.owed_starts_ms:
+    for start_ms in sorted({*version.again_starts_ms, *question.owed_starts_ms}):
         end_ms = start_ms + question.size_ms
         due_ms = outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
         if start_ms in windows:

@@ -4,6 +4,7 @@ This is the store's table of queries, held in memory. It changes only after the 
 so a write that fails leaves both as they were.
 """
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -44,6 +45,18 @@ class Entry:
     query: Query
     next_start_ms: int  # of the first window that has no report yet
     deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
+    unbroken_from_ms: int = 0  # it reports every window from this one on
+    unsettled_ms: Sequence[int] = ()  # and before it these, which a wipe took before a reader had them whole
+
+    def start_after(self, start_ms: int) -> int:
+        """Of the next window to report."""
+        at = bisect_right(self.unsettled_ms, start_ms)
+        return min(
+            [max(start_ms + self.query.advance_ms, self.unbroken_from_ms), *self.unsettled_ms[at : at + 1]]
+        )
+
+    def is_unsettled(self, start_ms: int) -> bool:
+        return bisect_left(self.unsettled_ms, start_ms) < bisect_right(self.unsettled_ms, start_ms)
 
     @cached_property
     def answerer(self) -> Answerer:
@@ -102,7 +115,7 @@ class Catalog:
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
         self._tables = self._store.table_versions()
-        self._wiped_ms, self._reported_before_wipe_ms, self._paused_at_wipe = self._store.wipe
+        self._wipe = self._store.wipe
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted)
@@ -112,7 +125,7 @@ class Catalog:
     @property
     def installed_ms(self) -> int:
         """No deadline counts from before this: after a wipe, every query has to be installed anew."""
-        return self._wiped_ms and self._wiped_ms + INSTALL_MS
+        return self._wipe.ended_ms and self._wipe.ended_ms + INSTALL_MS
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -191,7 +204,8 @@ class Catalog:
     def owes(self, entry: Entry, start_ms: int) -> bool:
         record, end_ms = entry.record, start_ms + entry.query.size_ms
         is_dropped = record.dropped_ms is not None and (
-            record.dropped_ms < end_ms or self._went_with_the_wipe(record)
+            record.dropped_ms < end_ms
+            or (self._went_with_the_wipe(record) and not entry.is_unsettled(start_ms))
         )
         return end_ms <= self._deployment.settings.duration_ms and not is_dropped
 
@@ -237,23 +251,24 @@ class Catalog:
         return self._deployments[tables_version]
 
     def _entry_of(self, record: QueryRecord, query: Query, deployment: Deployment) -> Entry:
+        wipe, from_ms = self._wipe, self.first_start_ms(record.submitted_ms, query.advance_ms)
+        if record.id in wipe.reported_ms:
+            from_ms = wipe.reported_ms[record.id] + query.advance_ms
+        entry = Entry(record, query, from_ms, deployment, from_ms, wipe.unsettled_ms.get(record.id, ()))
         reported_ms = self._store.last_window_start(record.id)
-        if reported_ms is None:
-            reported_ms = self._reported_before_wipe_ms.get(record.id)
-        start_ms = self.first_start_ms(record.submitted_ms, query.advance_ms)
-        start_ms = start_ms if reported_ms is None else reported_ms + query.advance_ms
-        return Entry(record, query, start_ms, deployment)
+        entry.next_start_ms = entry.start_after(-query.advance_ms if reported_ms is None else reported_ms)
+        return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """A query that was dropped before a wipe's end owes nothing more. One that was only replaced or
+        """A query that was dropped before a wipe's end owes no new window. One that was only replaced or
         paused goes on, whatever becomes of it afterwards."""
-        if record.dropped_ms is None or record.dropped_ms > self._wiped_ms:
+        if record.dropped_ms is None or record.dropped_ms > self._wipe.ended_ms:
             return False
         for later in self.named(record.name):
             if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
                 record = later
-        has_ended = record.dropped_ms is not None and record.dropped_ms <= self._wiped_ms
-        return has_ended and record.id not in self._paused_at_wipe
+        has_ended = record.dropped_ms is not None and record.dropped_ms <= self._wipe.ended_ms
+        return has_ended and record.id not in self._wipe.paused
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

@@ -113,11 +113,18 @@ class Archive:
         with self._snapshot() as db:
             return catalog_copy(db, after_table) if db else CatalogCopy()
 
-    def last_windows(self) -> list[tuple[int, int]]:
-        """For each query that has a report: its id, and the start of its last window that has one."""
+    def last_windows(self, by_ms: int) -> list[tuple[int, int]]:
+        """For each query that had a report by then: its id, and the start of its last window that had one."""
         with self._snapshot() as db:
-            sql = "SELECT query_id, max(window_start) FROM reports GROUP BY query_id"
-            return db.execute(sql).fetchall() if db else []
+            sql = "SELECT query_id, max(window_start) FROM reports WHERE reported_at <= ? GROUP BY query_id"
+            return db.execute(sql, [by_ms]).fetchall() if db else []
+
+    def last_words(self, since_ms: int) -> Iterator[Report]:
+        """The latest report on each window that ended since then."""
+        latest = "SELECT max(report) FROM reports WHERE window_end >= ? GROUP BY query_id, window_start"
+        sql = f"SELECT * FROM reports WHERE report IN ({latest})"
+        with self._snapshot() as db:
+            yield from map(Report.of_row, db.execute(sql, [since_ms]) if db else ())
 
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)

@@ -111,7 +111,7 @@ class Publisher:
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and not statement.previous:
-                entry.next_start_ms = statement.start_ms + entry.query.advance_ms
+                entry.next_start_ms = entry.start_after(statement.start_ms)
                 self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
 

@@ -47,6 +47,9 @@ DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
 REVISED_AT_ONCE = 400  # windows
+REPEATED_AT_ONCE = (
+    20  # of a query's windows that a wipe took, which may be days of them. The rest wait unjudged
+)
 FAILED_AT_ONCE = 40  # of a query's windows that wait to be tried again: each holds its readings meanwhile
 LEAST_RETRY_MS = 10_000
 
@@ -109,11 +112,11 @@ class Windows:
         self._catalog.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
         for entry, windows in self._live.items():
-            size_ms, advance_ms = entry.query.size_ms, entry.query.advance_ms
-            start_ms = windows[-1].start_ms + advance_ms if windows else entry.next_start_ms
+            size_ms = entry.query.size_ms
+            start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
             while start_ms + size_ms <= end_ms and self._catalog.owes(entry, start_ms):
                 windows.append(Window(entry, start_ms, start_ms + size_ms))
-                start_ms += advance_ms
+                start_ms = entry.start_after(start_ms)
         self._note_ageing(now_ms)
         self._change_shelf(now_ms, standing)
 
@@ -195,7 +198,9 @@ class Windows:
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             is_in_turn = True
-            for window in (window for window in windows if not window.is_answering):
+            for place, window in enumerate(window for window in windows if not window.is_answering):
+                if not is_in_turn and place >= REPEATED_AT_ONCE and entry.is_unsettled(window.start_ms):
+                    continue
                 self._judge(window, standing)
                 stations = list(window.needs)
                 may_name = standing.given_up_ms[stations] >= window.end_ms

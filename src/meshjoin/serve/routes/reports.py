@@ -10,7 +10,7 @@ import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
+from fastapi import APIRouter, BackgroundTasks, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
@@ -19,6 +19,7 @@ from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
+from meshjoin.serve.cursors import EVERY_QUERY
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
@@ -51,9 +52,14 @@ Numbered = Annotated[store.Report, Depends(_numbered)]
 
 
 @router.get("/reports")
-def list_reports(backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+def list_reports(
+    backend: Served, once_sent: BackgroundTasks, after: After = 0, query: OfQuery = "", limit: Limit = 100
+) -> list[Report]:
     """In order of publication. For the next page, pass the last `report` as `after`."""
-    return [backend.results.describe(r) for r in backend.archive.reports(after, query or None, limit)]
+    backend.note_reader(query, after)
+    if page := backend.archive.reports(after, query or None, limit):
+        once_sent.add_task(backend.cursors.note, query, page[-1].report)
+    return [backend.results.describe(report) for report in page]
 
 
 @router.get("/latest")
@@ -87,6 +93,7 @@ def stream_reports(
         backend.tally.catch_up()
     if after and not backend.archive.report(after) and not backend.may_have_lost(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
+    backend.note_reader(query, after)
     return StreamingResponse(
         _events(backend, after, query.lower() or None, follow), media_type="text/event-stream"
     )
@@ -166,6 +173,8 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
         if events or time.monotonic() - spoke_s > KEEP_ALIVE_S:
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
+        if events:
+            backend.cursors.note(query or EVERY_QUERY, after)
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:

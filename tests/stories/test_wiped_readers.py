@@ -1,0 +1,121 @@
+"""After a wipe of the base, the windows on which a reader has not had the last word are reported afresh."""
+
+import json
+
+import pytest
+
+from meshjoin.base.results import windows
+from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
+from meshjoin.verify.verdict import verify
+from tests.stories.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
+
+
+def in_a_storm(*queries, seconds=900):
+    mesh = line_of("base", "relay", "soil", "rain", seconds=seconds).running(*queries)
+    mesh.measure(**STORM)
+    return mesh
+
+
+def read(mesh, query=EVERY_QUERY):
+    """A client takes all the reports so far."""
+    cursors = ClientCursors(mesh.folder)
+    cursors.note(query, max((report.report for report in mesh.reports()), default=0))
+    cursors.save()
+
+
+def firsts_s(mesh, query="flash_flood"):
+    return [r.window_start // 1000 for r in mesh.reports() if r.revision == 0 and r.query == query]
+
+
+def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
+    mesh = in_a_storm(FLASH_FLOOD)
+    mesh.run_to(290).fault("sleep", 3, for_s=300)
+    assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
+    read(mesh)
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(300)[-1:] == [complete(rows=9)]
+    assert not mesh.reports(240)
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        [("wipe", 900)],
+        [("wipe", 900), ("wipe", 915)],
+        [("wipe", 900), ("crash", 915)],
+        [("wipe", 900), ("wipe", 1_200)],
+        [("wipe", 900), ("rollback", 1_200)],
+        [("rollback", 900), ("wipe", 1_200)],
+    ],
+    ids=str,
+)
+def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm):
+    mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_500)
+    read(mesh.run_to(290))
+    for kind, at_s in harm:
+        mesh.run_to(at_s).fault(kind, 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert firsts_s(mesh) == firsts_s(mesh, "total") == list(range(270, 1_740, 30))
+    assert {r.window_start: r.total_rows for r in mesh.reports() if r.query != "total"} == dict.fromkeys(
+        range(270_000, 1_740_000, 30_000), 9
+    )
+
+
+def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other():
+    mesh = in_a_storm(FLASH_FLOOD)
+    mesh.run_to(290).fault("sleep", 3, for_s=200)
+    read(mesh.run_to(470))
+    mesh.run_until(lambda: mesh.story_of(300)[-1] == complete(rows=9), within_s=600)
+    unread_s = {
+        r.window_start // 1000 for r in mesh.run_to(mesh.now_s + 5).reports() if r.window_start > 240_000
+    }
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert firsts_s(mesh)[: len(unread_s)] == sorted(unread_s)
+    assert mesh.story_of(300)[-1] == complete(rows=9)
+
+
+def test_a_client_of_one_query_speaks_for_no_other():
+    mesh = in_a_storm(FLASH_FLOOD, TOTAL)
+    read(mesh.run_to(290))
+    read(mesh.run_to(590), "Total")
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert (firsts_s(mesh)[0], firsts_s(mesh, "total")[0]) == (270, 570)
+
+
+def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read():
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=390_000))
+    read(mesh.run_to(290))
+    mesh.run_to(600).fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert firsts_s(mesh) == [270, 300, 330, 360]
+    assert mesh.story_of(360)[-1] == complete(rows=9)
+
+
+@pytest.mark.parametrize(
+    ("starts_s", "complaint"), [([240, 270, 300], "never reported"), ([300], "not owed")]
+)
+def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(starts_s, complaint):
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=330_000), seconds=600)
+    read(mesh.run_to(290))
+    mesh.run_to(500).fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    facts = json.loads((path := mesh.folder / "run.json").read_text())
+    [[query_id, _]] = facts["owed_again"]
+    path.write_text(json.dumps(facts | {"owed_again": [[query_id, [1000 * s for s in starts_s]]]}))
+    violations = verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
+    assert any(complaint in violation.detail for violation in violations)
+
+
+def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch):
+    mesh = in_a_storm(FLASH_FLOOD, seconds=4_200)
+    read(mesh.run_to(290))
+    mesh.run_to(3_900).fault("wipe", 0, for_s=10)
+    waiting, lacking = [], windows._lacking
+    monkeypatch.setattr(windows, "_lacking", lambda each: waiting.append(len(each)) or lacking(each))
+    mesh.keeps_every_promise()
+    assert firsts_s(mesh) == list(range(270, 4_440, 30))
+    assert max(waiting) < 2 * windows.REPEATED_AT_ONCE
