@@ -42,10 +42,11 @@ class Backlog:
         controller, reach = self.controller, self.monitor.reach
         self._fed_ms = now_ms
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
-        is_owing = np.isin(np.arange(reach.mesh.size), list(needs))
-        is_due = self.rechecks.due(now_ms, self.monitor.detector, is_owing) & ~reach.cut_off
+        # Any node may return in silence. So whatever lies in the way owes too, even if it was written off.
+        is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])
+        is_due = self.rechecks.due(now_ms, self.monitor.detector, is_owing)
         is_due[BASE] = False
-        pinged = np.flatnonzero(is_due & (reach.reachable | reach.border)).tolist()
+        pinged = np.flatnonzero(is_due & (reach.reachable | reach.border | (reach.edge & is_owing))).tolist()
         strangers = set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}
         owed = {} if controller.is_planning else controller.reconciler.owed
         asked = {s: need for s, need in needs.items() if reach.reachable[s] or is_due[s]}

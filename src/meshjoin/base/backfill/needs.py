@@ -120,7 +120,7 @@ class Rechecks:
         self._tried_ms[stations] = now_ms
 
     def due(self, now_ms: int, detector: Detector, is_owing: np.ndarray) -> np.ndarray:
-        """A mask. `is_owing` are the sources that an incomplete window waits for."""
+        """A mask. `is_owing` are the sources that are waited for, and the nodes in the way to them."""
         since_ms = np.maximum(
             self._tried_ms, np.where(detector.state == ALIVE, detector.heard_ms, detector.suspected_ms)
         )

@@ -33,6 +33,8 @@ class Reach(NamedTuple):
     border: np.ndarray  # SUSPECT, and one hop from a node that is reachable
     cut_off: np.ndarray  # every way to it has been found to fail, in this round
     area: np.ndarray  # a label that unreachable nodes share if one may lead to the other
+    edge: np.ndarray  # like the border, but in any state
+    beyond: np.ndarray  # like the area, but through any node, should it return
 
 
 class Presence(NamedTuple):
@@ -183,4 +185,6 @@ class Monitor:
             border & (state == SUSPECT),
             hopeful != hopeful[BASE],
             areas(is_hopeful & ~reachable),
+            border & ~reachable,
+            areas(~reachable),
         )

@@ -1,0 +1,49 @@
+"""Whoever a window waits for is found within ten minutes of its return, even if it says nothing."""
+
+from tests.known_issues import promised
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, line_of, query, summary
+
+CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
+HOURLY = summary("hourly", "SELECT count(*) AS n, sum(mm) AS total FROM rain", "TUMBLING (SIZE 1 HOUR)")
+
+
+def test_a_dormant_probe_is_fetched_when_the_relay_in_its_way_returns():
+    for away_s in (1_200, 1_500):
+        mesh = columns_of("base", "rain" + " soil" * 7, "relay", "soil", seconds=3_000)
+        mesh.running(query(within_m=1_000)).measure(soil=97.0)
+        mesh.run_to(400).fault("sleep", 9, for_s=away_s)
+        mesh.run_to(500).measure(rain=9.0)
+        mesh.run_to(560).measure(rain=0.0)
+        assert mesh.run_to(400 + away_s).reports(510)[-1].missing == [10]
+        named = mesh.run_to(400 + away_s + CATCH_UP_S).reports(510)[-1].missing
+        promised(not named, named)
+
+
+def test_a_gauge_that_speaks_once_an_hour_is_fetched_when_it_returns():
+    hourly = summary("hourly", "SELECT count(*) AS n, sum(mm) AS total FROM rain", "TUMBLING (SIZE 1 HOUR)")
+    mesh = line_of("base", "relay", "rain", seconds=3 * 3_600).running(hourly)
+    mesh.run_to(7_100).fault("sleep", 2, for_s=1_620)
+    assert mesh.run_to(8_720).reports(3_600)[-1].excluded == (2,)
+    named = mesh.run_to(8_720 + CATCH_UP_S).reports(3_600)[-1].missing
+    promised(not named, named)
+
+
+def test_a_gauge_whose_query_was_dropped_while_it_slept_is_fetched_when_it_returns():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=7_200).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(400).fault("sleep", 3, for_s=3_000)
+    mesh.run_to(2_000).base.desk.drop(mesh.simulation.now_ms, "flash_flood")
+    for n in range(9):  # so that the base forgets the plan that the gauge has
+        sql = summary(f"dry{n}", f"SELECT node, ts FROM soil WHERE saturation < {n}")
+        assert mesh.run_to(2_060 + 60 * n).base.desk.submit(mesh.simulation.now_ms, sql).admitted
+    assert mesh.run_to(3_400).base.windows.incomplete_windows
+    left = mesh.run_to(3_400 + CATCH_UP_S).base.windows.incomplete_windows
+    promised(not left, left)
+
+
+def test_gauges_that_were_written_off_are_found_one_behind_the_other():
+    mesh = line_of("base", "relay", *["rain"] * 4, seconds=3 * 3_600).running(HOURLY)
+    for gauge in (5, 4, 3, 2):
+        mesh.run_to(7_105 - gauge).fault("sleep", gauge, for_s=1_620)
+    assert mesh.run_to(8_720).reports(3_600)[-1].excluded == (2, 3, 4, 5)
+    assert not mesh.run_to(8_723 + CATCH_UP_S).reports(3_600)[-1].missing
