@@ -47,3 +47,12 @@ def test_gauges_that_were_written_off_are_found_one_behind_the_other():
         mesh.run_to(7_105 - gauge).fault("sleep", gauge, for_s=1_620)
     assert mesh.run_to(8_720).reports(3_600)[-1].excluded == (2, 3, 4, 5)
     assert not mesh.run_to(8_723 + CATCH_UP_S).reports(3_600)[-1].missing
+
+
+def test_a_try_that_meets_another_dead_node_on_its_way_does_not_count():
+    """Nothing has shown that those relays are dead, as all is dormant."""
+    mesh = line_of("base", *["relay", "relay relay"] * 5, "relay", "rain", seconds=3 * 3_600).running(HOURLY)
+    mesh.run_to(7_100).fault("sleep", 17, for_s=1_700)
+    assert mesh.run_to(8_790).reports(3_600)[-1].excluded == (17,)
+    mesh.fault("crash", *(mesh.parent_of(relay) for relay in range(4, 17, 3)))
+    assert not mesh.run_to(8_800 + CATCH_UP_S).reports(3_600)[-1].missing

@@ -39,14 +39,16 @@ class Backlog:
         return now_ms - self._fed_ms >= STARVED_MS or (is_overdue and not is_pressed)
 
     def take_turn(self, now_ms: int, needs: Needs) -> dict[int, Order]:
-        controller, reach = self.controller, self.monitor.reach
+        controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
         self._fed_ms = now_ms
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
-        # Any node may return in silence. So whatever lies in the way owes too, even if it was written off.
-        is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])
-        is_due = self.rechecks.due(now_ms, self.monitor.detector, is_owing)
+        is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
+        is_due = self.rechecks.due(now_ms, detector, is_owing)
         is_due[BASE] = False
-        pinged = np.flatnonzero(is_due & (reach.reachable | reach.border | (reach.edge & is_owing))).tolist()
+        if (is_sought := is_due & is_owing & reach.edge & reach.cut_off).any():  # though it was written off
+            is_sought &= ~controller.is_sure_to_speak(detector.suspected_ms)
+        is_due &= ~reach.cut_off
+        pinged = np.flatnonzero(is_sought | (is_due & (reach.reachable | reach.border))).tolist()
         strangers = set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}
         owed = {} if controller.is_planning else controller.reconciler.owed
         asked = {s: need for s, need in needs.items() if reach.reachable[s] or is_due[s]}

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.needs import Rechecks
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
@@ -41,6 +42,7 @@ class Inbox:
     round: Round
     batteries: Batteries
     downlink: Downlink
+    rechecks: Rechecks
     malformed: int = 0
     joined: list[JoinedBatch] = field(default_factory=list)
     """Those that have yet to be saved."""
@@ -146,6 +148,7 @@ class Inbox:
     def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
         reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station
         self.monitor.broken(now_ms, station, neighbour, probed)
-        reconciler.note_lost(self.downlink.broken(now_ms, station, neighbour))
+        reconciler.note_lost(lost := self.downlink.broken(now_ms, station, neighbour))
+        self.rechecks.note_stopped_short(list(lost.keys() - {neighbour}))
         reconciler.note_broken(station, neighbour)
         self.batteries.charge(now_ms, is_it * FAILURE_MJ * (1 + probed))

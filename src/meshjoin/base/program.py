@@ -107,13 +107,14 @@ class Base:
         self._round = Round(self._timing, size)
         self._downlink, self._flooded = Downlink(deployment), FloodedRequests(workload)
         self._roll_call = RollCall(deployment, self.monitor, max(now_ms, self._timing.surveyed_ms))
+        rechecks = Rechecks(size, now_ms)
         self._inbox = Inbox(
             deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
-            self._round, self.batteries, self._downlink,
+            self._round, self.batteries, self._downlink, rechecks,
         )  # fmt: skip
         self._scheduler = Scheduler(
             workload, self._round, self.controller, self.monitor, self.batteries, self._downlink,
-            self._flooded, Rechecks(size, now_ms), radio,
+            self._flooded, rechecks, radio,
         )  # fmt: skip
         self._is_commissioning = now_ms < self._timing.surveyed_ms
         self._step_at_ms = self.wake_at_ms = now_ms

@@ -119,6 +119,10 @@ class Rechecks:
     def note_try(self, now_ms: int, stations: list[int]) -> None:
         self._tried_ms[stations] = now_ms
 
+    def note_stopped_short(self, stations: list[int]) -> None:
+        """A try that met another dead node on its way does not count."""
+        self._tried_ms[stations] = 0
+
     def due(self, now_ms: int, detector: Detector, is_owing: np.ndarray) -> np.ndarray:
         """A mask. `is_owing` are the sources that are waited for, and the nodes in the way to them."""
         since_ms = np.maximum(

@@ -56,7 +56,7 @@ class Controller:
         self.is_planning = False
         self._planned_for: list[int] | None = None
         self._ready: Plan | None = None
-        self._observed_rounds = self._asked_ms = 0
+        self._observed_rounds = self._asked_ms = self._released_ms = 0
         self._is_laid = self.reconciler.parent is not None
 
     @property
@@ -87,9 +87,22 @@ class Controller:
         return self._planned_for != [entry.record.id for entry in self._catalog.owing]
 
     def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
-        """The leads, and the followers that spoke until they were suspected without being told to sleep."""
+        return self.leads | self._was_speaking(suspected_ms)
+
+    def is_sure_to_speak(self, suspected_ms: np.ndarray) -> np.ndarray:
+        """In the round after its return: it spoke in every round, and no plan has come out since."""
+        is_sure = self._was_speaking(suspected_ms) & (self.statistics.spoke_ms > self._released_ms)
+        if self.edition:
+            plan, stations = self.edition.plan, self._workload.station_of
+            is_sure[stations] &= [
+                min(plan.periods_ms(n), default=0) <= plan.round_ms for n in range(plan.size)
+            ]
+        return is_sure
+
+    def _was_speaking(self, suspected_ms: np.ndarray) -> np.ndarray:
+        """Until it was suspected, and without being told to sleep."""
         spoke_ms, lately_ms = self.statistics.spoke_ms, suspected_ms - 2 * self.round_ms
-        return self.leads | (spoke_ms > np.maximum(lately_ms, 0)) & (
+        return (spoke_ms > np.maximum(lately_ms, 0)) & (
             self.reconciler.dismissed_ms < lately_ms - self.round_ms
         )
 
@@ -167,6 +180,7 @@ class Controller:
             self.editions = dict(list(self.editions.items())[-EDITIONS_KEPT:])
         edition = self.edition
         is_new = edition is not None and (before is None or before.plan.checksum != edition.plan.checksum)
+        self._released_ms = now_ms if is_new else self._released_ms
         if is_new or parents != self.reconciler.parent:
             with suppress(StoreError), self._store.transaction():  # they only spare a restart some work
                 self._store.put_state("query plan", self.log)

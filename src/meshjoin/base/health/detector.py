@@ -4,7 +4,7 @@ A neighbour that gives a node up makes it SUSPECT, and the base then routes roun
 probe, from another neighbour if there is one, has failed as well. A verdict lasts for one round, because a
 report may name only a source that was cut off in its own time. A node that should speak by itself, and has
 been silent for so long that it must have noticed, is GONE: it will most likely announce its own return,
-so no first report waits for it. Only the backlog still tries it, while something is owed by it or behind it.
+so no first report waits for it. Unless that is sure, the backlog still tries it while it is waited for.
 """
 
 from enum import IntEnum
