@@ -188,6 +188,21 @@ def test_a_change_on_a_full_disk_is_answered_with_507_and_can_be_repeated(tmp_pa
         assert [query.name for query in client.queries()] == ["flood", "second"]
 
 
+def test_a_full_disk_is_a_refusal_to_a_command_and_no_mistake_of_its_user(tmp_path, command):
+    with Disk().mounted() as disk, closing(VirtualMesh(tmp_path)) as mesh:
+        disk.fill()
+        assert command(mesh, "query", "drop", "flood").returncode == 1
+
+
+def test_a_file_of_statements_is_not_called_bad_input_once_it_has_changed_something(mesh, client, command):
+    client.submit(flood("second"))
+    texts = [flood(name, 9) for name in ("flood", "misspelt", "second")]
+    replaced = command(mesh, "query", "replace", "\n".join(texts))
+    verdicts = [line.split()[0] for line in replaced.stdout.splitlines()]
+    assert (replaced.returncode, verdicts) == (1, ["Admitted", "Refused", "Admitted"])
+    assert command(mesh, "query", "replace", texts[1]).returncode == 2
+
+
 def test_no_change_is_made_that_the_audit_log_has_no_room_for(mesh, client):
     (mesh.folder / AUDIT_NAME).symlink_to("/dev/full")
     assert mesh.http("DELETE", "/api/v1/queries/flood").status_code == 507

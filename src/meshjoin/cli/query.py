@@ -16,7 +16,7 @@ from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements
 from meshjoin.scenario.rows import read_text
-from meshjoin.serve.errors import Refused
+from meshjoin.serve.errors import ApiError, Refused, Unreachable
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
@@ -141,7 +141,11 @@ def _decide_each(source: str, override: bool, decide: Callable[[Statement], Deci
     for statement in statements:
         try:
             decision = decide(statement)
-        except Refused as refusal:
+        except Unreachable:
+            raise
+        except ApiError as refusal:
+            if statement is statements[0] and not isinstance(refusal, Refused):
+                raise  # as bad input, which must have changed nothing
             decision = Decision(query=statement.name, admitted=False, reason=str(refusal), warning=None)
         all_admitted &= decision.admitted
         admitted = f"Admitted {decision.query}.{_caveat(decision)}"

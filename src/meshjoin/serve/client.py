@@ -28,6 +28,7 @@ ANSWER_S = 120.0  # the base may be planning
 SILENT_STREAM_S = 20.0  # several keep-alives
 RECONNECT_S = 0.25
 PATIENCE_S = 120.0
+REFUSALS = (httpx.codes.CONFLICT, httpx.codes.INSUFFICIENT_STORAGE)
 
 
 class Client:
@@ -233,4 +234,4 @@ def _checked(response: httpx.Response) -> httpx.Response:
         reason = schemas.Problem.model_validate_json(response.read()).reason
     except ValueError:
         reason = f"{response.url} answered {response.status_code} {response.reason_phrase}"
-    raise (Refused if response.status_code == httpx.codes.CONFLICT else ApiError)(reason)
+    raise (Refused if response.status_code in REFUSALS else ApiError)(reason)
