@@ -6,11 +6,11 @@
 objects of all the rows at once, to compare them.
 
 **Fix.** An answer has at most 4 million rows, and each value weighs at least 8 bytes, or 64 inside a list. The base
-takes rows a few at a time, and compares them by 16-byte digests.
+takes rows a few at a time, and compares them by 16-byte digests. A quote, a backslash or a control character weighs 24 bytes more.
 
 **Test.** `tests/query/sandbox/test_worker.py::test_an_answer_is_weighed_by_its_values_however_few_bits_they_take`,
 `tests/base/results/test_answers.py::test_a_revision_does_not_make_objects_of_all_its_rows_at_once`
 
 **Cost.** A window whose lists hold over a million values in all now fails, with the reason.
 
-**Independent check.** The weighing was read for lists, structures and what is cast to text, and the case was run again. Nothing was found.
+**Independent check.** Eleven answers that are light for Arrow: deep structures, empty lists, 400 columns, long texts. Nine stayed under 520 MB. A text of 60 million control characters and one emoji took 2.3 GB once it was written out, alone or in a list. Such characters now weigh more, and the first test has that case.

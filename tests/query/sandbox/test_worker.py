@@ -23,6 +23,7 @@ def test_bytes_that_are_not_text_do_not_leave_the_sandbox_as_text(monkeypatch):
         ("SELECT true, false, true FROM range(3000000)", "larger than 64 MB"),
         ("SELECT {'a': true, 'b': true} FROM range(3000000)", "larger than 64 MB"),
         ("SELECT list(true) FROM range(2000000)", "larger than 64 MB"),
+        ("SELECT [repeat(chr(1), 3000000) || chr(128512)]", "larger than 64 MB"),
     ],
 )
 def test_an_answer_is_weighed_by_its_values_however_few_bits_they_take(select, reason):

@@ -17,6 +17,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from meshjoin.query.sandbox.polygons import Polygons
 
@@ -27,6 +28,8 @@ ANSWER_ROWS = 4_000_000
 # The base makes an object of each value, however few bits Arrow needs for it. It can take the rows a few
 # at a time, but all that a list holds at once.
 LEAST_VALUE_BYTES, LEAST_LISTED_BYTES = 8, 64
+# It also writes text out, and then such a character takes up to six, of up to four bytes each.
+ESCAPED, ESCAPED_BYTES = r"""[\pC\\'"]""", 24
 
 # One thread, so that even a sum of doubles is the same each time. The comparisons on x are implied by
 # the distance, and let DuckDB use a range join instead of trying every pair.
@@ -141,7 +144,8 @@ def _weight_bytes(values: pa.Array, least_bytes: int = LEAST_VALUE_BYTES) -> int
         return len(values) * least_bytes + _weight_bytes(values.flatten(), LEAST_LISTED_BYTES)
     if pa.types.is_struct(values.type):
         return len(values) * least_bytes + sum(_weight_bytes(part, least_bytes) for part in values.flatten())
-    return int(max(values.nbytes, len(values) * least_bytes))
+    escaped = pa.types.is_string(values.type) and pc.sum(pc.count_substring_regex(values, ESCAPED)).as_py()
+    return int(max(values.nbytes + (escaped or 0) * ESCAPED_BYTES, len(values) * least_bytes))
 
 
 def _describe(error: Exception) -> dict[str, Any]:
