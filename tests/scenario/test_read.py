@@ -246,6 +246,13 @@ RAIN = "[tables.rain]"
         ),
         (
             "scenario.toml",
+            "loss = 0.2",
+            "payload_bytes = 1000000000",
+            "6: radio.payload_bytes: input should be less",
+        ),
+        ("scenario.toml", "loss = 0.2", "tx_mw = 0", "6: radio.tx_mw: input should be greater"),
+        (
+            "scenario.toml",
             RAIN,
             f"[node]\nram_bytes = 128\n{RAIN}",
             "10: node.ram_bytes: input should be greater",

@@ -30,6 +30,7 @@ class Timing(NamedTuple):
     def of(cls, settings: Settings) -> "Timing":
         radio = settings.radio
         try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) // 1000
+        try_ms = max(try_ms, 1)
         crowded_ms = max(try_ms, int(CROWDED_FRAMES * radio.airtime_us(radio.payload_bytes)) // 1000)
         survey_ms = max(10_000, min(settings.warmup_ms // 15, 40_000))
         return cls(try_ms, crowded_ms, survey_ms, round_limits_ms(settings.deadline_ms)[1])

@@ -22,6 +22,7 @@ from meshjoin.scenario.model import (
     LEAST_FLASH_BYTES,
     LEAST_PAYLOAD_BYTES,
     LEAST_RAM_BYTES,
+    MOST_PAYLOAD_BYTES,
     YEARS,
     Air,
     Origin,
@@ -63,11 +64,11 @@ class _Radio(_Section):
     range_m: Positive = Radio.range_m
     loss: float = Field(default=Radio.loss, ge=0, lt=1)
     bitrate: Count = Radio.bitrate
-    payload_bytes: Count = Field(default=Radio.payload_bytes, ge=LEAST_PAYLOAD_BYTES)
+    payload_bytes: int = Field(default=Radio.payload_bytes, ge=LEAST_PAYLOAD_BYTES, le=MOST_PAYLOAD_BYTES)
     overhead_bytes: Whole = Radio.overhead_bytes
     hop_latency_ms: Whole = Radio.hop_latency_ms
     wake_ms: NonNegative = Radio.wake_ms
-    tx_mw: NonNegative = Radio.tx_mw
+    tx_mw: Positive = Radio.tx_mw
     rx_mw: NonNegative = Radio.rx_mw
 
 

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 FAULT_KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
 DEFAULT_BACK_MS = 600_000  # how far a rollback goes, unless it says otherwise
 LEAST_RAM_BYTES, LEAST_FLASH_BYTES, LEAST_PAYLOAD_BYTES = 512, 512, 16  # with less, a node cannot start
+MOST_PAYLOAD_BYTES = 2_047  # the longest frame of IEEE 802.15.4. The medium keeps figures for every length
 LARGEST_SETTING = 10**9  # of any figure. In seconds, it is within the 34 years that the engine's times span
 YEARS = range(1900, 3000)  # any other date is a mistake, or stands for "unknown"
 METRES_PER_DEGREE = 111_195  # of latitude, on a sphere of the Earth's mean radius
