@@ -14,4 +14,4 @@ after it
 
 **Cost.** None.
 
-**Independent check.** By reading only. A quota is not seen by the actor's check, but the nodes then wait and count as paused, so nothing is lost.
+**Independent check.** On a real Ray cluster on loopback, under load, a machine's folder was taken away for six seconds. Its nodes counted as crashed, booted from their logs when it was back, and every promise held. A quota was not tried: the nodes then wait, and count as paused.

@@ -12,5 +12,4 @@ texts, now lies between that and the commit.
 
 **Cost.** None.
 
-**Independent check.** Every route that changes the store was read. Cancelling a question still went round `Backend.change`, and now goes through it:
-`tests/serve/test_backend.py::test_nor_does_a_cancellation_that_the_guard_let_in_before_the_end`.
+**Independent check.** Reading every route showed that cancelling a question still went round `Backend.change`, which is mended (`tests/serve/test_backend.py::test_nor_does_a_cancellation_that_the_guard_let_in_before_the_end`). Then five live runs ended under a stream of cancellations, questions, pauses, tables, faults and storms. Each stream ended in 409, and the folder had exactly the faults and tables that were confirmed.

@@ -11,4 +11,4 @@ that had been dropped.
 
 **Cost.** After a replacement or a new table, a dry query shows "No data yet" until its first new window.
 
-**Independent check.** Read for replaced, dropped and hopping texts. No way was found for an earlier text to give the all clear.
+**Independent check.** In a browser that stayed open, a dry query was widened in a storm: by a replacement, by a table, by a resumption over a new table, and by a table that a rollback followed. Neither its line nor the tile gave the all clear.

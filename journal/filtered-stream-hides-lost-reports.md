@@ -13,4 +13,4 @@ stream and an MQTT topic alike, and `meshjoin query watch NAME` heeds it.
 
 **Cost.** One more field in each report, and in the store.
 
-**Independent check.** The chain was read for replacements and other spellings, and the case was run again. Nothing was found.
+**Independent check.** In records with wipes, rollbacks and replacements, each report of every query followed the one before it under its name. A client of one query discarded every report that was lost, and none that was kept.

@@ -10,4 +10,4 @@
 
 **Cost.** They are up to a round old, and a crash leaves that round's frames uncounted.
 
-**Independent check.** Read only. Nothing was found.
+**Independent check.** Forty steps of crashes, pauses and a full disk, beside forged frames, with the metrics read after each. No counter fell.

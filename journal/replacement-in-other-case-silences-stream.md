@@ -14,4 +14,4 @@ reports ignore case, as the other requests do.
 
 **Cost.** A name cannot be used again in another case, even after a drop.
 
-**Independent check.** A refused text in between does not free the spelling, as the code reads, and the case was run again. Nothing was found.
+**Independent check.** On a live mesh, other spellings were tried while the query ran, after a pause and after a drop, also in quotes, as were letters that fold to ASCII. All were refused, and a watch in capitals got the reports.
