@@ -43,14 +43,10 @@ OUR_FILES = (
     *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv"),
     *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
     *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
-    *(
-        name + part
-        for name in (STORE_NAME, "base.backups/draft")
-        for part in ("", "-wal", "-shm", "-journal")
-    ),
+    *(db + part for db in (STORE_NAME, "base.backups/draft") for part in ("", "-wal", "-shm", "-journal")),
     *("base.backups", "base.backups/#.copy", "base.backups/#.log"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
-    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor"),
+    *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor", "clients.cursor"),
 )
 """What a run, its service and `meshjoin report` leave in the folder. `#` is a number, and `*` any name.
 With drafts, and the files of its own queries and tables, that is all that may go."""
