@@ -1,4 +1,4 @@
-# Half-hourly summaries fall due together and make other windows late, which is only partly mended
+# Half-hourly summaries fall due together and make other windows late
 
 **How it showed.** With no fault, 39 half-hourly summaries were admitted, and made the flood warning beside them 207 s
 late.
@@ -7,13 +7,12 @@ late.
 due. Besides, a wave that outlasts its round is lost, and asking for its sources makes the next one later.
 
 **Fix.** The air is checked for a round in which every window ends. On 900 nodes that price is about what the round
-really takes. **Still open:** on a long road of single relays such a round takes up to three times its price, and then
-collapses. There 9 summaries are admitted, and 4 are on time.
+really takes. On a long road of single relays it takes up to three times its price. The base
+[now waits for it](late-wave-is-lost.md), and the 9 summaries that are admitted there are home in 41 to 46 s.
 
 **Test.**
 `tests/planner/test_prices.py::test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_are_refused`.
-What is open: `test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_on_time`, an expected
-failure.
+And `test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_on_time`.
 
 **Cost.** On 900 nodes a second summary for each probe is about at the limit of the air, however long its window.
 

@@ -128,6 +128,15 @@ def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(b
     assert END_S + 15 < base.requests()[0][0] < END_S + 28
 
 
+@pytest.mark.parametrize("end_s", [END_S, END_S - ROUND_S])
+def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(base, end_s):
+    base.due = FEW
+    base.controller.statistics.spoke_ms[:] = 1000 * (end_s - ROUND_S)
+    base.lack(FEW, end_s)
+    base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, 0))
+    assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 21).requests()
+
+
 def test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard(base):
     base.run_to(END_S + 1).lack(GAUGES)
     base.run_to(END_S + 15, lambda: base.round.note_batch(base.now_ms, base.now_ms - JAMMED_MS, 1))

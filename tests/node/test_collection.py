@@ -84,6 +84,22 @@ def test_an_order_that_was_overtaken_by_a_later_one_is_not_obeyed():
     assert air.run_for(5_000).programs[5].collection.parent == 1
 
 
+def test_a_tree_that_is_only_slow_is_not_taken_for_a_loop():
+    air = running()
+    for node in (2, 5, RELAY):
+        air.programs[node].collection._enrolment._sending_ms = 12_000
+    assert at_base(air.run_for(2 * ROUND_MS), END_MS + ROUND_MS) == SOURCES
+    assert not any(type(fact) is m.Unplaced for fact in air.root.facts)
+
+
+def test_a_wave_that_is_too_late_for_nacks_is_acknowledged():
+    air = running()
+    air.programs[2].collection._enrolment._sending_ms = 40_000
+    air.run_for(ROUND_MS).log.clear()
+    assert at_base(air.run_for(ROUND_MS), END_MS + ROUND_MS) == SOURCES
+    assert [air.said(m.Wave, src=node)[0].frame.wants_ack for node in (2, 4)] == [True, False]
+
+
 def test_a_loop_of_parents_is_found_and_reported():
     air = running().order([RELAY, 5], m.Order(parent=2)).run_for(3 * ROUND_MS)
     assert any(type(fact) is m.Unplaced and fact.node in (2, 5) for fact in air.root.facts)

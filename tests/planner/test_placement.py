@@ -79,6 +79,14 @@ def test_nothing_is_joined_in_the_mesh_whose_readings_other_queries_bring_to_the
     ]
 
 
+def test_nor_if_a_join_at_the_base_brings_them_or_all_but_a_stray_one():
+    deployment = deployment_of("base", "rain rain " + "soil " * 12, "relay", "soil")
+    near, far = query("near", "count(*)", "TRUE", size_s=120), query("far", "count(*)", within_m=400)
+    assert placed(far, near, workload=Workload(deployment))[0].mode == Mode.FILTER
+    filtered = query("near", "count(*)", size_s=120)
+    assert placed(far, filtered, workload=Workload(deployment))[0].mode == Mode.TOTALS
+
+
 def test_the_smaller_table_leads_and_only_if_it_has_a_predicate_to_wake_the_other_by():
     for columns, lead in (("rain soil soil soil", 0), ("rain rain rain soil", 1)):
         assert placed(FLASH_FLOOD, workload=Workload(deployment_of("base", columns)))[0].lead == lead

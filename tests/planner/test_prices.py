@@ -83,10 +83,7 @@ def late_windows(mesh):
     return [report for report in reports if report.revision == 0 and report.missing]
 
 
-LATE_WAVE_IS_LOST = known_issue("late-wave-is-lost")
-
-
-@pytest.mark.parametrize("period_ms", [150, pytest.param(200, marks=LATE_WAVE_IS_LOST)])
+@pytest.mark.parametrize("period_ms", [150, 200])
 def test_readings_off_the_grid_that_the_air_could_not_carry_are_refused(period_ms):
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
     mesh.sampling_every(period_ms, "soil").sampling_late(period_ms // 4)
@@ -100,7 +97,6 @@ def test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_a
     assert not late_windows(mesh)
 
 
-@LATE_WAVE_IS_LOST
 def test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_on_time():
     road = ("base", *["relay relay"] * 3, *["rain " + "soil " * 14] * 5)
     mesh = mesh_of(*road, history=[(0, 80)] * 20, seconds=1_000)
@@ -108,7 +104,6 @@ def test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_
     promised(not (late := late_windows(mesh)), late)
 
 
-@known_issue("the times of a burst's readings are not priced")
 def test_a_burst_off_the_grid_that_is_admitted_is_on_time():
     mesh = mesh_of("base", *["relay"] * 4, "soil", "rain " * 12, burst=45, seconds=120)
     mesh.bursting(250, 340).sampling_late(25)
@@ -117,7 +112,6 @@ def test_a_burst_off_the_grid_that_is_admitted_is_on_time():
     promised(not late, late)
 
 
-@known_issue("a replacement is not judged beside the text that it replaces")
 def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs():
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
     mesh.sampling_every(400, "soil").sampling_every(400, "rain").sampling_late(100)

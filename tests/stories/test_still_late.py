@@ -31,25 +31,6 @@ def late_windows(mesh):
     return [(report.query, report.window_start) for report in firsts if report.missing]
 
 
-@known_issue("late-wave-is-lost")
-def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():
-    dice, places = np.random.default_rng(5), [("base", 0, 130 * 8)]
-    for x, y in np.ndindex(13, 17):
-        east, north = dice.integers(-30, 31, 2).tolist()
-        places.append(("soil" if (x + 2 * y) % 3 else "rain", 130 * (x + 1) + east, 130 * y + north))
-    sums = "r.x // 800 AS field, count(*) AS n, sum(s.saturation - r.mm) AS head"
-    means = "r.x // 800 AS field, avg(s.saturation * r.mm) AS work"
-    mesh = placed(places, seconds=600, radio=Radio(bitrate=6_000)).sampling_late(300).noisy(2)
-    mesh.running(
-        summary("dry_spot", "SELECT node, ts, saturation FROM soil WHERE saturation < 5"),
-        query("seepage", sums, "r.mm > 2 GROUP BY 1", within_m=280, size_s=60),
-        query("balance", means, "TRUE GROUP BY 1", within_m=180, size_s=120),
-        until_s=1,
-    ).measure(**STORM)
-    late = late_windows(mesh.run_to(900))
-    promised(not late, late)
-
-
 @known_issue("long-window-join-is-late")
 def test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end():
     places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]

@@ -291,6 +291,7 @@ class Base:
             self.windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
         spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
+        round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
         self._downlink.begin_round()
         if controller.plan:

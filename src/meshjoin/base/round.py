@@ -19,6 +19,7 @@ HUSH_MS = 2_000
 COLLECTING_SHARES = 0.25, 0.45  # of the time to the deadline: the least and the most that a wave is given
 SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
 FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
+TRICKLING_TRIES = 90  # the same, for a wave that is late with no failure
 USUAL_PERCENTILE = 90
 BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
 JAMMED_SOURCES, JAMMED_MS = (
@@ -54,7 +55,11 @@ class Round:
         self.end_ms, self.next_end_ms = -1, 0
         self.due = np.zeros(stations, bool)
         """By station: it should speak in this round without being asked."""
+        self.summaries_ms = np.full(stations, -1)
+        """By station: the end of the latest round in which it had a summary of several rounds to send."""
         self._timing = timing
+        self._heavy_round = -1, 0  # the end of the latest such round, and until when its wave is awaited
+        self._came_ms: dict[int, int] = {}  # by the end of a recent round: when its latest batch came
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
         self._usual_delay_ms = self._batch_ms = self._opened_ms = self._held_up_ms = 0
         self._any_batch_ms = 0  # when the latest came, of whichever round
@@ -70,15 +75,22 @@ class Round:
     def begin(self, end_ms: int, round_ms: int, due: np.ndarray) -> None:
         self.apply(Event.ROUND_ENDS)
         self.end_ms, self.next_end_ms, self.due = end_ms, end_ms + round_ms, due
+        self._came_ms = {ms: came_ms for ms, came_ms in self._came_ms.items() if ms >= end_ms - round_ms}
         self._delays_ms = [*self._delays_ms[1:], []]
         # One slow round is damage, and two are the load.
         self._usual_delay_ms = min(
             int(np.percentile(each or [0], USUAL_PERCENTILE)) for each in self._delays_ms[:2]
         )
 
+    def note_summaries(self, is_due: np.ndarray, time_left_ms: int) -> None:
+        """The usual delay says nothing of such a wave, so it is given as long as any may have."""
+        if is_due.any():
+            self.summaries_ms[is_due] = self.end_ms
+            self._heavy_round = self.end_ms, self.end_ms + int(COLLECTING_SHARES[1] * time_left_ms)
+
     def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
         self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
-        self._any_batch_ms = now_ms
+        self._any_batch_ms = self._came_ms[end_ms] = now_ms
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
 
@@ -127,4 +139,11 @@ class Round:
             now_ms < max(end_ms + self._usual_delay_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
         )
         is_coming_in = now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
+        is_early |= end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
         return is_early or (is_coming_in and end_ms == self.end_ms)
+
+    def is_wave_trickling(self, now_ms: int, end_ms: int) -> bool:
+        """Where nothing has failed, relays have only stopped waiting, and the rest comes by itself. The later
+        a wave, the fuller the air, and the longer the gaps between its batches."""
+        came_ms = max(self._came_ms.get(end_ms, 0), self._batch_ms * (end_ms == self.end_ms))
+        return now_ms - came_ms < min((came_ms - end_ms) // 2, TRICKLING_TRIES * self._timing.crowded_ms)

@@ -209,16 +209,20 @@ class Scheduler:
         """Without the many whose batches are probably still on their way."""
         round_, needs, spoke_ms = self.round, lacking.urgent, self.controller.statistics.spoke_ms
         round_ms = round_.next_end_ms - round_.end_ms
-        speaks = (
-            round_.due | (spoke_ms > max(round_.end_ms - 3 * round_ms, 0))
-        ) & self.monitor.reach.reachable
-        slow = {s for s, need in needs.items() if speaks[s] and spoke_ms[s] < need.end_ms}
-        ends_ms = {s: next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms) for s in slow}
-        flowing = {end_ms for end_ms in set(ends_ms.values()) if round_.is_wave_flowing(now_ms, end_ms)}
-        slow = {station for station in slow if ends_ms[station] in flowing}
-        if len(slow) <= MANY_SOURCES:  # then asking costs little
-            is_undamaged = round_.is_collecting and not self.monitor.new_failures
-            slow = {station for station in slow if is_undamaged and ends_ms[station] == round_.end_ms}
+        has_spoken = spoke_ms > max(round_.end_ms - 3 * round_ms, 0)
+        detector, reachable, ends_ms = self.monitor.detector, self.monitor.reach.reachable, {}
+        for s in (s for s, need in needs.items() if reachable[s] and spoke_ms[s] < need.end_ms):
+            if round_.summaries_ms[s] == needs[s].end_ms and not has_spoken[s]:
+                ends_ms[s] = needs[s].end_ms
+            elif round_.due[s] or has_spoken[s]:
+                ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
+        is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
+        flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms)}
+        if sum(end_ms in flowing for end_ms in ends_ms.values()) <= MANY_SOURCES:  # then asking costs little
+            flowing &= {round_.end_ms} if is_undamaged and round_.is_collecting else set()
+        failed_ms = detector.suspected_ms[detector.state != ALIVE].max(initial=0)
+        flowing |= {ms for ms in rounds_ms if failed_ms < ms and round_.is_wave_trickling(now_ms, ms)}
+        slow = {station for station, end_ms in ends_ms.items() if end_ms in flowing}
         if urgency == Urgency.LAST_CHANCE:
             slow -= lacking.earliest.keys()
         return {station: need for station, need in needs.items() if station not in slow}

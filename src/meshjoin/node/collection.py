@@ -210,9 +210,13 @@ class Collection:
             wave = Wave(None if is_same else promise, notes, None, relative(batch, plan, before))
         else:
             wave = Wave(promise, notes, pack(batch, plan, before))
-        is_expected = told is not None and not is_in_doubt
+        # NACKs need time, and the wave is forgotten when the next round ends.
+        in_time_ms = min(plan.round_ms, PACKET_LIFE_MS) // 2
+        is_expected = told is not None and max(now_ms - batch.end_ms, told.due_ms) < in_time_ms
         expires_ms = named_until_ms(batch, plan) if wave.relative else NEVER
-        self._send(now_ms, parent, SentWave(batch, plan, wave, promise, expires_ms), is_expected)
+        self._send(
+            now_ms, parent, SentWave(batch, plan, wave, promise, expires_ms), is_expected and not is_in_doubt
+        )
         self._enrolment.told = Told(parent, next_ms, due_ms, promise) if next_ms != NEVER else None
         if now_ms - self._enrolment.parent_heard_ms > SILENT_PARENT_MS:
             self.check_parent(now_ms)
@@ -224,6 +228,7 @@ class Collection:
             and len(data) <= 3 * self._largest_bytes // 2
             and transport.neighbours.etx(parent) < POOR_ETX
             and not transport.is_harsh(now_ms)
+            and not transport.holds(parent, Wave)  # which, once overtaken, would pass for a repeat
         )
         sent.weigh(len(data), transport.payload_bytes)
         self.round.keep(sent, len(data), Event.WAVE_GOES_ONCE if may_go_once else Event.WAVE_GOES_WITH_ACKS)
@@ -258,7 +263,7 @@ class Collection:
             return  # the wave will carry the promise
         end_ms = self._next_end_ms(now_ms)
         due_ms = self._enrolment.due_ms(now_ms, end_ms)
-        if due_ms > PACKET_LIFE_MS and self.parent is not None:  # it has been counting up round a loop
+        if self._enrolment.is_in_a_loop(due_ms) and self.parent is not None:
             self._detours.post(now_ms, [Unplaced(self._transport.node)])
             self.parent = None
         self._enrolment.update(now_ms, self.parent, end_ms, due_ms)

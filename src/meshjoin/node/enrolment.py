@@ -12,6 +12,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.wire.messages import DUE_STEP_MS, Enrol
 
 SETTLING_EXCHANGES = 3  # after a change, for others that may be changing too
+SLOW_TREE_MS, SLOW_LEVELS = 20_000, 24  # when a wave is due so late, and the levels that may yet lie above it
 
 
 @dataclass(slots=True)
@@ -36,13 +37,26 @@ class Enrolment:
         self.review_at_ms = min(self.review_at_ms, settled_ms)
 
     def due_ms(self, now_ms: int, end_ms: int) -> int:
-        """After the last child, with time to recover its frames twice, and what sending has lately taken."""
+        """After the last child, with time to recover its frames twice, and what sending has lately taken.
+
+        Past SLOW_TREE_MS a level adds only its least, so that no tree, however slow, counts as far as a loop."""
         children_ms, timing = self._children.due_ms(end_ms), self._transport.timing
         ready_ms = (
             0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms * 2 // 3)
         )
         ready_ms += timing.exchange_ms * self._transport.is_harsh(now_ms)
-        return ((ready_ms + self._sending_ms + timing.try_ms // 2) // DUE_STEP_MS + 1) * DUE_STEP_MS
+        due_ms = ready_ms + self._sending_ms + timing.try_ms // 2
+        due_ms = min(due_ms, max(SLOW_TREE_MS, (children_ms or 0) + self._least_level_ms - DUE_STEP_MS))
+        return (due_ms // DUE_STEP_MS + 1) * DUE_STEP_MS
+
+    def is_in_a_loop(self, due_ms: int) -> bool:
+        """Round a loop of parents, each node is due after the one before for ever."""
+        return due_ms > SLOW_TREE_MS + SLOW_LEVELS * self._least_level_ms
+
+    @property
+    def _least_level_ms(self) -> int:
+        """Just enough for the parent to be told of it."""
+        return 2 * self._transport.timing.exchange_ms + 2 * DUE_STEP_MS
 
     def expecting(self, parent: int, end_ms: int) -> Told | None:
         """What that parent was told, if it expects a wave of that round."""

@@ -3,7 +3,7 @@
     the block                                                 runs as
     two tables, in short tumbling windows                     a join in the mesh, unless bands are cheaper
     one table, with flags or totals over whole panes          a summary at the source, merged on the way
-    any other, or one whose readings all go to the base       a filter at the source, and a join at the base
+    any other, or one whose readings go to the base anyway    a filter at the source, and a join at the base
 
 Bands are cheaper where partners lie far apart and their own predicates keep little at home: tuples would then
 be held nearly all the way to the base.
@@ -25,6 +25,7 @@ from meshjoin.wire.plan import NO_LEAD, Mode, Peak
 
 DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long before the base
 BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
+SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
@@ -80,12 +81,13 @@ def _place_all(
         ):
             placed[key] = Placement(placement.block, Mode.FILTER)
     for block, mode, *_ in placed.values():
-        if mode == Mode.FILTER and len(block.tables) == 1 and block.own[0] == TRUE:
+        if mode == Mode.FILTER and all(own == TRUE for own in block.own[: len(block.tables)]):
             shipped |= workload.join(block).sources
     leads = _leading_tables(workload, [block for _, block in blocks.values()], shipped)
     for key, placement in placed.items():
         block = placement.block
-        if shipped[workload.join(block).sources].all():
+        sources = workload.join(block).sources
+        if shipped[sources].sum() >= SHIPPED_SHARE * sources.sum():
             placed[key] = Placement(block, Mode.FILTER)
         elif (table := leads.get(frozenset(block.tables))) and block.own[block.tables.index(table)] != TRUE:
             placed[key] = placement._replace(lead=block.tables.index(table))

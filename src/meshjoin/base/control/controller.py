@@ -86,6 +86,16 @@ class Controller:
         """Whether the queries have changed since the latest snapshot."""
         return self._planned_for != [entry.record.id for entry in self._catalog.owing]
 
+    def summarising(self, end_ms: int) -> np.ndarray:
+        """The sources that have a summary of several rounds to send in that one."""
+        deployment, plan = self._workload.deployment, self.edition and self.edition.plan
+        is_due = np.zeros(len(deployment.stations), bool)
+        if plan:
+            for number, node in enumerate(plan.nodes):
+                periods_ms = plan.periods_ms(number) - {plan.round_ms}
+                is_due[deployment.index_of[node]] = any(end_ms % ms == 0 for ms in periods_ms)
+        return is_due
+
     def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
         """The leads, and the followers that spoke until they were suspected without being told to sleep."""
         spoke_ms, lately_ms = self.statistics.spoke_ms, suspected_ms - 2 * self.round_ms

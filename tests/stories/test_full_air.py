@@ -1,0 +1,26 @@
+"""Nothing fails here. The air is nearly full, or a window needs much at once, and yet it is on time."""
+
+import numpy as np
+
+from meshjoin.deployment import Radio
+from tests.known_issues import promised
+from tests.stories.mesh import STORM, query, summary
+from tests.stories.test_still_late import late_windows, placed
+
+
+def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():
+    dice, places = np.random.default_rng(5), [("base", 0, 130 * 8)]
+    for x, y in np.ndindex(13, 17):
+        east, north = dice.integers(-30, 31, 2).tolist()
+        places.append(("soil" if (x + 2 * y) % 3 else "rain", 130 * (x + 1) + east, 130 * y + north))
+    sums = "r.x // 800 AS field, count(*) AS n, sum(s.saturation - r.mm) AS head"
+    means = "r.x // 800 AS field, avg(s.saturation * r.mm) AS work"
+    mesh = placed(places, seconds=600, radio=Radio(bitrate=6_000)).sampling_late(300).noisy(2)
+    mesh.running(
+        summary("dry_spot", "SELECT node, ts, saturation FROM soil WHERE saturation < 5"),
+        query("seepage", sums, "r.mm > 2 GROUP BY 1", within_m=280, size_s=60),
+        query("balance", means, "TRUE GROUP BY 1", within_m=180, size_s=120),
+        until_s=1,
+    ).measure(**STORM)
+    late = late_windows(mesh.run_to(900))
+    promised(not late, late)
