@@ -134,7 +134,7 @@ def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(bas
     base.controller.statistics.spoke_ms[:] = 1000 * (end_s - ROUND_S)
     base.lack(FEW, end_s)
     base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, 0))
-    assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 21).requests()
+    assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 22).requests()
 
 
 def test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard(base):

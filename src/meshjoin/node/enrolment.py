@@ -39,7 +39,7 @@ class Enrolment:
     def due_ms(self, now_ms: int, end_ms: int) -> int:
         """After the last child, with time to recover its frames twice, and what sending has lately taken.
 
-        Past SLOW_TREE_MS a level adds only its least, so that no tree, however slow, counts as far as a loop."""
+        Past SLOW_TREE_MS a level adds only its least, so that no slow tree counts as far as a loop."""
         children_ms, timing = self._children.due_ms(end_ms), self._transport.timing
         ready_ms = (
             0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms * 2 // 3)
