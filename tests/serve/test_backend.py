@@ -14,7 +14,7 @@ from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.questions import Asking
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
 from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
 
 
@@ -148,7 +148,6 @@ def test_the_past_season_of_a_submitted_query_is_not_gone_through_on_the_loop(me
     assert threads and mesh.call(lambda *_: threading.get_ident()) not in threads
 
 
-@known_issue("scheduled-query-holds-the-loop")
 def test_nor_is_that_of_a_scheduled_one(mesh, monkeypatch):
     threads = noting_threads(monkeypatch, Season, "profile")
     mesh.call(lambda base, now_ms: base.orders.submit(now_ms, flood("other", mm=9)))

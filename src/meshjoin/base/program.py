@@ -79,7 +79,7 @@ class Base:
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer, has_survey)
-        self.orders = Orders(self.desk)
+        self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         publisher = Publisher(store, self.catalog, self._workers)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)

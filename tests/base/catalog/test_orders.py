@@ -1,0 +1,46 @@
+"""A scheduled text that takes long to plan, on a base that runs in real time."""
+
+from threading import Event, Timer
+
+import pytest
+
+from meshjoin.base.catalog import orders
+from meshjoin.base.catalog.queries import INSTALL_MS
+from tests.stories.mesh import line_of, summary
+
+PATIENCE_S = 60  # only a failing test waits this long
+SLOW = summary("slow", "SELECT node, ts FROM rain WHERE mm > 8")
+
+
+@pytest.fixture
+def planning(monkeypatch):
+    """A mesh that has been given SLOW at 300 s, and what lets its planning end."""
+    monkeypatch.setattr(orders, "HOLD_S", 0)
+    mesh = line_of("base", "rain", seconds=900).running(summary("other", "SELECT node, ts FROM rain"))
+    base, freed = mesh.run_to(300).base, Event()
+
+    def begin(*arguments):
+        plan = base.desk.begin_planning(*arguments)
+        return lambda: freed.wait(PATIENCE_S) and plan()
+
+    base.orders = orders.Orders(base.desk, begin, mesh.deployment.settings.duration_ms)
+    assert base.submit(300_000, SLOW) is None
+    yield mesh, freed
+    freed.set()
+
+
+def test_the_other_queries_are_reported_meanwhile_and_it_owes_the_same_windows(planning):
+    mesh, freed = planning
+    before = len(mesh.reports())
+    assert len(mesh.run_to(355).reports()) > before and not mesh.base.catalog.named("slow")
+    Timer(0.1, freed.set).start()
+    assert mesh.run_to(362).base.catalog.latest("slow").submitted_ms == 300_000
+    first = next(report for report in mesh.run_to(540).reports() if report.query == "slow")
+    assert (first.window_start, first.missing) == (300_000 + INSTALL_MS, [])
+
+
+def test_no_other_change_overtakes_it(planning):
+    mesh, freed = planning
+    Timer(0.1, freed.set).start()
+    mesh.base.drop(300_000, "slow")
+    assert mesh.base.catalog.latest("slow").state == "dropped"
