@@ -44,9 +44,7 @@ class Orders:
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         """None if it has to wait."""
         given_ms = now_ms if submitted_ms is None else submitted_ms
-        due_ms = given_ms and min(
-            given_ms + INSTALL_MS // 2, self._patient_until_ms
-        )  # at 0, no query runs
+        due_ms = given_ms and min(given_ms + INSTALL_MS // 2, self._patient_until_ms)  # at 0, no query runs
         return self._give(now_ms, _Order(lambda at_ms: self._api.submit(at_ms, sql, given_ms), sql, due_ms))
 
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
