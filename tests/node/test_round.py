@@ -1,6 +1,8 @@
 """The table of a round's states: by itself, and as real nodes go through it."""
 
+from copy import deepcopy
 from itertools import product
+from random import Random
 
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER
@@ -85,3 +87,17 @@ def test_a_wave_that_nacks_cannot_recover_is_polled_for_and_acknowledged():
     air = running()
     air.lose = lambda sent: (sent.frame.src, sent.frame.dst, sent.frame.wants_ack) == (5, RELAY, False)
     assert states_of(air, 5, 10_000)[-3:] == [State.GATHERING, State.SENT_ONCE, State.SENT_WITH_ACKS]
+
+
+def test_a_join_that_would_be_too_long_to_send_is_not_made():
+    """By the estimate there is room for all, but the readings are noisy."""
+    round_, random, left_over = Round(Memory(32_768), 0), Random(1), 0
+    round_.open(END_MS, until_ms=END_MS + 5_000)
+    for node in range(1, 14, 2):
+        times = range(END_MS - ROUND_MS, END_MS, 10_000)
+        noisy = {node: tuple((ts, (random.randrange(1, 30_000),)) for ts in times)}
+        before = deepcopy(round_.batch)
+        if round_.add(QUERY.plan, batch_of(QUERY.plan, END_MS, noisy), largest_bytes=48):
+            left_over += 1
+            assert round_.batch == before
+    assert left_over and len(pack(round_.batch, QUERY.plan).data) <= 64

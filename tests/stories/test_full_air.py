@@ -3,6 +3,7 @@
 import numpy as np
 
 from meshjoin.deployment import Radio
+from meshjoin.net.link import Link
 from tests.known_issues import promised
 from tests.stories.mesh import STORM, query, summary
 from tests.stories.test_still_late import late_windows, placed
@@ -24,3 +25,21 @@ def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():
     ).measure(**STORM)
     late = late_windows(mesh.run_to(900))
     promised(not late, late)
+
+
+def test_no_wave_outgrows_the_longest_packet(monkeypatch):
+    """The gauges' partner lies on the other side of the base, so their readings are held all the way."""
+    refused_bytes, send = [], Link.send
+
+    def watched(link, now_ms, dst, data, *others, **named):
+        is_taken = send(link, now_ms, dst, data, *others, **named)
+        refused_bytes.extend([len(data)] * (not is_taken and len(data) > 1_000))
+        return is_taken
+
+    monkeypatch.setattr(Link, "send", watched)
+    places = [("base", 0, 0), ("soil", -200, 0), ("relay", 200, 0), ("relay", 400, 0)]
+    places += [("rain", 600 + 110 * (at // 15), 110 * (at % 15 - 7)) for at in range(180)]
+    mesh = placed(places, seconds=240).noisy(30_000)
+    mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
+    mesh.run_to(480)
+    promised(not refused_bytes, refused_bytes)

@@ -8,11 +8,10 @@ import numpy as np
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.deployment import Deployment, Radio, Station
 from meshjoin.net.dissemination import Dissemination
-from meshjoin.net.link import Link
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire.messages import Dispatch
 from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, columns_of, deployment_of, line_of, query, summary
+from tests.stories.mesh import FLASH_FLOOD, Mesh, columns_of, deployment_of, line_of, query, summary
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 
@@ -49,25 +48,6 @@ def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds()
         mesh.running(wet, seed=seed).measure(rain=9.0)
         late += late_windows(mesh.run_to(1_861))
     promised(not late, late)
-
-
-@known_issue("wave-too-long-to-send")
-def test_no_wave_outgrows_the_longest_packet(monkeypatch):
-    """The gauges' partner lies on the other side of the base, so their readings are held all the way."""
-    refused_bytes, send = [], Link.send
-
-    def watched(link, now_ms, dst, data, *others, **named):
-        is_taken = send(link, now_ms, dst, data, *others, **named)
-        refused_bytes.extend([len(data)] * (not is_taken and len(data) > 1_000))
-        return is_taken
-
-    monkeypatch.setattr(Link, "send", watched)
-    places = [("base", 0, 0), ("soil", -200, 0), ("relay", 200, 0), ("relay", 400, 0)]
-    places += [("rain", 600 + 110 * (at // 15), 110 * (at % 15 - 7)) for at in range(180)]
-    mesh = placed(places, seconds=240).noisy(30_000)
-    mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
-    mesh.run_to(480)
-    promised(not refused_bytes, refused_bytes)
 
 
 @known_issue("lost-parent-order")

@@ -85,8 +85,9 @@ class Children:
             return None
         self._transport.forget_received(node)
         if wave.relative and not is_readable:
-            child.nack_at_ms = NEVER
-            self._transport.deliver(now_ms, node, Poll(packed=True))
+            is_polled = self._transport.deliver(now_ms, node, Poll(packed=True))
+            child.nack_at_ms = NEVER if is_polled else now_ms + self._transport.timing.exchange_ms
+            self._rearm()
             return None
         batch = (
             read_batch(source, end_ms, layout, child.context if wave.relative else None)

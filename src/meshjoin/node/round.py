@@ -13,9 +13,12 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import merge
-from meshjoin.node.waves import SentWave
+from meshjoin.node.waves import SentWave, pack
 from meshjoin.wire.batch import Batch
 
+LONGEST_BATCH_SHARE = (
+    4 / 3
+)  # of the largest that is aimed at: with its notes, it still fits the longest packet
 _SPARE_BYTES = 300  # of the queue, that a kept wave must leave for requests and their replies
 
 
@@ -114,10 +117,15 @@ class Round:
             return other
         if not pool.take(other_bytes := other.size_bytes):
             return other
-        merge(plan, batch, other)
-        pool.give_back(self._batch_bytes + other_bytes)
-        if pool.take(merged_bytes := batch.size_bytes):
-            self._batch_bytes = merged_bytes
+        merge(plan, batch := batch.copy(), other)
+        pool.give_back(other_bytes)
+        merged_bytes = batch.size_bytes
+        # The estimate knows neither how noisy short tuples are, nor what the join will find.
+        if merged_bytes > largest_bytes and len(pack(batch, plan).data) > LONGEST_BATCH_SHARE * largest_bytes:
+            return other
+        pool.give_back(self._batch_bytes)
+        if pool.take(merged_bytes):
+            self.batch, self._batch_bytes = batch, merged_bytes
             return None
         # The join's results have outgrown the pool, so the whole batch goes on.
         self.batch, self._batch_bytes = Batch(batch.end_ms), 0

@@ -46,6 +46,11 @@ class Batch:
     flags: dict[Output, int] = field(default_factory=dict)
     totals: dict[Output, Groups] = field(default_factory=dict)
 
+    def copy(self) -> "Batch":
+        totals = {output: dict(groups) for output, groups in self.totals.items()}
+        sets = self.covered, self.blank, self.held, self.wanted
+        return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals)
+
     def as_context(self) -> "Batch":
         """A copy with only what the next batch can refer to."""
         tuples = {source: kept for source, kept in self.tuples.items() if not isinstance(kept, Series)}
