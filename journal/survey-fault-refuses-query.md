@@ -9,14 +9,30 @@ held as the base started, before any were restored. The display showed each quer
 
 **Fix.** It judges on `Mesh.at_best`: a link that was heard is as good as the mesh's good links, and one that was not is
 missing only if sound links join its ends by another way. Until it has a survey, the desk notes every running query. The
-display shows a decision again when it changes. **Still open,** in 2 of the 40: every node sleeps through half of the
-survey. The hellos are then those of air that loses half of all frames, which must refuse. No node knows that it slept,
-so only a second survey could tell them apart.
+display shows a decision again when it changes.
+
+That left a mesh that sleeps as a whole, whose counts are as low as in air that loses half of all frames, and every later
+submission. But the counts do differ. Loss strikes the two ways of a link apart, and a fault takes the same seconds from
+both. Where the thin links that part the mesh are more alike than loss would leave them, `Mesh.uninterrupted` gives
+them the data sheet's quality, for every judgement and preview. The planner keeps the counts: with them the refused query
+still lasted 323 to 427 days in seven such stories, against 384 unharmed.
+
+| of 100 drawn surveys, those taken for interrupted | 11 nodes | 43 nodes | 61, all crowded |
+|---|---|---|---|
+| five nodes or all sleep for 6 to 11 s of 16 | 87 to 100 | 92 to 100 | 0 to 100 |
+| one node does | 2 to 11 | 15 to 43 | 0 |
+| wrongly: links that really deliver 25 to 65% | at most 4 | at most 3 | 0 |
+
+**Still open:** a few links are too few to tell by, and a crowded node lists only its best.
 
 **Test.** `tests/base/test_judging.py::test_a_fault_that_passes_during_the_survey_costs_no_query`,
 `test_a_base_that_loses_its_store_before_the_survey_still_judges_again` and
-`test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused`. What is open:
-`test_nor_does_one_that_strikes_every_node_alike`, an expected failure.
+`test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused`. For the counts:
+`test_nor_does_one_that_strikes_every_node_alike`,
+`test_nor_does_a_fault_during_the_survey_cost_a_query_that_is_submitted_later` and
+`test_links_that_are_really_weak_are_not_taken_for_an_interrupted_survey`. What is open:
+`test_nor_does_a_fault_that_spoils_only_a_few_links`, an expected failure.
 
 **Cost.** A few links that are really weak, and a loss of up to some 40%, no longer refuse a confirmed query; `meshjoin
-status` warns. A later submission is still judged by the survey as it stands, spoilt or not.
+status` warns. In a few meshes of a hundred whose weak links part them, those links are priced as good ones. So is one
+that a fault spoilt in the survey, if it later becomes really poor.

@@ -99,7 +99,6 @@ def test_a_fault_that_passes_during_the_survey_costs_no_query(kind, nodes):
     assert states(mesh.run_to(240)) == {"probes": "running", "wet": "running"}
 
 
-@known_issue("a whole mesh that sleeps through much of the survey")
 def test_nor_does_one_that_strikes_every_node_alike():
     mesh = behind_six_gauges(heard=6).running(PROBES, RAIN, until_s=3)
     mesh.fault("sleep", *range(1, 43), for_s=8)
@@ -108,13 +107,39 @@ def test_nor_does_one_that_strikes_every_node_alike():
     )
 
 
-@known_issue("survey-fault-refuses-query")
 def test_nor_does_a_fault_during_the_survey_cost_a_query_that_is_submitted_later():
     unharmed, mesh = (behind_six_gauges(heard=6).running(RAIN, until_s=2) for _ in range(2))
     mesh.fault("sleep", *range(1, 6), for_s=11)
     assert submit(unharmed.run_to(240), PROBES).admitted
     decision = submit(mesh.run_to(240), PROBES)
     promised(decision.admitted, decision.reason)
+
+
+def test_nor_is_its_preview_refused():
+    mesh = behind_six_gauges(heard=6).running(RAIN, until_s=3)
+    mesh.fault("sleep", *range(1, 43), for_s=8)
+    assert decisions(mesh.run_to(240), PROBES) == (True, True)
+
+
+@known_issue("survey-fault-refuses-query")
+def test_nor_does_a_fault_that_spoils_only_a_few_links():
+    mesh = behind_six_gauges(heard=6).running(RAIN, until_s=2)
+    mesh.fault("sleep", 0, for_s=11)
+    decision = submit(mesh.run_to(240), PROBES)
+    promised(decision.admitted, decision.reason)
+
+
+def test_links_that_are_missing_stay_so_though_the_survey_was_interrupted():
+    mesh = behind_six_gauges(heard=1).running(RAIN, until_s=3)
+    mesh.fault("sleep", *range(1, 43), for_s=8)
+    assert not submit(mesh.run_to(240), PROBES).admitted
+
+
+def test_links_that_are_really_weak_are_not_taken_for_an_interrupted_survey():
+    pairs = [(gauge, other) for gauge in range(1, 6) for other in range(19) if other != gauge]
+    weak = {link: 0.4 for pair in pairs for link in (pair, pair[::-1])}
+    mesh = behind_six_gauges(heard=6).with_links(weak).running(RAIN)
+    assert decisions(mesh, PROBES) == (False, False)
 
 
 def test_air_that_loses_far_more_than_the_data_sheet_says_is_believed():

@@ -35,6 +35,9 @@ Planning = Callable[[], dict[str, Planned]]
 class Knowledge(Protocol):
     """What the base knows of the mesh, as values that it will not change."""
 
+    @property
+    def topology(self) -> Topology: ...
+
     def surveyed_mesh(self) -> Mesh | None: ...
 
     def wear(self) -> Wear: ...
@@ -98,7 +101,7 @@ class Desk(CatalogApi):
         record = self.admitted(name)
         return self._begin(now_ms, self.catalog.entry(record.id), decision_on(record))
 
-    def confirm_on_real_links(self, now_ms: int, topology: Topology) -> None:
+    def confirm_on_real_links(self, now_ms: int) -> None:
         """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
         not fit all together, they are judged in the order of their admission, one at each call."""
         if not self._has_survey:  # nor may the earlier life have had one, which admitted what it has left
@@ -106,6 +109,7 @@ class Desk(CatalogApi):
             self._has_survey = self._knowledge.surveyed_mesh() is not None
         if not self._judged_on_the_map or not self.enforces_season:
             return
+        topology = self._knowledge.topology
         if not topology.is_mostly_known or self._knowledge.surveyed_mesh() is None:
             return
         admit = partial(self._objections, mesh=Mesh.at_best(self._workload.deployment, topology.hellos))
@@ -134,8 +138,12 @@ class Desk(CatalogApi):
     def _mapped_mesh(self) -> Mesh:
         return Mesh.mapped(self._workload.deployment)
 
+    def _judged_mesh(self) -> Mesh | None:
+        mesh = self._knowledge.surveyed_mesh()
+        return mesh and mesh.uninterrupted(self._knowledge.topology.hellos)
+
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
-        if (mesh := mesh or self._knowledge.surveyed_mesh()) is None:
+        if (mesh := mesh or self._judged_mesh()) is None:
             mesh = self._mapped_mesh
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
@@ -147,6 +155,6 @@ class Desk(CatalogApi):
         queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
         is_running, ending = entry in self.catalog.running, [e.query for e in self.catalog.ending(now_ms)]
-        wear = self._knowledge.wear()
+        wear, mesh = self._knowledge.wear(), self._judged_mesh()
         study = Study(snapshot, entry.record.id, decision, self.enforces_season, is_running, wear, ending)
-        return partial(self._explainer.finish, study)
+        return partial(self._explainer.finish, replace(study, judged_quality=mesh.quality if mesh else None))

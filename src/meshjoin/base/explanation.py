@@ -12,6 +12,8 @@ from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
 from typing import Any, Protocol
 
+import numpy as np
+
 from meshjoin.base.catalog import Decision, decide
 from meshjoin.base.control.runner import new_pool, with_workload
 from meshjoin.deployment import Deployment
@@ -42,6 +44,7 @@ class Study:
     is_running: bool
     wear: Wear = UNWORN
     ending: Sequence[Query] = ()  # texts that have been replaced, and still run
+    judged_quality: np.ndarray | None = None  # of the links, as admission takes them
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
@@ -50,9 +53,10 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     mesh = Mesh.mapped(deployment) if snapshot.quality is None else Mesh(deployment, snapshot.quality)
     others = dict(snapshot.queries)
     query = others.pop(study.query_id)
+    judged = mesh if study.judged_quality is None else Mesh(deployment, study.judged_quality)
     decision = study.decision or decide(
         query.name,
-        objections(workload, mesh, [*others.values(), query], strategy, study.wear, study.ending),
+        objections(workload, judged, [*others.values(), query], strategy, study.wear, study.ending),
         study.enforces_season,
     )
     plan = make_plan(workload, replace(snapshot, quality=mesh.quality))

@@ -209,7 +209,7 @@ class Base:
         self.monitor.note_healing(now_ms)
         self._call_roll(now_ms)
         self._plan(now_ms)
-        self.desk.confirm_on_real_links(now_ms, self.topology)
+        self.desk.confirm_on_real_links(now_ms)
         if now_ms // controller.round_ms * controller.round_ms > round_.end_ms:
             self._begin_round(now_ms)
         round_.note_part_of_batch(self._radio.batch_frame_ms)

@@ -23,6 +23,8 @@ SOLICITED_TRUST = 0.85  # a few answers flatter a link
 CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 GOOD_QUANTILE, SOUND_SHARE = 0.9, 0.8  # of links, that no fault has spoilt; of their quality, that is sound
+UNLISTED = 1 / 4  # a hello leaves out whoever was heard no better than this
+ALIKE_DOUBT = 1.3  # some two standard errors, for one link. Lossy air then seldom passes for an interruption
 NO_PARENT = -1
 
 
@@ -83,7 +85,20 @@ class Mesh:
         good = min(np.quantile(both_ways[is_heard], GOOD_QUANTILE) if is_heard.any() else 1, mapped.max())
         part = connected_components(both_ways > SOUND_SHARE * good)[1]
         may_be_good = (mapped > 0) & (is_heard | (part != part[:, None]))
-        return cls(deployment, np.maximum(cls.surveyed(deployment, hellos).quality, good * may_be_good))
+        quality = cls.surveyed(deployment, hellos).uninterrupted(hellos).quality
+        return cls(deployment, np.maximum(quality, good * may_be_good))
+
+    def uninterrupted(self, hellos: Mapping[int, Hello]) -> "Mesh":
+        """With the data sheet's quality for the links whose counts show that the survey was interrupted.
+
+        Those links are thin, and part the mesh. Loss strikes a link's two ways apart, so that their counts
+        differ by chance. Sleep or a partition takes the same seconds from both, and leaves them alike."""
+        mapped, (heard, counted) = Mesh.mapped(self.deployment).quality, _counts(self.deployment, hellos)
+        part = connected_components(heard + heard.T > 2 * SOUND_SHARE * mapped.max())[1]
+        is_thin = (heard + heard.T > 0) & counted & counted[:, None] & (part != part[:, None])
+        if not _are_alike(heard, is_thin):
+            return self
+        return Mesh(self.deployment, np.maximum(self.quality, mapped * is_thin))
 
     def without(self, is_gone: np.ndarray) -> "Mesh | None":
         """None if another station would lose its way to the base."""
@@ -171,6 +186,20 @@ def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.nda
             if node in deployment.index_of:
                 heard[deployment.index_of[node], index] = count / QUALITY_STEPS
     return heard, counted
+
+
+def _are_alike(heard: np.ndarray, links: np.ndarray) -> bool:
+    """Whether the two counts of these links differ less than loss would make them."""
+    least = np.where(heard > 0, heard, 1).min(axis=0)
+    lists_all = ((heard > 0).sum(axis=0) < MOST_LISTED) | (least <= UNLISTED + 1 / QUALITY_STEPS)
+    compared = np.triu(links & lists_all & lists_all[:, None])
+    if not compared.any():
+        return False
+    there, back = (np.maximum(way[compared], UNLISTED) for way in (heard, heard.T))
+    mean = (there + back).mean() / 2
+    by_loss = np.sqrt(4 / np.pi * mean * (1 - mean) / QUALITY_STEPS)
+    by_loss *= min(0.25 + 1.5 * mean, 1)  # low counts differ less, as those that are unlisted are all alike
+    return abs(there - back).mean() < by_loss * (1 - ALIKE_DOUBT / np.sqrt(len(there)))
 
 
 def _shrink(heard: np.ndarray, length_m: np.ndarray) -> np.ndarray:
