@@ -117,7 +117,6 @@ def test_a_burst_off_the_grid_that_is_admitted_is_on_time():
     promised(not late, late)
 
 
-@known_issue("a replacement is not judged beside the text that it replaces")
 def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs():
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
     mesh.sampling_every(400, "soil").sampling_every(400, "rain").sampling_late(100)
@@ -125,6 +124,18 @@ def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1", window))
     mesh.base.desk.replace(240_000, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1"))
     promised(not (late := late_windows(mesh)), late)
+
+
+def test_a_replacement_that_fits_only_alone_is_told_to_drop_the_old_text_first():
+    mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
+    mesh.sampling_every(400, "soil").sampling_every(400, "rain")
+    assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1"))
+    desk, gauges = mesh.base.desk, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
+    assert desk.replace(240_000, summary("q", "SELECT node, mad(saturation) FROM soil GROUP BY 1")).admitted
+    for reason in (desk.begin_preview(240_000, gauges)()["reason"], desk.replace(240_000, gauges).reason):
+        assert reason.endswith("only while the old text of q runs: drop that first")
+    desk.drop(240_000, "q")
+    assert desk.submit(240_000, gauges).admitted
 
 
 @known_issue("admission refuses what would have fitted")

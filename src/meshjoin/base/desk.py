@@ -88,7 +88,7 @@ class Desk(CatalogApi):
         try:
             self.check_spelling(record)
             entry = self.catalog.candidate(record)
-            overruns = base_objections(entry, [*self.beside(record.name), *self.catalog.ending(now_ms)])
+            overruns = base_objections(entry, [*self.beside(record.name), *self.leaving(now_ms, record.name)])
         except QueryError as error:
             mistake = {"problem": error.problem, "line": error.line, "column": error.column}
             refusal = Decision(record.name, False, str(error))
@@ -147,6 +147,7 @@ class Desk(CatalogApi):
             mesh = self._mapped_mesh
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
+        ended |= {id(each) for each in others if each.name.lower() == query.name.lower()}
         lasting = [*(each for each in others if id(each) not in ended), query]
         ending = [each for each in others if id(each) in ended]
         return objections(self._workload, mesh, lasting, self._strategy, self._knowledge.wear(), ending)
@@ -154,7 +155,8 @@ class Desk(CatalogApi):
     def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
         queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
-        is_running, ending = entry in self.catalog.running, [e.query for e in self.catalog.ending(now_ms)]
+        is_running = entry in self.catalog.running
+        ending = [each.query for each in self.leaving(now_ms, entry.record.name)]
         wear, mesh = self._knowledge.wear(), self._judged_mesh()
         study = Study(snapshot, entry.record.id, decision, self.enforces_season, is_running, wear, ending)
         return partial(self._explainer.finish, replace(study, judged_quality=mesh.quality if mesh else None))

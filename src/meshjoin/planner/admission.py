@@ -59,18 +59,26 @@ def objections(
     wear: Wear = UNWORN,
     ending: Sequence[Query] = (),
 ) -> list[Objection]:
-    """The last query is the one that is asking to be admitted. Those that are `ending` have been replaced,
+    """The last query is the one that is asking to be admitted. Those that are `ending` are being replaced,
     and have windows still to come: they take memory and air meanwhile, but will not run for the season."""
     lasting = Demand(workload, mesh, queries, strategy)
     meanwhile = Demand(workload, mesh, [*ending, *queries], strategy) if ending else lasting
-    found = (
-        _log(workload, queries[-1]),
-        _query_plan(workload, meanwhile.placed, meanwhile.round_ms),
-        _ram(mesh, queries[-1], meanwhile.clusters),
-        _energy(mesh, lasting.season().usual(), wear, lasting.has_no_history),
-        _air(mesh, meanwhile.due.worst(), meanwhile.clusters, meanwhile.available_ms),
-    )
-    return [objection for objection in found if objection]
+    energy = _energy(mesh, lasting.season().usual(), wear, lasting.has_no_history)
+    plan, ram, air = at_once = _at_once(workload, mesh, queries[-1], meanwhile)
+    if ending and any(at_once) and not any(_at_once(workload, mesh, queries[-1], lasting)):
+        names = ", ".join(dict.fromkeys(each.name for each in ending))
+        advice = f". That is only while the old text of {names} runs: drop that first"
+        plan, ram, air = (each and Objection(each.budget, each.reason + advice) for each in at_once)
+    return [objection for objection in (_log(workload, queries[-1]), plan, ram, energy, air) if objection]
+
+
+def _at_once(workload: Workload, mesh: Mesh, query: Query, demand: Demand) -> list[Objection | None]:
+    """To what must fit at every moment."""
+    return [
+        _query_plan(workload, demand.placed, demand.round_ms),
+        _ram(mesh, query, demand.clusters),
+        _air(mesh, demand.due.worst(), demand.clusters, demand.available_ms),
+    ]
 
 
 def _log(workload: Workload, query: Query) -> Objection | None:

@@ -144,6 +144,11 @@ class CatalogApi:
         """The running queries that one of this name would share the mesh with."""
         return [entry for entry in self.catalog.running if entry.record.name.lower() != name.lower()]
 
+    def leaving(self, now_ms: int, name: str) -> list[Entry]:
+        """The texts that would run beside a new one of this name until their last windows end."""
+        replaced = [entry for entry in self.catalog.running if entry.record.name.lower() == name.lower()]
+        return [*self.catalog.ending(now_ms), *replaced]
+
     def _judge(
         self,
         record: QueryRecord,
@@ -151,7 +156,7 @@ class CatalogApi:
         override_energy: bool,
         table: TableVersion | None = None,
     ) -> tuple[Entry | None, Decision]:
-        others = [*others, *self.catalog.ending(record.submitted_ms)]
+        others = [*others, *self.leaving(record.submitted_ms, record.name)]
         try:
             self.check_spelling(record)
             entry = self.catalog.candidate(record, table)
