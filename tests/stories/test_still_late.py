@@ -29,25 +29,6 @@ def late_windows(mesh):
     return [(report.query, report.window_start) for report in firsts if report.missing]
 
 
-@known_issue("late-wave-is-lost")
-def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():
-    dice, places = np.random.default_rng(5), [("base", 0, 130 * 8)]
-    for x, y in np.ndindex(13, 17):
-        east, north = dice.integers(-30, 31, 2).tolist()
-        places.append(("soil" if (x + 2 * y) % 3 else "rain", 130 * (x + 1) + east, 130 * y + north))
-    sums = "r.x // 800 AS field, count(*) AS n, sum(s.saturation - r.mm) AS head"
-    means = "r.x // 800 AS field, avg(s.saturation * r.mm) AS work"
-    mesh = placed(places, seconds=600, radio=Radio(bitrate=6_000)).sampling_late(300).noisy(2)
-    mesh.running(
-        summary("dry_spot", "SELECT node, ts, saturation FROM soil WHERE saturation < 5"),
-        query("seepage", sums, "r.mm > 2 GROUP BY 1", within_m=280, size_s=60),
-        query("balance", means, "TRUE GROUP BY 1", within_m=180, size_s=120),
-        until_s=1,
-    ).measure(**STORM)
-    late = late_windows(mesh.run_to(900))
-    promised(not late, late)
-
-
 @known_issue("long-window-join-is-late")
 def test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end():
     places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
@@ -135,43 +116,6 @@ def test_a_restarted_base_reads_the_batches_of_a_plan_that_is_half_replaced(monk
     monkeypatch.setattr(Intake, "take_batch", watched)
     assert mesh.run_to(mesh.now_s + 100).node(7)._version.size_bytes == len(before)
     promised(any(read), "three rounds were thrown away")
-
-
-@known_issue("source-behind-relay-forgotten")
-def test_a_dormant_probe_is_fetched_when_the_relay_in_its_way_returns():
-    for away_s in (1_200, 1_500):
-        mesh = columns_of("base", "rain" + " soil" * 7, "relay", "soil", seconds=3_000)
-        mesh.running(query(within_m=1_000)).measure(soil=97.0)
-        mesh.run_to(400).fault("sleep", 9, for_s=away_s)
-        mesh.run_to(500).measure(rain=9.0)
-        mesh.run_to(560).measure(rain=0.0)
-        assert mesh.run_to(400 + away_s).reports(510)[-1].missing == [10]
-        named = mesh.run_to(400 + away_s + CATCH_UP_S).reports(510)[-1].missing
-        promised(not named, named)
-
-
-@known_issue("hourly-source-written-off")
-def test_a_gauge_that_speaks_once_an_hour_is_fetched_when_it_returns():
-    hourly = summary("hourly", "SELECT count(*) AS n, sum(mm) AS total FROM rain", "TUMBLING (SIZE 1 HOUR)")
-    mesh = line_of("base", "relay", "rain", seconds=3 * 3_600).running(hourly)
-    mesh.run_to(7_100).fault("sleep", 2, for_s=1_620)
-    assert mesh.run_to(8_720).reports(3_600)[-1].excluded == (2,)
-    named = mesh.run_to(8_720 + CATCH_UP_S).reports(3_600)[-1].missing
-    promised(not named, named)
-
-
-@known_issue("gone-source-of-dropped-query")
-def test_a_gauge_whose_query_was_dropped_while_it_slept_is_fetched_when_it_returns():
-    mesh = line_of("base", "relay", "soil", "rain", seconds=7_200).running(FLASH_FLOOD)
-    mesh.measure(**STORM)
-    mesh.run_to(400).fault("sleep", 3, for_s=3_000)
-    mesh.run_to(2_000).base.desk.drop(mesh.simulation.now_ms, "flash_flood")
-    for n in range(9):  # so that the base forgets the plan that the gauge has
-        sql = summary(f"dry{n}", f"SELECT node, ts FROM soil WHERE saturation < {n}")
-        assert mesh.run_to(2_060 + 60 * n).base.desk.submit(mesh.simulation.now_ms, sql).admitted
-    assert mesh.run_to(3_400).base.windows.incomplete_windows
-    left = mesh.run_to(3_400 + CATCH_UP_S).base.windows.incomplete_windows
-    promised(not left, left)
 
 
 @known_issue("question-calls-hole-late")

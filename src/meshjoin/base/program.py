@@ -107,13 +107,14 @@ class Base:
         self._round = Round(self._timing, size)
         self._downlink, self._flooded = Downlink(deployment), FloodedRequests(workload)
         self._roll_call = RollCall(deployment, self.monitor, max(now_ms, self._timing.surveyed_ms))
+        rechecks = Rechecks(size, now_ms)
         self._inbox = Inbox(
             deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
-            self._round, self.batteries, self._downlink,
+            self._round, self.batteries, self._downlink, rechecks,
         )  # fmt: skip
         self._scheduler = Scheduler(
             workload, self._round, self.controller, self.monitor, self.batteries, self._downlink,
-            self._flooded, Rechecks(size, now_ms), radio,
+            self._flooded, rechecks, radio,
         )  # fmt: skip
         self._is_commissioning = now_ms < self._timing.surveyed_ms
         self._step_at_ms = self.wake_at_ms = now_ms
@@ -292,6 +293,7 @@ class Base:
             self.windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
         spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
+        round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
         self._downlink.begin_round()
         if controller.plan:
