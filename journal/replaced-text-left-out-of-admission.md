@@ -10,11 +10,7 @@ it will not run for the season. For the base's time, a name counts once, by its 
 
 **Test.** `tests/base/test_judging.py::test_a_replaced_text_keeps_its_room_in_the_plan_until_its_last_window_ends`
 
-**Cost.** A query may be refused until a replaced text has ended. A replacement is still not judged beside the very text
-that it replaces, or a dear query could never be replaced: if both do not fit the flash, the nodes send every reading
-until the old one ends.
+**Cost.** A query may be refused until a replaced text has ended.
 
-**Independent check.** Two texts that each fit the air made 12 to 19 windows late while both ran. Judging them together
-would forbid replacing the one summary for each probe that 900 nodes admit, so it stays open:
-`tests/planner/test_prices.py::test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs` is an
-expected failure. To drop the old text first avoids it.
+**Independent check.** A replacement was not judged beside the very text that it replaces, and two texts that each fit the
+air made 12 to 19 windows late. [That is mended](replacement-beside-its-old-text.md).

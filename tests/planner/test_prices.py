@@ -121,9 +121,18 @@ def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs
     promised(not (late := late_windows(mesh)), late)
 
 
+@pytest.mark.parametrize(("burst", "is_admitted"), [(25, True), (50, False)])
+def test_a_long_burst_off_the_grid_is_refused_unless_the_air_can_carry_it(burst, is_admitted):
+    mesh = mesh_of("base", *["relay"] * 4, "soil", "rain " * 12, burst=burst, seconds=360)
+    mesh.bursting(250, 560).sampling_late(1_250 // burst)
+    gauges = summary("gauges", "SELECT node, ts, mm FROM rain WHERE mm > 8")
+    assert bool(admitted_of(mesh, gauges)) == is_admitted
+    assert not is_admitted or not late_windows(mesh)
+
+
 def test_a_replacement_that_fits_only_alone_is_told_to_drop_the_old_text_first():
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
-    mesh.sampling_every(400, "soil").sampling_every(400, "rain")
+    mesh.sampling_every(220, "soil").sampling_every(220, "rain")
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1"))
     desk, gauges = mesh.base.desk, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
     assert desk.replace(240_000, summary("q", "SELECT node, mad(saturation) FROM soil GROUP BY 1")).admitted

@@ -23,13 +23,15 @@ from meshjoin.planner.forecast import Traffic, mixtures
 from meshjoin.planner.load import VALUE_BITS
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.sizes import UNEVEN_READING_BITS
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
 ENERGY_MARGIN = 2.5  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
 AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
-BURST_CROSSINGS = 2  # a burst upsets the round's timing, and much of it is asked for and sent again
+BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
+OVERLAP_ROUNDS = 1.1  # that a round may take while old texts still run: its wave is then late, but in time
 QUEUE_REFILLS = (
     8.5  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 )
@@ -62,22 +64,27 @@ def objections(
     """The last query is the one that is asking to be admitted. Those that are `ending` are being replaced,
     and have windows still to come: they take memory and air meanwhile, but will not run for the season."""
     lasting = Demand(workload, mesh, queries, strategy)
-    meanwhile = Demand(workload, mesh, [*ending, *queries], strategy) if ending else lasting
     energy = _energy(mesh, lasting.season().usual(), wear, lasting.has_no_history)
-    plan, ram, air = at_once = _at_once(workload, mesh, queries[-1], meanwhile)
-    if ending and any(at_once) and not any(_at_once(workload, mesh, queries[-1], lasting)):
+    plan, ram, air = _at_once(workload, mesh, queries[-1], lasting)
+    if ending and not (plan or ram):
+        meanwhile = Demand(workload, mesh, [*ending, *queries], strategy)
+        found = _at_once(workload, mesh, queries[-1], meanwhile, OVERLAP_ROUNDS)
         names = ", ".join(dict.fromkeys(each.name for each in ending))
         advice = f". That is only while the old text of {names} runs: drop that first"
-        plan, ram, air = (each and Objection(each.budget, each.reason + advice) for each in at_once)
+        plan, ram, crowded = (each and Objection(each.budget, each.reason + advice) for each in found)
+        air = air or crowded
     return [objection for objection in (_log(workload, queries[-1]), plan, ram, energy, air) if objection]
 
 
-def _at_once(workload: Workload, mesh: Mesh, query: Query, demand: Demand) -> list[Objection | None]:
+def _at_once(
+    workload: Workload, mesh: Mesh, query: Query, demand: Demand, rounds: float = 1
+) -> list[Objection | None]:
     """To what must fit at every moment."""
+    available_ms = min(int(rounds * demand.round_ms), demand.left_ms)
     return [
         _query_plan(workload, demand.placed, demand.round_ms),
         _ram(mesh, query, demand.clusters),
-        _air(mesh, demand.due.worst(), demand.clusters, demand.available_ms),
+        _air(mesh, demand.due.worst(), demand.clusters, available_ms),
     ]
 
 
@@ -182,9 +189,15 @@ def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: 
     """A round of the worst weather, with a cluster of each table in a burst, must be home before the next
     one ends and before its first deadline."""
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()
-    for _, _, members, bits in clusters:
+    dearest = max(
+        clusters, key=lambda each: len(each.members) * len(each.route) * each.burst_bits, default=None
+    )
+    for cluster in clusters:
+        table, _, members, bits = cluster
         is_asked_for = bits > PIECE_VALUES * VALUE_BITS  # no batch holds so many of one source's readings
-        shipped_bits[members] = np.maximum(shipped_bits[members], (BURST_CROSSINGS + is_asked_for) * bits)
+        timed_bits = bits * (1 + UNEVEN_READING_BITS / (VALUE_BITS * len(table.columns)))
+        crossing_bits = (BURST_CROSSINGS if cluster is dearest else 1) * timed_bits + is_asked_for * bits
+        shipped_bits[members] = np.maximum(shipped_bits[members], crossing_bits)
         speaks[members] = True
     worst = replace(worst, shipped_bits=shipped_bits, speaks=speaks)
 

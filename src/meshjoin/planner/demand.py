@@ -28,8 +28,8 @@ class Demand:
     def __init__(self, workload: Workload, mesh: Mesh, queries: Sequence[Query], strategy: Strategy) -> None:
         numbered, settings = dict(enumerate(queries)), workload.deployment.settings
         self.round_ms = round_ms = rounds.round_ms(settings, queries)
-        self.available_ms = min(round_ms, rounds.time_left_ms(settings, queries, round_ms))
-        """For a round to come home in: before the next one ends, and before its first deadline."""
+        self.left_ms = rounds.time_left_ms(settings, queries, round_ms)
+        """From the end of a round to its first deadline."""
         self.placed = placed = place(workload, numbered, strategy, round_ms)
         self.has_no_history = not all(workload.season.shows(workload.join(p.block)) for p in placed.values())
         self._senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
