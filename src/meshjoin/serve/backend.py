@@ -21,12 +21,13 @@ from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
-from meshjoin.serve.guard import HAS_ENDED
+from meshjoin.serve.guard import HAS_ENDED, NOT_AUDITED, is_unaudited
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
+from meshjoin.serve.unconfirmed import Unconfirmed
 
 T = TypeVar("T")
 Texts = Callable[[Base, int], Planning]
@@ -72,6 +73,7 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment)
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
+        self.unconfirmed = Unconfirmed()
         self.cursors = ClientCursors(host.store_path.parent)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
@@ -157,20 +159,27 @@ class Backend:
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
+        refusal = NOT_AUDITED if is_unaudited.get() else None
 
         def in_its_turn(base: Base, now_ms: int) -> T:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             base.orders.carry_out(now_ms)
-            return function(base, now_ms)
+            self.unconfirmed.begin(in_its_turn, base)
+            base.store.refusal = refusal
+            try:
+                return function(base, now_ms)
+            finally:
+                base.store.refusal = None
 
         try:
-            if not texts:
-                return self.host.call(in_its_turn)
-            outcome = self.judge(texts, in_its_turn)
-            self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
+            outcome = self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
+            if texts:
+                self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
+            self.unconfirmed.end(in_its_turn, is_safe=True)
             return outcome
         finally:
+            self.unconfirmed.end(in_its_turn, is_safe=False)
             self._queries.forget()
 
     def queries(self) -> list[schemas.Query]:
@@ -182,7 +191,7 @@ class Backend:
         return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
 
     def _read_queries(self) -> list[schemas.Query]:
-        records = self.archive.queries()
+        records = self.unconfirmed.queries(self.archive.queries())
         latest = {record.name.lower(): record for record in records}
         latest |= {record.name.lower(): record for record in records if record.admitted}
         return [self._describe(record) for record in latest.values()]
