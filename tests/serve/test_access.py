@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
@@ -13,7 +14,7 @@ from playwright.sync_api import expect
 from meshjoin.serve.access import LOOPBACK, reserve_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
-from tests.known_issues import promised
+from tests.known_issues import known_issue, promised
 from tests.serve.meshes import PATIENCE_S, eventually, live_mesh
 from tests.serve.test_console import browsing
 
@@ -127,3 +128,15 @@ def test_a_client_of_the_folder_sends_only_tokens_that_end_with_the_run_and_carr
         with pytest.raises(ApiError):
             client.queries()
         assert elsewhere.temporary_operator_token not in str(sent)
+
+
+@known_issue("port-can-be-taken")
+def test_a_script_with_a_lasting_token_does_not_give_it_to_whoever_has_the_port(mesh):
+    with socket.create_server((LOOPBACK, 0)) as thief, ThreadPoolExecutor(1) as script:
+        thief.settimeout(PATIENCE_S)
+        with Client(f"http://{LOOPBACK}:{thief.getsockname()[1]}", mesh.access.operator_token) as client:
+            script.submit(client.queries)
+            with thief.accept()[0] as connection:
+                heard = connection.recv(4096).decode()
+            thief.close()
+    promised(mesh.access.operator_token not in heard, heard)

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from meshjoin.base import desk, explanation
-from meshjoin.base.catalog import queries
+from meshjoin.base.catalog import orders, queries
 from meshjoin.deployment import Lookup
 from meshjoin.planner.season import Season
 from meshjoin.serve import backend
@@ -152,6 +152,30 @@ def test_nor_is_that_of_a_scheduled_one(mesh, monkeypatch):
     threads = noting_threads(monkeypatch, Season, "profile")
     mesh.call(lambda base, now_ms: base.orders.submit(now_ms, flood("other", mm=9)))
     promised(mesh.call(lambda *_: threading.get_ident()) not in threads, "it held the loop")
+
+
+def test_a_change_that_comes_while_that_is_planned_waits_beside_the_loop(mesh, client, monkeypatch):
+    monkeypatch.setattr(orders, "HOLD_S", 0)
+    freed = threading.Event()
+
+    def schedule(base, now_ms):
+        def begin(*arguments):
+            plan = base.desk.begin_planning(*arguments)
+            return lambda: freed.wait(PATIENCE_S) and plan()
+
+        base.orders = orders.Orders(base.desk, begin, mesh.deployment.settings.duration_ms)
+        base.submit(now_ms, flood("slow"))
+
+    mesh.call(schedule)
+    with ThreadPoolExecutor(1) as operator:
+        calls = mesh.calls
+        dropped = operator.submit(client.drop, "slow")
+        eventually(lambda: mesh.calls > calls)
+        mesh.advance(10)
+        assert not mesh.call(lambda base, _: base.catalog.named("slow"))
+        freed.set()
+        dropped.result(PATIENCE_S)
+    assert client.query("slow").state == "dropped"
 
 
 def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):

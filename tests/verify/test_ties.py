@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
@@ -51,3 +52,23 @@ def test_nor_is_a_tie_that_the_query_goes_on_to_use():
     mesh = columns_of("base", "rain rain rain", "soil soil soil soil", seconds=60)
     verdict = mesh.running(summary("q", select)).verdict()
     promised(not verdict.violations, verdict.violations)
+
+
+def test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied():
+    select = """SELECT r.node, arg_max(s.node, s.saturation) AS wettest
+        FROM rain r JOIN soil s ON r.x + 180 = s.x GROUP BY 1"""
+    mesh = columns_of("base", "rain rain", "soil soil soil", seconds=180)
+    mesh.running(summary("q", select), until_s=1).measure(soil=90.0)
+    mesh.run_to(mesh.deployment.settings.warmup_ms // 1000).fault("sleep", 2, for_s=100)
+    mesh.keeps_every_promise()
+    motes, rows = mesh.simulation.world.motes, pq.read_table(path := mesh.folder / "rows" / "q.parquet")
+    measured = replace(mesh.scenario, readings={node: motes[node].sensor.trace for node in range(1, 6)})
+    is_early = np.isin(rows["report"], [report.report for report in mesh.reports() if report.missing])
+    assert is_early.any()
+
+    def is_true(early):
+        changed = rows.set_column(2, "wettest", [np.where(is_early, early, 3)])
+        pq.write_table(changed.set_column(3, rows.column_names[3], [[False] * len(rows)]), path)
+        return Promise.EXACT not in verify(measured, mesh.folder).broken()
+
+    assert is_true(early=3) and not is_true(early=4)

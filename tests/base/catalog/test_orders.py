@@ -6,6 +6,8 @@ import pytest
 
 from meshjoin.base.catalog import orders
 from meshjoin.base.catalog.queries import INSTALL_MS
+from meshjoin.emulator.orders import Order
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import line_of, summary
 
 PATIENCE_S = 60  # only a failing test waits this long
@@ -44,3 +46,25 @@ def test_no_other_change_overtakes_it(planning):
     Timer(0.1, freed.set).start()
     mesh.base.drop(300_000, "slow")
     assert mesh.base.catalog.latest("slow").state == "dropped"
+
+
+def test_a_base_that_crashes_meanwhile_is_given_it_again(planning):
+    mesh, _ = planning
+    mesh.simulation.world.base.orders.append(Order("submit", "slow", 300_000, SLOW))
+    mesh.run_to(310).fault("crash", 0, for_s=20)
+    first = next(report for report in mesh.run_to(540).reports() if report.query == "slow")
+    assert (first.window_start, first.missing) == (300_000 + INSTALL_MS, [])
+
+
+@known_issue("scheduled-query-holds-the-loop")
+@pytest.mark.parametrize(
+    "go_on",
+    [lambda mesh: mesh.run_to(365), lambda mesh: mesh.base.drop(300_000, "other")],
+    ids=["a minute on", "a scheduled drop"],
+)
+def test_the_loop_never_waits_for_the_plan(planning, go_on):
+    """While the bug is open, it goes on only once it has the plan, however late that is."""
+    mesh, freed = planning
+    Timer(2, freed.set).start()
+    go_on(mesh)
+    promised(not mesh.base.catalog.named("slow"), "it waited")

@@ -10,7 +10,7 @@ import pytest
 
 from meshjoin.base.results import workers as module
 from meshjoin.base.results.workers import MOST_AT_ONCE, TURNS, OnThreads
-from tests.known_issues import promised
+from tests.known_issues import known_issue, promised
 
 PATIENCE_S = 30  # only a failing test waits this long
 
@@ -51,6 +51,17 @@ def test_so_do_slow_lanes_that_have_just_passed_over_a_window(workers, monkeypat
         wait([workers.start(lane, int) for lane in lanes])
     try:
         for lane in lanes:
+            workers.start(lane, freed.wait)
+        promised(wait([workers.start("another", int)], 3).done, "it waits for an overrun to end")
+    finally:
+        freed.set()
+
+
+@known_issue("overruns-pile-up")
+def test_so_do_lanes_that_overrun_for_the_first_time(workers):
+    freed = Event()
+    try:
+        for lane in range(MOST_AT_ONCE):
             workers.start(lane, freed.wait)
         promised(wait([workers.start("another", int)], 3).done, "it waits for an overrun to end")
     finally:
