@@ -37,6 +37,10 @@ def swarm(
         bool,
         Option("--full-size", help="900 nodes, instead of 8 to 80. This also picks among a folder's trials."),
     ] = False,
+    odd: Annotated[
+        bool,
+        Option("--odd", help="Add uneven sampling, unusual SQL, changes of round length and long absences."),
+    ] = False,
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each seed.")] = False,
@@ -57,6 +61,10 @@ def swarm(
         raise typer.BadParameter(
             "needs --seed or one trial to --replay, and a new folder", param_hint="--keep"
         )
+    if odd and (full_size or replay):
+        raise typer.BadParameter(
+            "draws small trials, so it goes with neither --full-size nor --replay", param_hint="--odd"
+        )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
     if len(replays) == 1:
@@ -64,9 +72,9 @@ def swarm(
     elif replays:
         outcomes, count = mapper(lab.run_saved, replays), len(replays)
     elif seed is not None:
-        outcomes, count = [lab.run_seed(seed, full_size, keep)], 1
+        outcomes, count = [lab.run_seed(seed, full_size, keep, odd)], 1
     else:
-        outcomes = lab.swarm(range(first, first + count), mapper, full_size)
+        outcomes = lab.swarm(range(first, first + count), mapper, full_size, odd)
     raise typer.Exit(0 if follow(outcomes, count, as_json, failures) else 1)
 
 
@@ -105,6 +113,6 @@ def _save(outcome: Outcome, failures: Path) -> Path | None:
     if outcome.archive is None:
         return None
     failures.mkdir(parents=True, exist_ok=True)
-    path = failures / archive_name(outcome.seed, outcome.full_size)
+    path = failures / archive_name(outcome.seed, outcome.full_size, outcome.is_odd)
     path.write_bytes(outcome.archive)
     return path

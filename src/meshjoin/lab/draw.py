@@ -26,6 +26,8 @@ FULL_SIZE_SHAPED_QUERIES = 5  # at most, since one of them may need every readin
 SHORTEST_GALE_MS, LONGEST_GALE_MS = 120_000, 1_200_000
 SMALL_RAM_BYTES = 8_192
 SMALL_RAM_QUERIES = 5  # at most, so that admission has no cause to refuse one
+ODD_NODES, ODD_QUERIES = 20, 2  # at most, since an odd trial is longer, and is given more queries
+LONG_ODD_S = 1_800, 3_600
 
 
 @dataclass(frozen=True)
@@ -33,12 +35,14 @@ class Trial:
     """`aimed_faults` come on top of the recipe's random ones.
 
     With `has_tally`, a sum of the rain joins its queries, and relays are stalled as they carry it.
+    With `is_odd`, it is given what `oddities` draws.
     """
 
     recipe: Recipe
     strategy: str
     aimed_faults: int
     has_tally: bool = False
+    is_odd: bool = False
 
 
 def draw_trial(seed: int, full_size: bool = False) -> Trial:
@@ -54,6 +58,24 @@ def draw_trial(seed: int, full_size: bool = False) -> Trial:
     recipe = _with_surprises(_with_shaped_queries(_small(recipe, dice)), surprises, worst_loss=0.3)
     aimed_faults = dice.choice((0, 2, 3, 5, 8))
     return Trial(recipe, strategy, aimed_faults, has_tally=bool(recipe.faults or aimed_faults))
+
+
+def draw_odd_trial(seed: int) -> Trial:
+    """The seed's small trial, cut down to make room. The workload is one that has lookup tables."""
+    trial, dice = draw_trial(seed), Random(f"odd trial {seed}")
+    recipe = trial.recipe
+    shrunk = min(ODD_NODES / recipe.nodes, 1)
+    recipe = replace(
+        recipe,
+        nodes=min(recipe.nodes, ODD_NODES),
+        distance_m=min(recipe.distance_m, 1000 * ODD_NODES // NODES_PER_KM_OF_ROAD),
+        separation_m=int(recipe.separation_m * shrunk),
+        duration_s=dice.choice((recipe.duration_s, recipe.warmup_s + dice.randint(*LONG_ODD_S))),
+        hardware=Hardware(),
+        queries=min(recipe.queries, ODD_QUERIES),
+        workload=dice.choice((Workload.NEIGHBOURS, Workload.EVERYDAY)),
+    )
+    return replace(trial, recipe=recipe, is_odd=True)
 
 
 def _sometimes(dice: Random, share: float, *values: float) -> float:

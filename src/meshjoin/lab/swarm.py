@@ -17,7 +17,8 @@ from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import simulate
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.archive import Notes, pack, unpack
-from meshjoin.lab.draw import Trial, draw_trial
+from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial
+from meshjoin.lab.oddities import with_oddities
 from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
 from meshjoin.scenario.generate.build import build_scenario
@@ -57,10 +58,11 @@ class Outcome:
     took_s: float
     archive: bytes | None = field(default=None, repr=False)
     replay: Replay | None = None
+    is_odd: bool = False
 
     @property
     def name(self) -> str:
-        return str(self.replay or f"Seed {self.seed}")
+        return str(self.replay or f"{'Odd seed' if self.is_odd else 'Seed'} {self.seed}")
 
     @property
     def ok(self) -> bool:
@@ -81,18 +83,20 @@ def _mildness(problem: str) -> tuple[bool, bool]:
     return problem.startswith(Promise.ON_TIME), not problem.startswith((Promise.EXACT, Promise.NEVER_PARTIAL))
 
 
-def swarm(seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False) -> Iterable[Outcome]:
-    return mapper(partial(run_seed, full_size=full_size), seeds)
+def swarm(
+    seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False, is_odd: bool = False
+) -> Iterable[Outcome]:
+    return mapper(partial(run_seed, full_size=full_size, is_odd=is_odd), seeds)
 
 
-def run_seed(seed: int, full_size: bool = False, keep: Path | None = None) -> Outcome:
+def run_seed(seed: int, full_size: bool = False, keep: Path | None = None, is_odd: bool = False) -> Outcome:
     """With `keep`, the trial leaves `scenario/` and `run/` in that folder."""
-    trial = draw_trial(seed, full_size)
+    trial = draw_odd_trial(seed) if is_odd else draw_trial(seed, full_size)
     notes = Notes(trial.strategy, _summary(trial), full_size)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
-        outcome = _judge(seed, notes, prepare, folder / "run")
+        outcome = replace(_judge(seed, notes, prepare, folder / "run"), is_odd=is_odd)
         if outcome.ok or not (folder / "scenario").is_dir():
             return outcome
         return replace(outcome, archive=pack(folder / "scenario", notes))
@@ -136,6 +140,8 @@ def _aiming_dice(seed: int) -> Random:
 def _write_trial(trial: Trial, folder: Path, scratch: Path) -> Path:
     seed, dice = trial.recipe.seed, _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
+    if trial.is_odd:
+        scenario = with_oddities(scenario, Random(f"oddities {seed}"))
     if trial.has_tally:
         scenario = replace(scenario, queries=(*scenario.queries, TALLY))
     is_aimed = trial.aimed_faults and dice.random() < REHEARSED_SHARE
@@ -164,6 +170,7 @@ def _summary(trial: Trial) -> str:
         f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
         f"{recipe.queries} {recipe.workload} queries": True,
         "a tally": trial.has_tally,
+        "oddities": trial.is_odd,
         f"{recipe.faults} random and {trial.aimed_faults} aimed faults": True,
         f"{recipe.mass_failures} mass failures": recipe.mass_failures,
         f"{recipe.late_share:.0%} late joiners": recipe.late_share,
