@@ -1,5 +1,7 @@
 """What is admitted of a drawn workload keeps every promise. journal/drawn-workloads.md has more."""
 
+from dataclasses import replace
+
 import pytest
 
 from meshjoin.emulator.virtual import simulate
@@ -39,3 +41,15 @@ def test_totals_that_outgrow_the_relays_of_a_large_mesh_are_refused_for_energy(t
 def test_probes_that_one_query_keeps_awake_are_priced_for_what_they_send_to_another(tmp_path):
     """Alone, q3 would let them sleep. Beside q0 the first battery lasts 124 days, with no rain."""
     assert budgets_exceeded(909, 300, {"q0", "q2", "q3"}, tmp_path) == ["energy"]
+
+
+def test_a_mesh_that_speaks_twice_an_hour_lasts_the_season_on_small_batteries(tmp_path):
+    """It has no wear to even out in the rounds between. Orders for that took 200 times the price."""
+    scenario = drawn_workload(1102, tmp_path / "scenario")
+    settings = scenario.deployment.settings
+    settings = replace(settings, hardware=replace(settings.hardware, battery_j=6_000))
+    deployment = replace(scenario.deployment, settings=settings)
+    scenario = replace(scenario, deployment=deployment, queries=scenario.queries[1:])
+    simulate(scenario, tmp_path / "run", "auto", 1)
+    verdict = verify(scenario, tmp_path / "run")
+    assert verdict.delivery.windows and verdict.energy.days > 180

@@ -296,7 +296,7 @@ class Base:
         round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
         self._downlink.begin_round()
-        if controller.plan:
+        if controller.plan and not controller.is_silent(round_.end_ms):
             self.batteries.charge(now_ms, controller.plan.energy_mj)
         joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():

@@ -86,6 +86,12 @@ class Controller:
         """Whether the queries have changed since the latest snapshot."""
         return self._planned_for != [entry.record.id for entry in self._catalog.owing]
 
+    def is_silent(self, end_ms: int) -> bool:
+        """Whether nobody has anything to send in that round, as between the ends of long summaries."""
+        if not (plan := self.edition and self.edition.plan):
+            return False
+        return all(end_ms % ms for source in range(plan.size) for ms in plan.periods_ms(source))
+
     def summarising(self, end_ms: int) -> np.ndarray:
         """The sources that have a summary of several rounds to send in that one."""
         deployment, plan = self._workload.deployment, self.edition and self.edition.plan
