@@ -11,6 +11,7 @@ from meshjoin.base.radio import Radio
 from meshjoin.base.round import HUSH_MS, JAMMED_MS, Event, Round
 from meshjoin.base.scheduler import Scheduler
 from meshjoin.net.ports import Outbox
+from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
 from meshjoin.wire.sets import members
 from tests.base.control.test_controller import controller_of, replanned
@@ -141,7 +142,9 @@ def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_thei
     assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(OTHERS)
     for gauge in FEW:
         base.controller.reconciler.repeat_parent(gauge)
-    assert sorted(base.run_to(END_S + WAVE_S + 2).parents()) == [(END_S + WAVE_S + 1, gauge) for gauge in FEW]
+    on_the_way = {hop for gauge in FEW for hop in route(base.controller.parent, gauge)[:-1]}
+    assert set(base.run_to(END_S + WAVE_S + 2).parents()) == {(END_S + WAVE_S + 1, hop) for hop in on_the_way}
+    assert len([node for _, node in base.parents() if node in FEW]) == len(FEW)
 
 
 def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):

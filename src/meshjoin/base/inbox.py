@@ -73,6 +73,8 @@ class Inbox:
         if arrival.reply:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
             heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
+            placed = self.downlink.placed(arrival.reply.issued_ms, {station for station, _ in facts})
+            self.controller.reconciler.note_placed(arrival.reply.issued_ms, placed)
         rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
         self.monitor.heard(now_ms, sorted(heard), rebooted)
         for station, fact in facts:
@@ -98,7 +100,7 @@ class Inbox:
             case m.Hello():
                 self.monitor.topology.add_hello(station, fact)
             case m.Unplaced():
-                self.controller.reconciler.on_unplaced(now_ms, station)
+                self.controller.reconciler.on_unplaced(station)
             case m.Battery(level_mj=level_mj):
                 self.batteries.read_gauge(now_ms, station, level_mj)
             case m.Degraded(neighbour=node, quality=quality) if node in index_of:

@@ -85,6 +85,7 @@ class Base:
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
+        self.controller.reconciler.resume(now_ms, store.state("unplaced"))
         self.topology = Topology(deployment, store.state("hellos"))
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
@@ -298,6 +299,8 @@ class Base:
         joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
+            self.store.put_state("parents", controller.parent)
+            self.store.put_state("unplaced", controller.reconciler.state(now_ms))
             self.store.put_state("harsh air", self.monitor.air.state)
             counted = self._frames_before + np.array([self.rejected_frames, self.repeated_frames])
             self.store.put_state("frames", counted.tolist())

@@ -2,9 +2,10 @@
 
     what                          when                                           how much
     the wave                      from just before a round ends until it is in   all the air that it needs
-    orders that mend the tree     as soon as the wave is in                      a window of their own
+    parents for orphans           at once                                        a window of their own
     requests for live windows     the same; a few of them, at any time           that window, oldest first
     a flooded request             when those have stalled                        a few sources at a time
+    other parents                 while no crowd is lacking                      one dispatch at a time
     the backlog, other orders     with what is left, and at least once a round   what can drain in the round
 
 Nothing that cures an overload waits behind it, and nothing is asked for that is only slow.
@@ -15,7 +16,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.downlink import Downlink, Outgoing
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import (
     FEW_SOURCES,
@@ -27,6 +28,7 @@ from meshjoin.base.backfill.needs import (
     Urgency,
     orders_for,
 )
+from meshjoin.base.backfill.routing import routes_down
 from meshjoin.base.backlog import Backlog
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.escalation import Escalation
@@ -36,6 +38,7 @@ from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import Phase, Round
 from meshjoin.net.timing import next_multiple
+from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.codec import PLAN_CHECK_BITS
 from meshjoin.wire.messages import Flood, Order
@@ -45,6 +48,7 @@ MOST_CALLED = 300  # sources whose readings a roll call may ask for
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
+LOT_PATIENCE_MS = 60_000  # at most, between two lots of the parents that can wait
 
 
 @dataclass
@@ -65,6 +69,7 @@ class Scheduler:
         )
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self._roll_call_ms: int | None = None
+        self._lot_ms = 0  # when parents that can wait last went, or none was owed
         self._wanted: tuple[Needs, Lacking] = {}, NOTHING_LACKING  # in the latest step
 
     def step(
@@ -74,7 +79,7 @@ class Scheduler:
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
         is_planless = self._is_planless(lacking)
         if not is_planless:
-            self._mend(now_ms)
+            self._mend(now_ms, lacking)
         self._roll_call_ms = roll_call_ms
         self.escalation.suspect_the_deaf(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
@@ -109,27 +114,37 @@ class Scheduler:
 
     @property
     def would_send_to_a_suspect(self) -> bool:
-        """Holding back only such orders could close a loop, so the tree has to be mended first."""
-        state, index_of = self.monitor.detector.state, self.workload.deployment.index_of
-        return any(
-            order.parent is not None
-            and state[index_of[order.parent]] != ALIVE
-            and self.monitor.reach.reachable[station]
-            for station, order in self.controller.reconciler.owed.items()
-        )
+        """Parents go down the tree, so that has to be mended first."""
+        reachable, parent = self.monitor.reach.reachable, self.controller.parent or []
+        owed = (station for station in self.controller.reconciler.mending if reachable[station])
+        return any(not reachable[route(parent, station)].all() for station in owed)
 
     # In order of priority
 
-    def _mend(self, now_ms: int) -> None:
-        controller, reach = self.controller, self.monitor.reach
-        mending = {s: order for s, order in controller.reconciler.mending.items() if reach.reachable[s]}
-        has_time = len(mending) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
-        has_time |= now_ms - controller.reconciler.mending_since_ms > MENDING_PATIENCE_MS
-        is_pressing = bool(mending) and controller.reconciler.is_repairing(
-            self.monitor.detector.state == ALIVE
-        )
-        if not controller.is_planning and (is_pressing or (has_time and not self._is_wave_near(now_ms))):
-            self._send(now_ms, mending, self.downlink.mending_bytes())
+    def _mend(self, now_ms: int, lacking: Lacking) -> None:
+        """A node with no working parent sends every round by a detour. The others can wait."""
+        controller, reconciler = self.controller, self.controller.reconciler
+        owed = reconciler.parents_due(now_ms)
+        routes = routes_down(self.monitor.reach, controller.parent or [], owed) if owed else {}
+        self._lot_ms = self._lot_ms if routes else now_ms
+        if controller.is_planning or not routes:
+            return
+        has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
+        has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
+        is_between_waves = has_time and not self._is_wave_near(now_ms)
+        pressing = reconciler.orphans(self.monitor.detector.state == ALIVE)
+        pressing = (pressing | reconciler.unplaced if is_between_waves else pressing) & routes.keys()
+        is_quiet = self._within_reach(lacking.urgent) <= FEW_SOURCES and self._roll_call_ms is None
+        is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
+        if pressing:
+            owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
+        elif not (is_between_waves and (is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS)):
+            return
+        orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
+        if self._put_on_air(
+            now_ms, self.downlink.send_parents(now_ms, orders, routes, self._plan_check, not pressing)
+        ):
+            self._lot_ms = self._lot_ms if pressing else now_ms
 
     def _serve_live_windows(
         self, now_ms: int, needs: Needs, lacking: Lacking, urgency: Urgency, is_planless: bool
@@ -180,9 +195,6 @@ class Scheduler:
             return
         orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
-        if not orders and not awaited and left_ms >= MANY_ORDERS_MS:
-            reachable = self.monitor.reach.reachable
-            orders = {s: order for s, order in self.controller.reconciler.reminders.items() if reachable[s]}
         orders = {station: order for station, order in orders.items() if station not in awaited}
         self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
 
@@ -225,15 +237,25 @@ class Scheduler:
 
     def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
         """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""
-        controller, reach, sent = self.controller, self.monitor.reach, set[int]()
+        controller, reach = self.controller, self.monitor.reach
         orders = controller.reconciler.added_to(orders)
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
         if self._roll_call_ms is not None:  # whoever has yet to answer it may be dead
             is_unheard = self.monitor.detector.heard_ms[reach.mesh.dst] < self._roll_call_ms
             reach = reach._replace(link_etx=reach.link_etx * np.where(is_unheard, UNHEARD_PRICE, 1))
-        plan_check = controller.edition.plan.checksum % (1 << PLAN_CHECK_BITS) if controller.edition else 0
-        for outgoing in self.downlink.send(now_ms, orders, reach, price, plan_check, spare_bytes):
-            controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
+        return self._put_on_air(
+            now_ms, self.downlink.send(now_ms, orders, reach, price, self._plan_check, spare_bytes)
+        )
+
+    @property
+    def _plan_check(self) -> int:
+        edition = self.controller.edition
+        return edition.plan.checksum % (1 << PLAN_CHECK_BITS) if edition else 0
+
+    def _put_on_air(self, now_ms: int, dispatches: list[Outgoing]) -> set[int]:
+        sent = set[int]()
+        for outgoing in dispatches:
+            self.controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
             self.rechecks.note_try(now_ms, list(outgoing.orders))
             self.batteries.charge(now_ms, outgoing.spent_mj)
             self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)

@@ -171,7 +171,7 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
                 source.flag(),
             )
             return m.Dispatch(
-                issued_ms, plan_check, probe, _read_branch(source, issued_ms // 1000 * 1000, [], 0)
+                issued_ms, plan_check, probe, _read_branch(source, issued_ms // 1000 * 1000, [])
             )
         case m.Reply:
             return m.Reply(_read_stamp(source, now_ms), source.flag(), read_facts(source, now_ms, shape))
@@ -243,11 +243,16 @@ def _read_stamp(source: BitReader, now_ms: int) -> int:
     return unwrap(source.take(STAMP_BITS), STAMP_BITS, latest) * m.STAMP_STEP_MS
 
 
-def _write_branch(out: BitWriter, branch: m.Branch, reference_ms: int, spelt: list[m.Order]) -> None:
-    """Apart from its parent, an order is spelt out once, and from then on given by its number."""
+def _write_branch(
+    out: BitWriter, branch: m.Branch, reference_ms: int, spelt: list[m.Order], path: tuple[int, ...] = ()
+) -> None:
+    """Apart from its parent, an order is spelt out once, and from then on given by its number.
+
+    `path` leads to this node from the packet's receiver, whose id the packet does not hold."""
     if out.flag(branch.order) and branch.order:
-        if out.flag(branch.order.parent is not None):
-            out.golomb(branch.order.parent or 0, NODE_ORDER)
+        parent = branch.order.parent
+        if out.flag(parent is not None) and not (len(path) > 1 and out.flag(parent == path[-2])):
+            out.golomb(parent or 0, NODE_ORDER)
         order = branch.order._replace(parent=None)
         if order in spelt:
             out.put(spelt.index(order), len(spelt).bit_length())
@@ -258,24 +263,28 @@ def _write_branch(out: BitWriter, branch: m.Branch, reference_ms: int, spelt: li
     for node, onward in branch.onward.items():
         out.put(1, 1)
         out.golomb(node, NODE_ORDER)
-        _write_branch(out, onward, reference_ms, spelt)
+        _write_branch(out, onward, reference_ms, spelt, (*path, node))
     out.put(0, 1)
 
 
-def _read_branch(source: BitReader, reference_ms: int, spelt: list[m.Order], depth: int) -> m.Branch:
+def _read_branch(
+    source: BitReader, reference_ms: int, spelt: list[m.Order], path: tuple[int, ...] = ()
+) -> m.Branch:
     order, onward = None, {}
     if source.flag():
-        parent = read_node(source) if source.flag() else None
+        parent = None
+        if source.flag():
+            parent = path[-2] if len(path) > 1 and source.flag() else read_node(source)
         number = source.take(len(spelt).bit_length())
         if number >= len(spelt):
             number = len(spelt)
             spelt.append(_read_order(source, reference_ms))
         order = spelt[number]._replace(parent=parent)
     while source.flag():
-        if depth == MOST_HOPS:
+        if len(path) == MOST_HOPS:
             raise Malformed("route too long")
         node = read_node(source)
-        onward[node] = _read_branch(source, reference_ms, spelt, depth + 1)
+        onward[node] = _read_branch(source, reference_ms, spelt, (*path, node))
     return m.Branch(order, onward)
 
 

@@ -73,12 +73,42 @@ def test_a_new_band_is_repeated_until_the_source_confirms_it():
     assert not reconciler.owed
 
 
-def test_a_node_that_has_rebooted_gets_its_place_back_and_one_in_a_loop_its_whole_route():
+def test_a_node_that_has_rebooted_gets_its_place_back_whatever_it_answered_before():
     reconciler, _ = settled()
-    reconciler.on_unplaced(400_000, GAUGE)
-    assert sent(reconciler).keys() == {GAUGE}
-    reconciler.on_unplaced(430_000, GAUGE)
-    assert sent(reconciler).keys() == {GAUGE, 3, 1}
+    reconciler.on_unplaced(GAUGE)
+    reconciler.note_placed(1_000, range(SIZE))
+    assert reconciler.unplaced == sent(reconciler).keys() == {GAUGE}
+
+
+def test_a_parent_is_repeated_ever_more_rarely_until_any_try_is_answered():
+    reconciler, tries_s = settled()[0], []
+    orders = {PROBE: Order(parent=3)}
+    for now_s in range(2, 200):
+        reconciler.note_lost(orders)
+        if reconciler.parents_due(1000 * now_s):
+            assert sent(reconciler, 1000 * now_s) == orders
+            tries_s.append(now_s)
+    assert tries_s == [2, 3, 33, 93, 183]
+    reconciler.note_placed(2_000, [PROBE])
+    reconciler.note_lost(orders)
+    assert not reconciler.owed
+
+
+def test_a_parent_does_not_go_along_with_a_request_and_stays_owed():
+    reconciler, _ = settled()
+    reconciler.on_unplaced(GAUGE)
+    orders = reconciler.added_to({GAUGE: Order(ping=True)})
+    reconciler.note_sent(2_000, orders)
+    assert orders == {GAUGE: Order(ping=True)} and reconciler.owed == {GAUGE: Order(parent=3)}
+
+
+def test_a_fresh_store_spares_the_reminders_of_those_that_have_answered():
+    reconciler, subscriptions = settled()
+    reconciler.note_placed(1_000, set(range(SIZE)) - {PROBE})
+    for now_ms, reminded in ((60_000, {PROBE}), (600_000, set(range(1, SIZE)))):
+        restarted = Reconciler(DEPLOYMENT, subscriptions, TREE)
+        restarted.resume(now_ms, reconciler.state(30_000))
+        assert restarted.reminders.keys() == reminded
 
 
 def end_round(reconciler, end_ms, needed, spoke):

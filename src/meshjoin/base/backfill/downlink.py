@@ -6,13 +6,13 @@ broken link only frees whatever was routed over it. The timeout follows the meas
 Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.backfill.routing import routes_to, tree_of
+from meshjoin.base.backfill.routing import laying, routes_to, tree_of
 from meshjoin.base.health.monitor import Reach
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
@@ -29,7 +29,7 @@ from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole,
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
 FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
-ORDER_BYTES = 4
+ORDER_BYTES, HOP_BYTES = 4, 2
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
@@ -119,12 +119,6 @@ class Downlink:
                         awaited[station] = min(before[0], span[0]), max(before[1], span[1])
         return awaited
 
-    def mending_bytes(self) -> float:
-        """Orders that want no reply have a window of their own."""
-        flights = self._flights.values()
-        silent = (f.size_bytes[s] for f in flights for s in f.routes if not f.orders[s].wants_reply)
-        return self._first_window_bytes - sum(silent)
-
     def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
         """That orders which can wait may ask for now, if the air is to be clear again after so long."""
         drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
@@ -199,6 +193,56 @@ class Downlink:
                 )
         return outgoing
 
+    def send_parents(
+        self,
+        now_ms: int,
+        orders: Mapping[int, Order],
+        routes: dict[int, list[int]],
+        plan_check: int,
+        is_lot: bool,
+    ) -> list[Outgoing]:
+        """Down these routes of the tree, a subtree at a time. They have a window of their own, and a *lot* is
+        one dispatch, which goes only when no parent is on its way."""
+        flights = self._flights.values()
+        awaited_bytes = sum(
+            f.size_bytes[s] for f in flights for s in f.routes if f.orders[s].parent is not None
+        )
+        room_bytes = (0 if awaited_bytes else 1) if is_lot else self._first_window_bytes - awaited_bytes
+        stations, outgoing = sorted(orders, key=routes.__getitem__), []
+        while stations and room_bytes > 0:
+            size_bytes, first, passed = dict[int, int](), routes[stations[0]][0], set[int]()
+            while (
+                stations
+                and routes[stations[0]][0] == first
+                and sum(size_bytes.values()) < self._dispatch_bytes
+            ):
+                station = stations.pop(0)
+                hops = set(routes[station]) - passed
+                size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * len(hops)
+                passed |= hops
+            room_bytes -= sum(size_bytes.values())
+            flight = self._launch(now_ms, {s: routes[s] for s in size_bytes}, orders, size_bytes, False)
+            [(node, branch)] = laying(flight.routes, orders, self._node_of).items()
+            dispatch = Dispatch(self._issued_ms, plan_check, False, branch)
+            outgoing.append(Outgoing(node, dispatch, flight.orders, self._spent_mj(flight)))
+        return outgoing
+
+    def placed(self, issued_ms: int, answering: Collection[int]) -> set[int]:
+        """Those that have had their parents by that dispatch, as these have replied to it."""
+        if (recent := self._recent.get(issued_ms)) is None:
+            return set()
+        passed = {
+            hop
+            for hops in recent.routes.values()
+            for at, s in enumerate(hops)
+            if s in answering
+            for hop in hops[: at + 1]
+        }
+        placed = {s for s in passed & recent.orders.keys() if recent.orders[s].parent is not None}
+        if flight := self._flights.get(issued_ms):
+            flight.routes = {s: hops for s, hops in flight.routes.items() if s not in placed}
+        return placed
+
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole)
@@ -263,6 +307,9 @@ class Downlink:
                         self._window_bytes = max(0.6 * self._window_bytes, self._least_window_bytes)
                         self._shrunk_ms = now_ms
                     unanswered |= lacking
+                unanswered |= {
+                    s: flight.orders[s] for s in flight.routes if flight.orders[s].parent is not None
+                }
         self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
         return unanswered
 
@@ -291,7 +338,7 @@ class Downlink:
             {station: orders[station] for station in routes},
             SPARE_HOPS + max(map(len, routes.values())),
         )
-        if any(order.wants_reply for order in own.values()):
+        if any(_is_answered(order) for order in own.values()):
             failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
             queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
             wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
@@ -307,7 +354,7 @@ class Downlink:
         radio, (carried_bytes, packets) = self._deployment.settings.radio, np.zeros((2, len(self._node_of)))
         for target, hops in flight.routes.items():
             carried_bytes[hops] += flight.size_bytes[target] + 1.5 * len(hops) / len(flight.routes)
-            packets[hops] = np.maximum(packets[hops], 1 + flight.orders[target].wants_reply)
+            packets[hops] = np.maximum(packets[hops], 1 + _is_answered(flight.orders[target]))
         frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
         awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
         return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
@@ -342,6 +389,10 @@ class Downlink:
                 int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
             )
         return size_bytes
+
+
+def _is_answered(order: Order) -> bool:
+    return order.wants_reply or order.parent is not None
 
 
 def _wide_band_bytes(band: Band) -> int:

@@ -1,6 +1,7 @@
 """Source routes for a set of orders: trees that share a trunk, and spare the nodes whose energy is dear."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from itertools import pairwise
 
 import numpy as np
 
@@ -33,6 +34,34 @@ def routes_to(reach: Reach, targets: Collection[int], price: np.ndarray) -> dict
         cost[on_trunk] = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
     parent = mesh.tree(BASE, cost)[1].tolist()
     return {target: route(parent, target)[-2::-1] for target in targets if parent[target] != NO_PARENT}
+
+
+def routes_down(reach: Reach, parent: list[int], targets: Iterable[int]) -> dict[int, list[int]]:
+    """The same along the planned tree, to each target whose way is not known to fail."""
+    mesh, routes = reach.mesh, {}
+    is_open = (np.array(parent)[mesh.dst] == mesh.src) & np.isfinite(reach.link_etx)
+    entered = set(mesh.dst[is_open & reach.reachable[mesh.dst]].tolist())
+    for target in targets:
+        root, *hops = route(parent, target)[::-1]
+        if root == BASE and entered.issuperset(hops):
+            routes[target] = hops
+    return routes
+
+
+def laying(
+    routes: Mapping[int, list[int]], orders: Mapping[int, Order], node_of: list[int]
+) -> dict[int, Branch]:
+    """As `tree_of`, but every node on the way is to take the one before it as its parent, so that no loss can
+    close a loop (docs/protocol.md). The last of each branch answers, which speaks for all before it."""
+    above = {station: before for hops in routes.values() for before, station in pairwise((BASE, *hops))}
+    relays = set(above.values())
+    laid = {
+        s: (orders[s] if s in routes else Order())._replace(parent=node_of[before], ping=s not in relays)
+        for s, before in above.items()
+    }
+    return tree_of(
+        {s: hops[: at + 1] for hops in routes.values() for at, s in enumerate(hops)}, laid, node_of
+    )
 
 
 def tree_of(

@@ -171,6 +171,7 @@ class Controller:
             with suppress(StoreError), self._store.transaction():  # they only spare a restart some work
                 self._store.put_state("query plan", self.log)
                 self._store.put_state("parents", self.reconciler.parent)
+                self._store.put_state("unplaced", self.reconciler.state(now_ms))
         return is_new
 
     def _recognise(self, running: bytes, plan: Plan) -> None:

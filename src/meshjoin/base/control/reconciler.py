@@ -1,55 +1,79 @@
 """Brings the nodes to the plan: who is owed a parent, a band, or an order to wake or sleep.
 
-Orders are not acknowledged from end to end. One is taken to have arrived unless a link on its route is
-reported broken, or the node shows otherwise by what it does next.
+A parent is owed until an answer shows that the node has it. Other orders are taken to have arrived unless a
+link on their route is reported broken, or the node shows otherwise by what it does next.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from typing import Any
 
 import numpy as np
 
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import Deployment
 from meshjoin.planner.bounds import Bands
-from meshjoin.planner.mesh import NO_PARENT, route
+from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.planner.plan import Plan
 from meshjoin.wire.messages import Order
 
 IDLE_ROUNDS = 2  # for which no lead has needed a follower, before it is sent to sleep
 SLEEPERS = 16  # that are worth a dispatch of their own, unless one of them has waited this long:
 MOST_IDLE_ROUNDS = 8
-REPLACED_MS = 300_000  # a node that loses its parent twice within this is taken to be in a loop
+PRESSING_TRIES = 3  # of one order. After that its answer is more likely to be stuck than the order
+REST_MS, MOST_RESTS = 30_000, 10  # before each further try, one more for each
+FRESH_MS = 180_000  # a store that was last written longer ago may be an old copy
 
 
 class Reconciler:
     def __init__(
         self, deployment: Deployment, subscriptions: Subscriptions, parent: list[int] | None
     ) -> None:
-        """A restarted base cannot be sure of what it told whom, so it reminds everyone of its `parent`."""
+        """A restarted base reminds everyone of its `parent`, unless it can `resume`."""
         size = len(deployment.stations)
         self.parent = parent
         self.bands: Bands = [None] * size
         self.owed: dict[int, Order] = {}
         self.mending_since_ms = 0
         self._deployment, self._subscriptions = deployment, subscriptions
-        self._idle_rounds, self._unplaced_ms = np.zeros(size, int), np.full(size, -REPLACED_MS)
-        self._former: dict[int, int] = {}  # parents
+        self._idle_rounds = np.zeros(size, int)
+        # These two are by station, and last until its order of a parent is answered.
+        self._former: dict[int, set[int]] = {}  # the parents that it may still have
+        self._issued_ms: dict[int, list[int]] = {}  # of each try
         self._banded_ms = np.full(size, -1)
         self.dismissed_ms = np.full(size, -1)  # when it was last told to sleep
         self._unreminded = set(range(1, size)) if parent else set()
+        self._assumed = set(self._unreminded)  # only the store speaks for their parents
+
+    def state(self, now_ms: int) -> tuple[int, list[int]]:
+        """The nodes that may not have their `parent`."""
+        return now_ms, sorted({*self._unreminded, *self._issued_ms, *self.mending})
+
+    def resume(self, now_ms: int, state: Any) -> None:
+        if state and now_ms - state[0] < FRESH_MS:
+            self._unreminded.intersection_update(state[1])
 
     @property
     def mending(self) -> dict[int, Order]:
         """Those of the orders owed that change the tree."""
         return {station: order for station, order in self.owed.items() if order.parent is not None}
 
-    def is_repairing(self, is_alive: np.ndarray) -> bool:
-        """Whether some node that is owed a parent is still sending to one that has failed."""
-        return any(
-            not is_alive[self._former.get(station, NO_PARENT)]
-            for station in self.mending
-            if self._former.get(station, NO_PARENT) != NO_PARENT
-        )
+    def parents_due(self, now_ms: int) -> dict[int, Order]:
+        """With the reminders. An order that stays unanswered is repeated ever more rarely."""
+        due = self.reminders | self.mending
+        for station in due.keys() & self._issued_ms.keys():
+            tries = self._issued_ms[station]
+            if now_ms - tries[-1] < min(len(tries) - PRESSING_TRIES + 1, MOST_RESTS) * REST_MS:
+                del due[station]
+        return due
+
+    def orphans(self, is_alive: np.ndarray) -> set[int]:
+        """Those that are owed a parent, and are still sending to one that has failed."""
+        return {s for s, former in self._pressing().items() if not is_alive[list(former - {NO_PARENT})].all()}
+
+    @property
+    def unplaced(self) -> set[int]:
+        """Those that are owed a parent, and have none."""
+        return {station for station, former in self._pressing().items() if NO_PARENT in former}
 
     @property
     def reminders(self) -> dict[int, Order]:
@@ -62,7 +86,7 @@ class Reconciler:
             self.mending_since_ms = now_ms if plan.parent != self.parent else self.mending_since_ms
             before, self.parent = self.parent or [NO_PARENT] * len(plan.parent), plan.parent
             for station in np.flatnonzero(np.array(before) != plan.parent).tolist():
-                self._former[station] = before[station]
+                self._former.setdefault(station, set()).add(before[station])
                 self.repeat_parent(station)
         for station, band in enumerate(plan.bands or ()):
             is_overdue = (
@@ -89,49 +113,79 @@ class Reconciler:
             for station in idle.tolist():
                 self._owe(station, awake=False)
 
-    def on_unplaced(self, now_ms: int, station: int) -> None:
-        is_repeated, self._unplaced_ms[station] = now_ms - self._unplaced_ms[station] < REPLACED_MS, now_ms
-        for each in route(self.parent, station)[:-1] if self.parent and is_repeated else [station]:
-            self.repeat_parent(each)
+    def on_unplaced(self, station: int) -> None:
+        self._former[station] = {NO_PARENT}
+        self.repeat_parent(station)
         if self.bands[station] is not None:
             self._owe(station, band=self.bands[station])
 
     def note_broken(self, station: int, neighbour: int) -> None:
         """A node that still tries a parent which it was told to leave has missed the order."""
-        is_stale = self._former.get(station) == neighbour or station in self._unreminded
-        if self.parent and is_stale and neighbour != self.parent[station]:
-            self.repeat_parent(station)
+        if self.parent and neighbour != self.parent[station]:
+            is_doubted = station in self._assumed and self.parent[neighbour] != station
+            if neighbour in self._former.get(station, ()):
+                self._owe_parent(station)
+            elif is_doubted:
+                self._assumed.remove(station)
+                self._unreminded.add(station)
 
     def repeat_parent(self, station: int) -> None:
-        if self.parent and self.parent[station] != NO_PARENT:
-            self._owe(station, parent=self._deployment.stations[self.parent[station]].node)
+        """No order that has been sent so far will do."""
+        self._issued_ms.pop(station, None)
+        self._owe_parent(station)
 
     def added_to(self, orders: Mapping[int, Order]) -> dict[int, Order]:
-        """What is owed to their nodes goes along."""
+        """What is owed to their nodes goes along, except a parent, which must go down the tree."""
         return {
-            s: self.owed[s]._replace(request=o.request, ping=o.ping, introduce=o.introduce)
-            if s in self.owed
-            else o
+            s: o._replace(awake=self.owed[s].awake, band=self.owed[s].band) if s in self.owed else o
             for s, o in orders.items()
         }
 
     def note_sent(self, issued_ms: int, orders: Mapping[int, Order]) -> None:
         for station, order in orders.items():
-            self.owed.pop(station, None)
+            owed = self.owed.pop(station, Order())
             if order.parent is not None:
                 self._unreminded.discard(station)
+                self._issued_ms.setdefault(station, []).append(issued_ms)
+            elif owed.parent is not None:
+                self._owe_parent(station)
             if order.awake is False:
                 self.dismissed_ms[station] = issued_ms
             if order.band is not None:
                 self._subscriptions.give(station, issued_ms, order.band)
                 self._banded_ms[station] = issued_ms
 
+    def note_placed(self, issued_ms: int, stations: Iterable[int]) -> None:
+        """They have had the dispatch of parents that was issued then, however late that is learnt."""
+        for station in stations:
+            if issued_ms in self._issued_ms.get(station, ()):
+                del self._issued_ms[station]
+                self._former.pop(station, None)
+                self._assumed.discard(station)
+                self._forgive_parent(station)
+
     def note_lost(self, orders: Mapping[int, Order]) -> None:
         for station, order in orders.items():
-            if order.parent is not None:
-                self.repeat_parent(station)
+            if order.parent is not None and station in self._issued_ms:
+                self._owe_parent(station)
             if order.band is not None:
                 self._owe(station, band=self.bands[station])
+
+    def _pressing(self) -> dict[int, set[int]]:
+        """The former parents of those that are owed one, and have not been told again and again."""
+        stations = self.mending.keys() & self._former.keys()
+        return {s: self._former[s] for s in stations if len(self._issued_ms.get(s, ())) < PRESSING_TRIES}
+
+    def _owe_parent(self, station: int) -> None:
+        if self.parent and self.parent[station] != NO_PARENT:
+            self._owe(station, parent=self._deployment.stations[self.parent[station]].node)
+        else:
+            self._forgive_parent(station)
+
+    def _forgive_parent(self, station: int) -> None:
+        self._owe(station, parent=None)
+        if self.owed[station] == Order():
+            del self.owed[station]
 
     def _owe(self, station: int, **parts: object) -> None:
         self.owed[station] = self.owed.get(station, Order())._replace(**parts)  # type: ignore[arg-type]
