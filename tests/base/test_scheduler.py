@@ -1,5 +1,7 @@
 """What the base sends, and when, while no answer comes unless a test gives one. Times are in seconds."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -15,7 +17,7 @@ from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
 from meshjoin.wire.sets import members
 from tests.base.control.test_controller import controller_of, replanned
-from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, SIZE, WORKLOAD, monitor, needs
+from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, RELAYS, SIZE, WORKLOAD, monitor, needs
 from tests.base.offline import Offline
 from tests.stories.mesh import FLASH_FLOOD
 
@@ -152,6 +154,35 @@ def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_n
     for gauge in GAUGES:
         base.controller.reconciler.repeat_parent(gauge)
     assert base.run_to(END_S + ROUND_S + WAVE_S + 1).parents()[0][0] == END_S + ROUND_S + WAVE_S
+
+
+def move(base, stations):
+    """Each is owed a parent, though the one that it has still works."""
+    reconciler = base.controller.reconciler
+    reconciler.note_placed(0, range(SIZE))
+    for station in stations:
+        reconciler.repeat_parent(station)
+
+
+def test_parents_that_can_wait_go_one_dispatch_at_a_time_and_yield_to_a_lacking_crowd(base):
+    move(base, GAUGES)
+    base.lack(GAUGES)
+    assert not base.run_to(END_S + ROUND_S).parents()
+    base.lacking, sent = NOTHING_LACKING, []
+    base.radio.send = lambda now_ms, *_: sent.append(now_ms)
+    base.run_to(END_S + 4 * ROUND_S)
+    assert len(sent) > 1 and np.diff(sent).min() > 3_000
+
+
+def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):
+    move(base, GAUGES)
+    reconciler, tree = base.controller.reconciler, base.controller.parent
+    dead = next(relay for relay in RELAYS if relay != tree[FEW[0]])
+    mended = [tree[FEW[0]] if above == dead else above for above in tree]
+    reconciler.parent = [*mended[: FEW[0]], dead, *mended[FEW[0] + 1 :]]
+    reconciler.follow(base.now_ms, SimpleNamespace(parent=mended, bands=None), 0, np.zeros(SIZE, bool))
+    base.scheduler.monitor.broken(base.now_ms, 0, dead, False)
+    assert {node for _, node in base.run_to(END_S + 1).parents()} == {FEW[0], tree[FEW[0]]}
 
 
 def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):

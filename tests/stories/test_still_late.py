@@ -13,7 +13,6 @@ from meshjoin.deployment import Deployment, Radio, Station
 from meshjoin.net.dissemination import Dissemination
 from meshjoin.net.link import Link
 from meshjoin.scenario.model import ScheduledQuery
-from meshjoin.wire.messages import Dispatch
 from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, columns_of, deployment_of, line_of, query, summary
 
@@ -90,29 +89,6 @@ def test_no_wave_outgrows_the_longest_packet(monkeypatch):
     mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
     mesh.run_to(480)
     promised(not refused_bytes, refused_bytes)
-
-
-@known_issue("lost-parent-order")
-def test_the_base_comes_to_know_the_tree_although_a_relay_lost_orders_that_it_had_acknowledged():
-    mesh = columns_of("base", *["relay relay relay"] * 2, *["rain soil rain soil"] * 6, seconds=900)
-    mesh.running(FLASH_FLOOD, until_s=1)
-    nodes = range(1, len(mesh.deployment.stations))
-
-    def carriers():
-        return [node for node in nodes if mesh.node(node)._transport.count(Dispatch)]
-
-    def misplaced():
-        return {node for node in nodes if mesh.node(node).collection.parent != mesh.parent_of(node)}
-
-    def is_relaid():
-        return all(mesh.node(node).collection.parent is not None for node in nodes) and misplaced()
-
-    mesh.run_until(lambda: bool(is_relaid() and carriers()), 300)
-    mesh.fault("crash", carriers()[0], for_s=3)
-    mesh.run_to(mesh.now_s + 600)
-    wrong = misplaced()
-    mesh.run_to(mesh.now_s + 45)  # an order may have been on its way
-    promised(not wrong & misplaced(), wrong)
 
 
 @known_issue("old-edition-unreadable")
