@@ -2,7 +2,9 @@
 
 import pytest
 
+from meshjoin.base.evidence.intake import Intake
 from meshjoin.deployment import Radio
+from meshjoin.net.dissemination import Dissemination
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire.messages import Chunk, Dispatch, Fetch
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, complete, query
@@ -20,6 +22,29 @@ def test_a_restarted_base_reads_the_first_wave_and_asks_for_nothing():
     assert mesh.story_of(390) == [complete(rows=9)]
     assert not any(isinstance(message, Dispatch) and message.branch.wants_reply for _, message in said)
     mesh.keeps_every_promise()
+
+
+def test_a_restarted_base_reads_the_batches_of_a_plan_that_is_half_replaced(monkeypatch):
+    """The new plan is long, and gets no further than the base's neighbour, as when the air is full."""
+    long = "r.mm > 3" + "".join(f" AND r.mm <> {mm}" for mm in range(100, 3_000, 31))
+    mesh = columns_of("base", *["relay"] * 6, "rain soil rain soil")
+    mesh.running(FLASH_FLOOD, ScheduledQuery("later", query("later", where=long), 300_000), until_s=299)
+    before, read, serve, take = mesh.base.controller.log, [], Dissemination.serve, Intake.take_batch
+
+    def serve_at_the_base_only(plans, now_ms):
+        return None if plans._transport.node else serve(plans, now_ms)
+
+    def watched(intake, now_ms, batch, *others):
+        read.append(bool(batch.covered))
+        return take(intake, now_ms, batch, *others)
+
+    monkeypatch.setattr(Dissemination, "serve", serve_at_the_base_only)
+    mesh.run_until(lambda: mesh.node(1)._version.size_bytes > len(before))
+    mesh.fault("crash", 0, for_s=5)
+    mesh.run_to(mesh.now_s + 20)
+    monkeypatch.setattr(Intake, "take_batch", watched)
+    assert mesh.run_to(mesh.now_s + 100).node(7)._version.size_bytes == len(before)
+    assert any(read), "three rounds were thrown away"
 
 
 def test_a_wiped_base_fetches_the_plan_that_the_mesh_runs_instead_of_spreading_another():

@@ -5,12 +5,9 @@ Each story ends with what is promised. When one is mended, its mark goes, and it
 
 import numpy as np
 
-from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.past.questions import Asked
 from meshjoin.deployment import Deployment, Radio, Station
-from meshjoin.net.dissemination import Dissemination
 from meshjoin.net.link import Link
-from meshjoin.scenario.model import ScheduledQuery
 from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, columns_of, deployment_of, line_of, query, summary
 
@@ -87,30 +84,6 @@ def test_no_wave_outgrows_the_longest_packet(monkeypatch):
     mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
     mesh.run_to(480)
     promised(not refused_bytes, refused_bytes)
-
-
-@known_issue("old-edition-unreadable")
-def test_a_restarted_base_reads_the_batches_of_a_plan_that_is_half_replaced(monkeypatch):
-    """The new plan is long, and gets no further than the base's neighbour, as when the air is full."""
-    long = "r.mm > 3" + "".join(f" AND r.mm <> {mm}" for mm in range(100, 3_000, 31))
-    mesh = columns_of("base", *["relay"] * 6, "rain soil rain soil")
-    mesh.running(FLASH_FLOOD, ScheduledQuery("later", query("later", where=long), 300_000), until_s=299)
-    before, read, serve, take = mesh.base.controller.log, [], Dissemination.serve, Intake.take_batch
-
-    def serve_at_the_base_only(plans, now_ms):
-        return None if plans._transport.node else serve(plans, now_ms)
-
-    def watched(intake, now_ms, batch, *others):
-        read.append(bool(batch.covered))
-        return take(intake, now_ms, batch, *others)
-
-    monkeypatch.setattr(Dissemination, "serve", serve_at_the_base_only)
-    mesh.run_until(lambda: mesh.node(1)._version.size_bytes > len(before))
-    mesh.fault("crash", 0, for_s=5)
-    mesh.run_to(mesh.now_s + 20)
-    monkeypatch.setattr(Intake, "take_batch", watched)
-    assert mesh.run_to(mesh.now_s + 100).node(7)._version.size_bytes == len(before)
-    promised(any(read), "three rounds were thrown away")
 
 
 @known_issue("source-behind-relay-forgotten")

@@ -6,11 +6,12 @@ from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
 from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.placement import peaks as peaks_for
 from meshjoin.planner.workload import Workload
 from meshjoin.query.algebra import conjunction, conjuncts, fields, on_left
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Block, Flags, Matches, Totals
+from meshjoin.query.logical import Block, Flags, Matches, Query, Totals
 from meshjoin.query.model import TRUE, Expr, Time
 from meshjoin.wire import plan as wire
 from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
@@ -58,6 +59,27 @@ def _compile(
         if len(writer.log) <= room_bytes:
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
+
+
+def served_by(
+    workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], log: bytes
+) -> Mapping[BlockKey, tuple[int, ...]] | None:
+    """The blocks whose very fragments an earlier plan runs, on readings thinned no more than they allow.
+    None if it is of other sources."""
+    writer, (round_ms, running, thinned) = _Writer(workload, log), wire.decode(log).selection
+    if writer.log != log:
+        return None
+    tables, serves = list(workload.deployment.settings.tables), dict[BlockKey, tuple[int, ...]]()
+    for key, each in placed.items():
+        allowed = peaks_for(workload, queries, {key: each}, round_ms)
+        if all(
+            any(own[:2] == peak[:2] and own.pane_ms % peak.pane_ms == 0 for own in allowed)
+            for peak in thinned
+            if tables[peak.table] in each.block.tables
+        ):
+            for numbers in (writer.ship_tables(each.block), (writer.fragment(each),)):
+                serves |= {key: numbers} if set(numbers) <= set(running) else {}
+    return serves
 
 
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:

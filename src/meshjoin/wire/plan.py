@@ -139,6 +139,17 @@ def decode(log: bytes) -> QueryPlan:
     return QueryPlan(zlib.crc32(log), directories[0], columns, codes, fragments, selections[-1])
 
 
+def editions_of(log: bytes) -> list[bytes]:
+    """It and the earlier plans that it grew from, oldest first. Raises Malformed."""
+    source, editions = BitReader.of(log), []
+    while source.left:
+        record = _read_record(source)
+        source.take(source.left % 8)
+        if isinstance(record, Selection):
+            editions.append(log[: len(log) - source.left // 8])
+    return editions
+
+
 def _read_record(source: BitReader) -> Record:
     try:
         kind = _KINDS[source.take(3)]

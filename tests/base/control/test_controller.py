@@ -1,13 +1,17 @@
 import numpy as np
+import pytest
 
 from meshjoin.base.catalog import CatalogApi
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed
+from meshjoin.planner import plan as planning
+from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.placement import peaks, place
 from meshjoin.planner.plan import Effort
 from meshjoin.planner.strategy import Strategy
 from tests.base.offline import END_MS, KEY, Offline
-from tests.stories.mesh import FLASH_FLOOD, TOTAL, query
+from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query
 
 COLUMNS = "relay relay", "rain soil soil"
 GAUGE, PROBES = 3, {4, 5}
@@ -68,6 +72,38 @@ def test_after_a_restart_the_mesh_keeps_its_plan_and_its_tree(tmp_path):
     assert after.parent == before.parent
     replanned(base, after)
     assert after.edition.plan.checksum == before.edition.plan.checksum
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_after_a_restart_an_earlier_edition_still_serves_the_blocks_that_it_ran(
+    tmp_path, monkeypatch, is_rewritten
+):
+    """It thins the readings to their peaks, which the later query cannot use."""
+    base, before = running(tmp_path, FLAGS)
+    first = before.edition.plan
+    if is_rewritten:  # as when the flash is full
+
+        def afresh(workload, placed, round_ms, peaks, previous):
+            return compile_plan(workload, dict(reversed(placed.items())), round_ms, peaks, b"")
+
+        monkeypatch.setattr(planning, "compile_plan", afresh)
+    log = before.log
+    submit(base, TOTAL)
+    assert replanned(base, before) and before.log.startswith(log) != is_rewritten
+    assert first.peaks and not before.edition.plan.peaks
+    base.restart()
+    replanned(base, after := controller_of(base))
+    assert after.editions[first.checksum].serves == before.editions[first.checksum].serves
+    assert after.edition.plan.checksum == before.edition.plan.checksum
+
+
+def test_but_not_a_block_that_needs_more_than_its_peaks_although_it_runs_the_fragment(tmp_path):
+    base = Offline(tmp_path, COLUMNS, FLAGS, FLASH_FLOOD)
+    queries = {entry.record.id: entry.query for entry in base.catalog.owing}
+    placed = place(base.workload, queries, Strategy.AUTO, 30_000)
+    thinned = peaks(base.workload, queries, {KEY: placed[KEY]}, 30_000)
+    log, serves = compile_plan(base.workload, placed, 30_000, thinned, b"")
+    assert thinned and served_by(base.workload, queries, placed, log) == {KEY: serves[KEY]}
 
 
 def test_a_full_disk_does_not_stop_a_plan(tmp_path, disk):

@@ -15,15 +15,17 @@ from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.store import Store, StoreError
 from meshjoin.node import fragments
 from meshjoin.planner import rounds
+from meshjoin.planner.compiler import served_by
 from meshjoin.planner.plan import Effort, Plan, Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+from meshjoin.wire.plan import editions_of
 
 SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node
 OBSERVED_ROUNDS = 2  # in which nearly every lead has spoken, before the paths are laid for what they showed
 NEARLY_ALL = 0.9
-EDITIONS_KEPT = 8
+EDITIONS_KEPT, EARLIER_EDITIONS = 8, 5  # of which so many are from before this life
 
 
 class MeshState(NamedTuple):
@@ -155,7 +157,8 @@ class Controller:
         self._ready = None
         self.is_planning, parents, before = False, self.reconciler.parent, self.edition
         if before is None:
-            self._recognise(self.log, plan)
+            self._recognise(plan)
+        rewritten = None if plan.compiled.log.startswith(self.log) else self.log
         self.plan, (self.log, serves) = plan, plan.compiled
         self.reconciler.follow(now_ms, plan, end_ms, self.statistics.spoke_ms >= end_ms)
         if self.log:
@@ -169,20 +172,24 @@ class Controller:
         is_new = edition is not None and (before is None or before.plan.checksum != edition.plan.checksum)
         if is_new or parents != self.reconciler.parent:
             with suppress(StoreError), self._store.transaction():  # they only spare a restart some work
+                if rewritten:
+                    self._store.put_state("rewritten plan", rewritten)
                 self._store.put_state("query plan", self.log)
                 self._store.put_state("parents", self.reconciler.parent)
                 self._store.put_state("unplaced", self.reconciler.state(now_ms))
         return is_new
 
-    def _recognise(self, running: bytes, plan: Plan) -> None:
-        """Until the first plan of this life has spread, the mesh runs an earlier one. That serves the blocks
-        whose very fragments it runs, unless it thins their readings differently."""
-        log, serves = plan.compiled
-        if running and log.startswith(running):
-            old, new = fragments.load(running, self._settings), fragments.load(log, self._settings)
-            if old.peaks in ({}, new.peaks):
-                kept = {key: numbers for key, numbers in serves.items() if set(numbers) <= old.running.keys()}
-                self.editions[old.checksum] = Edition(old, kept)
+    def _recognise(self, plan: Plan) -> None:
+        """Until the first plan of this life has spread, the mesh runs an earlier one, and its far parts may
+        run one that is earlier still. `log` is what the neighbours hold."""
+        logs = (self._store.state("rewritten plan"), self._store.state("query plan"), self.log)
+        earlier = dict.fromkeys(edition for log in logs if log for edition in editions_of(log))
+        queries = self.queries
+        placed = {key: each for key, each in plan.placed.items() if key[0] in queries}
+        for log in list(earlier)[-EARLIER_EDITIONS:]:
+            if (serves := served_by(self._workload, queries, placed, log)) is not None:
+                old = fragments.load(log, self._settings)
+                self.editions[old.checksum] = Edition(old, serves)
 
     def _can_spread(self, now_ms: int, end_ms: int, plan: Plan, is_collecting: bool) -> bool:
         """Batches of two editions cannot be merged, so all nodes should change over in the same round."""
