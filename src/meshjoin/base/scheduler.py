@@ -48,7 +48,7 @@ MOST_CALLED = 300  # sources whose readings a roll call may ask for
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
-LOT_PATIENCE_MS = 60_000  # at most, between two lots of the parents that can wait
+LOT_PATIENCE_MS = 20_000  # at most, between two lots of the parents that can wait
 
 
 @dataclass

@@ -202,23 +202,25 @@ class Downlink:
         is_lot: bool,
     ) -> list[Outgoing]:
         """Down these routes of the tree, a subtree at a time. They have a window of their own, and a *lot* is
-        one dispatch, which goes only when no parent is on its way."""
+        as much as
+        one dispatch holds, and goes only when no parent is on its way."""
         flights = self._flights.values()
         awaited_bytes = sum(
             f.size_bytes[s] for f in flights for s in f.routes if f.orders[s].parent is not None
         )
-        room_bytes = (0 if awaited_bytes else 1) if is_lot else self._first_window_bytes - awaited_bytes
+        room_bytes = (
+            (0 if awaited_bytes else self._dispatch_bytes)
+            if is_lot
+            else self._first_window_bytes - awaited_bytes
+        )
         stations, outgoing = sorted(orders, key=routes.__getitem__), []
         while stations and room_bytes > 0:
+            most_bytes = min(self._dispatch_bytes, room_bytes)
             size_bytes, first, passed = dict[int, int](), routes[stations[0]][0], set[int]()
-            while (
-                stations
-                and routes[stations[0]][0] == first
-                and sum(size_bytes.values()) < self._dispatch_bytes
-            ):
+            while stations and routes[stations[0]][0] == first and sum(size_bytes.values()) < most_bytes:
                 station = stations.pop(0)
                 hops = set(routes[station]) - passed
-                size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * len(hops)
+                size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * (len(hops) - 1)
                 passed |= hops
             room_bytes -= sum(size_bytes.values())
             flight = self._launch(now_ms, {s: routes[s] for s in size_bytes}, orders, size_bytes, False)
