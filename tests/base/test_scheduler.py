@@ -131,6 +131,15 @@ def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(b
     assert END_S + 15 < base.requests()[0][0] < END_S + 28
 
 
+@pytest.mark.parametrize("end_s", [END_S, END_S - ROUND_S])
+def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(base, end_s):
+    base.due = FEW
+    base.controller.statistics.spoke_ms[:] = 1000 * (end_s - ROUND_S)
+    base.lack(FEW, end_s)
+    base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, 0))
+    assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 22).requests()
+
+
 def test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard(base):
     base.run_to(END_S + 1).lack(GAUGES)
     base.run_to(END_S + 15, lambda: base.round.note_batch(base.now_ms, base.now_ms - JAMMED_MS, 1))
@@ -164,14 +173,18 @@ def move(base, stations):
         reconciler.repeat_parent(station)
 
 
-def test_parents_that_can_wait_go_one_dispatch_at_a_time_and_yield_to_a_lacking_crowd(base):
-    move(base, GAUGES)
+def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
+    move(base, FEW)
     base.lack(GAUGES)
-    assert not base.run_to(END_S + ROUND_S).parents()
-    base.lacking, sent = NOTHING_LACKING, []
-    base.radio.send = lambda now_ms, *_: sent.append(now_ms)
-    base.run_to(END_S + 4 * ROUND_S)
-    assert len(sent) > 1 and np.diff(sent).min() > 3_000
+    assert not base.run_to(END_S + 19).parents()
+    base.lacking = NOTHING_LACKING
+    lot = base.run_to(END_S + 19.2).parents()
+    assert {node for _, node in lot} >= set(FEW)
+    base.controller.reconciler.repeat_parent(OTHERS[0])
+    assert base.run_to(END_S + 21).parents() == lot
+    for issued_ms in list(base.downlink._recent):
+        base.downlink.placed(issued_ms, FEW)
+    assert OTHERS[0] in {node for _, node in base.run_to(END_S + 21.2).parents()}
 
 
 def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):

@@ -208,7 +208,7 @@ class Archive:
             version += kind in ("submit", "drop")
         return CatalogCopy(version, 0, [tuple(record) for record in records.values()], (), wiped_ms)
 
-    def last_windows(self):
+    def last_windows(self, by_ms):
         return []
 
     def joined_in_mesh(self, saved, found):
@@ -216,6 +216,7 @@ class Archive:
 
     def export(self, run_folder):
         """Lines of JSON, under a name that a run may write."""
+        (run_folder / "queries.json").write_text('[{"name": "notes", "admitted": true}]')
         (run_folder / "rows").mkdir(exist_ok=True)
         (run_folder / "rows" / "notes.parquet").write_text(self.text())
 

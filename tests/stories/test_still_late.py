@@ -5,7 +5,6 @@ Each story ends with what is promised. When one is mended, its mark goes, and it
 
 import numpy as np
 
-from meshjoin.base.past.questions import Asked
 from meshjoin.deployment import Deployment, Radio, Station
 from meshjoin.net.link import Link
 from tests.known_issues import known_issue, promised
@@ -23,25 +22,6 @@ def late_windows(mesh):
     firsts = [report for report in mesh.reports() if report.revision == 0]
     assert firsts
     return [(report.query, report.window_start) for report in firsts if report.missing]
-
-
-@known_issue("late-wave-is-lost")
-def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():
-    dice, places = np.random.default_rng(5), [("base", 0, 130 * 8)]
-    for x, y in np.ndindex(13, 17):
-        east, north = dice.integers(-30, 31, 2).tolist()
-        places.append(("soil" if (x + 2 * y) % 3 else "rain", 130 * (x + 1) + east, 130 * y + north))
-    sums = "r.x // 800 AS field, count(*) AS n, sum(s.saturation - r.mm) AS head"
-    means = "r.x // 800 AS field, avg(s.saturation * r.mm) AS work"
-    mesh = placed(places, seconds=600, radio=Radio(bitrate=6_000)).sampling_late(300).noisy(2)
-    mesh.running(
-        summary("dry_spot", "SELECT node, ts, saturation FROM soil WHERE saturation < 5"),
-        query("seepage", sums, "r.mm > 2 GROUP BY 1", within_m=280, size_s=60),
-        query("balance", means, "TRUE GROUP BY 1", within_m=180, size_s=120),
-        until_s=1,
-    ).measure(**STORM)
-    late = late_windows(mesh.run_to(900))
-    promised(not late, late)
 
 
 @known_issue("long-window-join-is-late")
@@ -84,18 +64,6 @@ def test_no_wave_outgrows_the_longest_packet(monkeypatch):
     mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
     mesh.run_to(480)
     promised(not refused_bytes, refused_bytes)
-
-
-@known_issue("question-calls-hole-late")
-def test_a_question_about_a_reboot_names_a_hole():
-    other = summary("other", "SELECT node, ts FROM soil WHERE saturation > 99")
-    mesh = line_of("base", "rain soil", seconds=2_000).running(other)
-    mesh.run_to(500).fault("crash", 1, for_s=30)
-    past = mesh.run_to(1_000).base.past
-    asked = Asked("SELECT node, ts, mm FROM rain WHERE mm > 8", 300_000, 900_000)
-    number = past.ask(mesh.simulation.now_ms, asked).id
-    mesh.run_until(lambda: past.get(number).ended_ms, within_s=1_000)
-    promised(past.get(number).missing == [(1, "hole")], past.get(number).missing)
 
 
 @known_issue("crowd-jams-its-own-air")

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from meshjoin.node.program import Node
+from meshjoin.node.replies import Replies
 from meshjoin.wire.messages import Dispatch
 from tests.stories.mesh import FLASH_FLOOD, columns_of
 
@@ -63,6 +64,15 @@ def test_no_lost_order_closes_a_loop_when_a_link_is_turned_round(monkeypatch, de
     monkeypatch.setattr(Node, "_on_dispatch", losing)
     plan_tree(mesh, after)
     mesh.run_until(has_arrived, 200)
+
+
+def test_an_answer_that_comes_by_a_detour_counts(monkeypatch):
+    def by_detour(replies, now_ms, upstream, reply):
+        replies._detours.post(now_ms, reply.facts)
+
+    monkeypatch.setattr(Replies, "_send", by_detour)
+    mesh = columns_of("base", "relay relay", "rain soil").running(FLASH_FLOOD)
+    assert mesh.base.controller.reconciler.state(0)[1] == []
 
 
 def test_a_base_that_restarts_reminds_nobody_who_has_answered():

@@ -61,6 +61,7 @@ notes = st.one_of(
     st.builds(m.Spell, nodes),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
+    st.builds(m.Placed, nodes, seconds_ms.map(lambda ms: ms + 370)),
 )
 facts = st.lists(notes | packed, max_size=6)
 

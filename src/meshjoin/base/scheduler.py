@@ -127,7 +127,7 @@ class Scheduler:
         owed = reconciler.parents_due(now_ms)
         routes = routes_down(self.monitor.reach, controller.parent or [], owed) if owed else {}
         self._lot_ms = self._lot_ms if routes else now_ms
-        if controller.is_planning or not routes:
+        if not routes:
             return
         has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
         has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
@@ -136,9 +136,10 @@ class Scheduler:
         pressing = (pressing | reconciler.unplaced if is_between_waves else pressing) & routes.keys()
         is_quiet = self._within_reach(lacking.urgent) <= FEW_SOURCES and self._roll_call_ms is None
         is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
+        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
         if pressing:
             owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
-        elif not (is_between_waves and (is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS)):
+        elif controller.is_planning or not (is_between_waves and is_lot_due):
             return
         orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
         if self._put_on_air(
@@ -221,16 +222,20 @@ class Scheduler:
         """Without the many whose batches are probably still on their way."""
         round_, needs, spoke_ms = self.round, lacking.urgent, self.controller.statistics.spoke_ms
         round_ms = round_.next_end_ms - round_.end_ms
-        speaks = (
-            round_.due | (spoke_ms > max(round_.end_ms - 3 * round_ms, 0))
-        ) & self.monitor.reach.reachable
-        slow = {s for s, need in needs.items() if speaks[s] and spoke_ms[s] < need.end_ms}
-        ends_ms = {s: next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms) for s in slow}
-        flowing = {end_ms for end_ms in set(ends_ms.values()) if round_.is_wave_flowing(now_ms, end_ms)}
-        slow = {station for station in slow if ends_ms[station] in flowing}
-        if len(slow) <= MANY_SOURCES:  # then asking costs little
-            is_undamaged = round_.is_collecting and not self.monitor.new_failures
-            slow = {station for station in slow if is_undamaged and ends_ms[station] == round_.end_ms}
+        has_spoken = spoke_ms > max(round_.end_ms - 3 * round_ms, 0)
+        detector, reachable, ends_ms = self.monitor.detector, self.monitor.reach.reachable, {}
+        for s in (s for s, need in needs.items() if reachable[s] and spoke_ms[s] < need.end_ms):
+            if round_.summaries_ms[s] == needs[s].end_ms and not has_spoken[s]:
+                ends_ms[s] = needs[s].end_ms
+            elif round_.due[s] or has_spoken[s]:
+                ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
+        is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
+        flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms)}
+        if sum(end_ms in flowing for end_ms in ends_ms.values()) <= MANY_SOURCES:  # then asking costs little
+            flowing &= {round_.end_ms} if is_undamaged and round_.is_collecting else set()
+        failed_ms = detector.suspected_ms[detector.state != ALIVE].max(initial=0)
+        flowing |= {ms for ms in rounds_ms if failed_ms < ms and round_.is_wave_trickling(now_ms, ms)}
+        slow = {station for station, end_ms in ends_ms.items() if end_ms in flowing}
         if urgency == Urgency.LAST_CHANCE:
             slow -= lacking.earliest.keys()
         return {station: need for station, need in needs.items() if station not in slow}

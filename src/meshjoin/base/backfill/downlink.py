@@ -51,6 +51,11 @@ class _Flight:
     is_urgent: bool = False
     is_probe: bool = False
 
+    @property
+    def parents(self) -> dict[int, Order]:
+        """Those of its orders that give one, and have not been answered."""
+        return {s: self.orders[s] for s in self.routes if self.orders[s].parent is not None}
+
 
 class Outgoing(NamedTuple):
     first_hop: int
@@ -201,13 +206,10 @@ class Downlink:
         plan_check: int,
         is_lot: bool,
     ) -> list[Outgoing]:
-        """Down these routes of the tree, a subtree at a time. They have a window of their own, and a *lot* is
-        as much as
-        one dispatch holds, and goes only when no parent is on its way."""
+        """Down these routes of the tree, a subtree at a time. They have a window of their own. A *lot* is as
+        much as one dispatch holds, and goes only when no parent is on its way."""
         flights = self._flights.values()
-        awaited_bytes = sum(
-            f.size_bytes[s] for f in flights for s in f.routes if f.orders[s].parent is not None
-        )
+        awaited_bytes = sum(f.size_bytes[s] for f in flights for s in f.parents)
         room_bytes = (
             (0 if awaited_bytes else self._dispatch_bytes)
             if is_lot
@@ -229,18 +231,12 @@ class Downlink:
             outgoing.append(Outgoing(node, dispatch, flight.orders, self._spent_mj(flight)))
         return outgoing
 
-    def placed(self, issued_ms: int, answering: Collection[int]) -> set[int]:
-        """Those that have had their parents by that dispatch, as these have replied to it."""
+    def placed(self, issued_ms: int, reached: Collection[int]) -> set[int]:
+        """Those that have had their parents by that dispatch, as it has reached these."""
         if (recent := self._recent.get(issued_ms)) is None:
             return set()
-        passed = {
-            hop
-            for hops in recent.routes.values()
-            for at, s in enumerate(hops)
-            if s in answering
-            for hop in hops[: at + 1]
-        }
-        placed = {s for s in passed & recent.orders.keys() if recent.orders[s].parent is not None}
+        ways = (hops[: hops.index(s) + 1] for hops in recent.routes.values() for s in reached if s in hops)
+        placed = recent.parents.keys() & {hop for way in ways for hop in way}
         if flight := self._flights.get(issued_ms):
             flight.routes = {s: hops for s, hops in flight.routes.items() if s not in placed}
         return placed
@@ -309,9 +305,7 @@ class Downlink:
                         self._window_bytes = max(0.6 * self._window_bytes, self._least_window_bytes)
                         self._shrunk_ms = now_ms
                     unanswered |= lacking
-                unanswered |= {
-                    s: flight.orders[s] for s in flight.routes if flight.orders[s].parent is not None
-                }
+                unanswered |= flight.parents
         self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
         return unanswered
 
@@ -347,6 +341,10 @@ class Downlink:
             wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms
+        if any(order.parent is not None for order in own.values()):
+            wait_ms = min(
+                wait_ms, PACKET_LIFE_MS // 2
+            )  # others wait behind it, and a late answer still counts
         flight = _Flight(dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
         self._flights[self._issued_ms] = flight
         self._recent[self._issued_ms] = _Flight(routes, own, size_bytes, now_ms, flight.until_ms, False)

@@ -111,7 +111,7 @@ class Publisher:
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and not statement.previous:
-                entry.next_start_ms = statement.start_ms + entry.query.advance_ms
+                entry.next_start_ms = entry.start_after(statement.start_ms)
                 self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
 
@@ -139,7 +139,13 @@ class Publisher:
         if not statement.previous:
             overruns = self._overruns.setdefault(statement.entry.record.id, overruns)
             overruns.newest_ms = max(overruns.newest_ms, statement.start_ms)
-        return self._workers.start(statement.lane, lambda: _answer(statement, stored, overruns))
+
+        def work() -> Answer | None:
+            if (answer := _answer(statement, stored, overruns)) and answer.failure != PASSED_OVER:
+                self._workers.note_try(statement.lane)
+            return answer
+
+        return self._workers.start(statement.lane, work)
 
     def _report(self, now_ms: int, statement: Statement, answer: Answer) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
