@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Rechecks
+from meshjoin.base.backfill.needs import FEW_SOURCES, NOTHING_LACKING, Lacking, Rechecks
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import HUSH_MS, JAMMED_MS, Event, Round
@@ -174,17 +174,17 @@ def move(base, stations):
 
 
 def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
-    move(base, FEW)
-    base.lack(GAUGES)
+    move(base, GAUGES[:40])
+    base.lack(GAUGES[: 2 * FEW_SOURCES])
     assert not base.run_to(END_S + 19).parents()
+    lot = base.run_to(END_S + 21).parents()
+    assert {node for _, node in lot} >= set(FEW), "or they would starve"
     base.lacking = NOTHING_LACKING
-    lot = base.run_to(END_S + 19.2).parents()
-    assert {node for _, node in lot} >= set(FEW)
-    base.controller.reconciler.repeat_parent(OTHERS[0])
-    assert base.run_to(END_S + 21).parents() == lot
+    base.controller.reconciler.repeat_parent(GAUGES[-1])
+    assert base.run_to(END_S + ROUND_S + 10).parents() == lot
     for issued_ms in list(base.downlink._recent):
-        base.downlink.placed(issued_ms, FEW)
-    assert OTHERS[0] in {node for _, node in base.run_to(END_S + 21.2).parents()}
+        base.downlink.placed(issued_ms, GAUGES)
+    assert GAUGES[-1] in {node for _, node in base.run_to(END_S + ROUND_S + 11).parents()}
 
 
 def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):

@@ -37,6 +37,7 @@ LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already ca
 LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
 DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
 QUEUED_MS = 9_000  # a round trip that takes longer has stood in a queue
+PARENT_WAIT_MS = 30_000  # for its answer. A loss that is not reported is rarer than a long queue
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -207,14 +208,12 @@ class Downlink:
         is_lot: bool,
     ) -> list[Outgoing]:
         """Down these routes of the tree, a subtree at a time. They have a window of their own. A *lot* is as
-        much as one dispatch holds, and goes only when no parent is on its way."""
+        much as one dispatch holds, and goes only when nearly all before it have been answered."""
         flights = self._flights.values()
         awaited_bytes = sum(f.size_bytes[s] for f in flights for s in f.parents)
-        room_bytes = (
-            (0 if awaited_bytes else self._dispatch_bytes)
-            if is_lot
-            else self._first_window_bytes - awaited_bytes
-        )
+        room_bytes = self._first_window_bytes - awaited_bytes
+        if is_lot:
+            room_bytes = self._dispatch_bytes if 8 * awaited_bytes < self._dispatch_bytes else 0
         stations, outgoing = sorted(orders, key=routes.__getitem__), []
         while stations and room_bytes > 0:
             most_bytes = min(self._dispatch_bytes, room_bytes)
@@ -239,6 +238,8 @@ class Downlink:
         placed = recent.parents.keys() & {hop for way in ways for hop in way}
         if flight := self._flights.get(issued_ms):
             flight.routes = {s: hops for s, hops in flight.routes.items() if s not in placed}
+            if placed and not flight.routes:
+                del self._flights[issued_ms]
         return placed
 
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
@@ -263,6 +264,8 @@ class Downlink:
     def finished(self, now_ms: int, issued_ms: int) -> None:
         """A dispatch's last reply has come. What it lacks may be on a detour, and gets a moment longer."""
         if flight := self._flights.get(issued_ms):
+            if flight.parents:
+                return
             if flight.is_timed and not flight.routes and issued_ms in self._recent:
                 self._time(now_ms, self._recent[issued_ms])
             flight.until_ms, flight.is_timed = (
@@ -334,17 +337,15 @@ class Downlink:
             {station: orders[station] for station in routes},
             SPARE_HOPS + max(map(len, routes.values())),
         )
-        if any(_is_answered(order) for order in own.values()):
+        if any(order.parent is not None for order in own.values()):
+            wait_ms: float = PARENT_WAIT_MS
+        elif any(order.wants_reply for order in own.values()):
             failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
             queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
             wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
             wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms
-        if any(order.parent is not None for order in own.values()):
-            wait_ms = min(
-                wait_ms, PACKET_LIFE_MS // 2
-            )  # others wait behind it, and a late answer still counts
         flight = _Flight(dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
         self._flights[self._issued_ms] = flight
         self._recent[self._issued_ms] = _Flight(routes, own, size_bytes, now_ms, flight.until_ms, False)
@@ -352,9 +353,12 @@ class Downlink:
 
     def _spent_mj(self, flight: _Flight) -> np.ndarray:
         radio, (carried_bytes, packets) = self._deployment.settings.radio, np.zeros((2, len(self._node_of)))
+        parents = flight.parents
         for target, hops in flight.routes.items():
             carried_bytes[hops] += flight.size_bytes[target] + 1.5 * len(hops) / len(flight.routes)
-            packets[hops] = np.maximum(packets[hops], 1 + _is_answered(flight.orders[target]))
+            packets[hops] = np.maximum(
+                packets[hops], 1 + (flight.orders[target].wants_reply or target in parents)
+            )
         frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
         awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
         return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
@@ -389,10 +393,6 @@ class Downlink:
                 int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
             )
         return size_bytes
-
-
-def _is_answered(order: Order) -> bool:
-    return order.wants_reply or order.parent is not None
 
 
 def _wide_band_bytes(band: Band) -> int:

@@ -37,7 +37,7 @@ class Reconciler:
         self._deployment, self._subscriptions = deployment, subscriptions
         self._idle_rounds = np.zeros(size, int)
         # These two are by station, and last until its order of a parent is answered.
-        self._former: dict[int, set[int]] = {}  # the parents that it may still have
+        self._former: dict[int, int] = {}  # the parent that it is to leave
         self._issued_ms: dict[int, list[int]] = {}  # of each try
         self._banded_ms = np.full(size, -1)
         self.dismissed_ms = np.full(size, -1)  # when it was last told to sleep
@@ -68,12 +68,12 @@ class Reconciler:
 
     def orphans(self, is_alive: np.ndarray) -> set[int]:
         """Those that are owed a parent, and are still sending to one that has failed."""
-        return {s for s, former in self._pressing().items() if not is_alive[list(former - {NO_PARENT})].all()}
+        return {s for s, former in self._pressing().items() if former != NO_PARENT and not is_alive[former]}
 
     @property
     def unplaced(self) -> set[int]:
         """Those that are owed a parent, and have none."""
-        return {station for station, former in self._pressing().items() if NO_PARENT in former}
+        return {station for station, former in self._pressing().items() if former == NO_PARENT}
 
     @property
     def reminders(self) -> dict[int, Order]:
@@ -86,7 +86,8 @@ class Reconciler:
             self.mending_since_ms = now_ms if plan.parent != self.parent else self.mending_since_ms
             before, self.parent = self.parent or [NO_PARENT] * len(plan.parent), plan.parent
             for station in np.flatnonzero(np.array(before) != plan.parent).tolist():
-                self._former.setdefault(station, set()).add(before[station])
+                if station not in self._former or self.owed.get(station, Order()).parent is None:
+                    self._former[station] = before[station]  # or else it never had that one
                 self.repeat_parent(station)
         for station, band in enumerate(plan.bands or ()):
             is_overdue = (
@@ -114,7 +115,7 @@ class Reconciler:
                 self._owe(station, awake=False)
 
     def on_unplaced(self, station: int) -> None:
-        self._former[station] = {NO_PARENT}
+        self._former[station] = NO_PARENT
         self.repeat_parent(station)
         if self.bands[station] is not None:
             self._owe(station, band=self.bands[station])
@@ -123,7 +124,7 @@ class Reconciler:
         """A node that still tries a parent which it was told to leave has missed the order."""
         if self.parent and neighbour != self.parent[station]:
             is_doubted = station in self._assumed and self.parent[neighbour] != station
-            if neighbour in self._former.get(station, ()):
+            if self._former.get(station) == neighbour:
                 self._owe_parent(station)
             elif is_doubted:
                 self._assumed.remove(station)
@@ -171,7 +172,7 @@ class Reconciler:
             if order.band is not None:
                 self._owe(station, band=self.bands[station])
 
-    def _pressing(self) -> dict[int, set[int]]:
+    def _pressing(self) -> dict[int, int]:
         """The former parents of those that are owed one, and have not been told again and again."""
         stations = self.mending.keys() & self._former.keys()
         return {s: self._former[s] for s in stations if len(self._issued_ms.get(s, ())) < PRESSING_TRIES}
