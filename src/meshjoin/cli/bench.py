@@ -21,6 +21,8 @@ def bench(
     first_seed: Annotated[int, Option(min=1)] = 1,
     nodes: Annotated[int | None, Option(min=20, help="Shrink every larger mesh to this size.")] = None,
     minutes: Annotated[int | None, Option(min=3, help="Measure no longer, after the warm-up.")] = None,
+    # Gains time. The gain was not measured. Off, since such runs give no figures worth keeping. Turn it on to
+    # see that a suite still runs. It has no entry in the journal: see docs/benchmarks.md.
     quick: Annotated[bool, Option("--quick", help="Tiny runs, which only show that it all works.")] = False,
     out: Annotated[Path, Option(help="The Markdown file, rewritten as runs end.")] = Path("runs/bench.md"),
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,

@@ -33,6 +33,8 @@ def swarm(
     ] = None,
     keep: Annotated[Path | None, Option(help="A new folder for the one trial's scenario and run.")] = None,
     failures: Annotated[Path, Option(help="Where to save the scenarios of seeds that fail.")] = FAILURES,
+    # Gains the lateness that only large meshes show: at fc189c9, in 9 of 70 trials, against none of 300 small
+    # ones. Off, since each takes minutes. Turn it on after any change to the air. See journal/lateness.md.
     full_size: Annotated[
         bool,
         Option("--full-size", help="900 nodes, instead of 8 to 80. This also picks among a folder's trials."),

@@ -24,6 +24,8 @@ _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the l
 
 
 class Backups:
+    # `durably` gains backups that outlast a power cut, for a sync of each. Neither was measured. Off, since a
+    # simulation is never resumed. `run` turns it on. See journal/run-folder-not-synced.md.
     def __init__(self, store_path: Path, history_ms: int, durably: bool = False) -> None:
         """`history_ms` is as far as any rollback may go. A run that can be resumed must write `durably`."""
         self._store_path, self._history_ms, self._durably = store_path, history_ms, durably
