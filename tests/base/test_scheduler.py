@@ -1,20 +1,23 @@
 """What the base sends, and when, while no answer comes unless a test gives one. Times are in seconds."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Rechecks
+from meshjoin.base.backfill.needs import FEW_SOURCES, NOTHING_LACKING, Lacking, Rechecks
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.radio import Radio
 from meshjoin.base.round import HUSH_MS, JAMMED_MS, Event, Round
 from meshjoin.base.scheduler import Scheduler
 from meshjoin.net.ports import Outbox
+from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
 from meshjoin.wire.sets import members
 from tests.base.control.test_controller import controller_of, replanned
-from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, SIZE, WORKLOAD, monitor, needs
+from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, RELAYS, SIZE, WORKLOAD, monitor, needs
 from tests.base.offline import Offline
 from tests.stories.mesh import FLASH_FLOOD
 
@@ -150,7 +153,9 @@ def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_thei
     assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(OTHERS)
     for gauge in FEW:
         base.controller.reconciler.repeat_parent(gauge)
-    assert sorted(base.run_to(END_S + WAVE_S + 2).parents()) == [(END_S + WAVE_S + 1, gauge) for gauge in FEW]
+    on_the_way = {hop for gauge in FEW for hop in route(base.controller.parent, gauge)[:-1]}
+    assert set(base.run_to(END_S + WAVE_S + 2).parents()) == {(END_S + WAVE_S + 1, hop) for hop in on_the_way}
+    assert len([node for _, node in base.parents() if node in FEW]) == len(FEW)
 
 
 def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):
@@ -158,6 +163,39 @@ def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_n
     for gauge in GAUGES:
         base.controller.reconciler.repeat_parent(gauge)
     assert base.run_to(END_S + ROUND_S + WAVE_S + 1).parents()[0][0] == END_S + ROUND_S + WAVE_S
+
+
+def move(base, stations):
+    """Each is owed a parent, though the one that it has still works."""
+    reconciler = base.controller.reconciler
+    reconciler.note_placed(0, range(SIZE))
+    for station in stations:
+        reconciler.repeat_parent(station)
+
+
+def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
+    move(base, GAUGES[:40])
+    base.lack(GAUGES[: 2 * FEW_SOURCES])
+    assert not base.run_to(END_S + 19).parents()
+    lot = base.run_to(END_S + 21).parents()
+    assert {node for _, node in lot} >= set(FEW), "or they would starve"
+    base.lacking = NOTHING_LACKING
+    base.controller.reconciler.repeat_parent(GAUGES[-1])
+    assert base.run_to(END_S + ROUND_S + 10).parents() == lot
+    for issued_ms in list(base.downlink._recent):
+        base.downlink.placed(issued_ms, GAUGES)
+    assert GAUGES[-1] in {node for _, node in base.run_to(END_S + ROUND_S + 11).parents()}
+
+
+def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):
+    move(base, GAUGES)
+    reconciler, tree = base.controller.reconciler, base.controller.parent
+    dead = next(relay for relay in RELAYS if relay != tree[FEW[0]])
+    mended = [tree[FEW[0]] if above == dead else above for above in tree]
+    reconciler.parent = [*mended[: FEW[0]], dead, *mended[FEW[0] + 1 :]]
+    reconciler.follow(base.now_ms, SimpleNamespace(parent=mended, bands=None), 0, np.zeros(SIZE, bool))
+    base.scheduler.monitor.broken(base.now_ms, 0, dead, False)
+    assert {node for _, node in base.run_to(END_S + 1).parents()} == {FEW[0], tree[FEW[0]]}
 
 
 def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):

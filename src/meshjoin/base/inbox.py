@@ -75,6 +75,9 @@ class Inbox:
         if arrival.reply:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
             heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
+            self._take_placing(
+                arrival.reply.issued_ms, {s for s, fact in facts if isinstance(fact, m.Broken)}
+            )
         rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
         self.monitor.heard(now_ms, sorted(heard), rebooted)
         for station, fact in facts:
@@ -100,7 +103,9 @@ class Inbox:
             case m.Hello():
                 self.monitor.topology.add_hello(station, fact)
             case m.Unplaced():
-                self.controller.reconciler.on_unplaced(now_ms, station)
+                self.controller.reconciler.on_unplaced(station)
+            case m.Placed(issued_ms=issued_ms):
+                self._take_placing(issued_ms, {station})
             case m.Battery(level_mj=level_mj):
                 self.batteries.read_gauge(now_ms, station, level_mj)
             case m.Degraded(neighbour=node, quality=quality) if node in index_of:
@@ -144,6 +149,9 @@ class Inbox:
         is_round = fact.end_ms == self.round.end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
         is_banded = is_round and bool(controller.plan and controller.plan.bands)
         controller.statistics.note_readings(station, fact.start_ms, fact.end_ms, readings, is_banded)
+
+    def _take_placing(self, issued_ms: int, reached: set[int]) -> None:
+        self.controller.reconciler.note_placed(issued_ms, self.downlink.placed(issued_ms, reached))
 
     def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
         reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station

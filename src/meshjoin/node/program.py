@@ -332,6 +332,7 @@ class Node:
             self.collection.reschedule(now_ms)
         facts = source.answer(now_ms, order.request) if source and order.request else []
         facts += [self._discovery.hello()] if order.introduce else []
+        facts += [m.Placed(self._node, issued_ms)] if order.ping and order.parent is not None else []
         return facts or ([self._health(now_ms)] if order.wants_reply else [])
 
     def _plead(self, now_ms: int) -> None:

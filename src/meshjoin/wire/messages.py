@@ -61,6 +61,13 @@ class Unplaced(NamedTuple):
     node: int
 
 
+class Placed(NamedTuple):
+    """The dispatch of parents that was issued then has come as far as this node."""
+
+    node: int
+    issued_ms: int
+
+
 class Broken(NamedTuple):
     """The neighbour does not acknowledge. A `probed` one was tried for several times as long."""
 
@@ -132,6 +139,7 @@ Fact = (
     | Spell
     | Confirm
     | Packed
+    | Placed
 )
 
 

@@ -6,13 +6,13 @@ broken link only frees whatever was routed over it. The timeout follows the meas
 Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.backfill.routing import routes_to, tree_of
+from meshjoin.base.backfill.routing import laying, routes_to, tree_of
 from meshjoin.base.health.monitor import Reach
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
@@ -29,7 +29,7 @@ from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole,
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
 FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
-ORDER_BYTES = 4
+ORDER_BYTES, HOP_BYTES = 4, 2
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
@@ -37,6 +37,7 @@ LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already ca
 LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
 DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
 QUEUED_MS = 9_000  # a round trip that takes longer has stood in a queue
+PARENT_WAIT_MS = 30_000  # for its answer. A loss that is not reported is rarer than a long queue
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -50,6 +51,11 @@ class _Flight:
     is_timed: bool  # nothing has failed, so its round trip is a fair sample
     is_urgent: bool = False
     is_probe: bool = False
+
+    @property
+    def parents(self) -> dict[int, Order]:
+        """Those of its orders that give one, and have not been answered."""
+        return {s: self.orders[s] for s in self.routes if self.orders[s].parent is not None}
 
 
 class Outgoing(NamedTuple):
@@ -118,12 +124,6 @@ class Downlink:
                         before = awaited.get(station, span)
                         awaited[station] = min(before[0], span[0]), max(before[1], span[1])
         return awaited
-
-    def mending_bytes(self) -> float:
-        """Orders that want no reply have a window of their own."""
-        flights = self._flights.values()
-        silent = (f.size_bytes[s] for f in flights for s in f.routes if not f.orders[s].wants_reply)
-        return self._first_window_bytes - sum(silent)
 
     def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
         """That orders which can wait may ask for now, if the air is to be clear again after so long."""
@@ -199,6 +199,49 @@ class Downlink:
                 )
         return outgoing
 
+    def send_parents(
+        self,
+        now_ms: int,
+        orders: Mapping[int, Order],
+        routes: dict[int, list[int]],
+        plan_check: int,
+        is_lot: bool,
+    ) -> list[Outgoing]:
+        """Down these routes of the tree, a subtree at a time. They have a window of their own. A *lot* is as
+        much as one dispatch holds, and goes only when nearly all before it have been answered."""
+        flights = self._flights.values()
+        awaited_bytes = sum(f.size_bytes[s] for f in flights for s in f.parents)
+        room_bytes = self._first_window_bytes - awaited_bytes
+        if is_lot:
+            room_bytes = self._dispatch_bytes if 8 * awaited_bytes < self._dispatch_bytes else 0
+        stations, outgoing = sorted(orders, key=routes.__getitem__), []
+        while stations and room_bytes > 0:
+            most_bytes = min(self._dispatch_bytes, room_bytes)
+            size_bytes, first, passed = dict[int, int](), routes[stations[0]][0], set[int]()
+            while stations and routes[stations[0]][0] == first and sum(size_bytes.values()) < most_bytes:
+                station = stations.pop(0)
+                hops = set(routes[station]) - passed
+                size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * (len(hops) - 1)
+                passed |= hops
+            room_bytes -= sum(size_bytes.values())
+            flight = self._launch(now_ms, {s: routes[s] for s in size_bytes}, orders, size_bytes, False)
+            [(node, branch)] = laying(flight.routes, orders, self._node_of).items()
+            dispatch = Dispatch(self._issued_ms, plan_check, False, branch)
+            outgoing.append(Outgoing(node, dispatch, flight.orders, self._spent_mj(flight)))
+        return outgoing
+
+    def placed(self, issued_ms: int, reached: Collection[int]) -> set[int]:
+        """Those that have had their parents by that dispatch, as it has reached these."""
+        if (recent := self._recent.get(issued_ms)) is None:
+            return set()
+        ways = (hops[: hops.index(s) + 1] for hops in recent.routes.values() for s in reached if s in hops)
+        placed = recent.parents.keys() & {hop for way in ways for hop in way}
+        if flight := self._flights.get(issued_ms):
+            flight.routes = {s: hops for s, hops in flight.routes.items() if s not in placed}
+            if placed and not flight.routes:
+                del self._flights[issued_ms]
+        return placed
+
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole)
@@ -221,6 +264,8 @@ class Downlink:
     def finished(self, now_ms: int, issued_ms: int) -> None:
         """A dispatch's last reply has come. What it lacks may be on a detour, and gets a moment longer."""
         if flight := self._flights.get(issued_ms):
+            if flight.parents:
+                return
             if flight.is_timed and not flight.routes and issued_ms in self._recent:
                 self._time(now_ms, self._recent[issued_ms])
             flight.until_ms, flight.is_timed = (
@@ -263,6 +308,7 @@ class Downlink:
                         self._window_bytes = max(0.6 * self._window_bytes, self._least_window_bytes)
                         self._shrunk_ms = now_ms
                     unanswered |= lacking
+                unanswered |= flight.parents
         self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
         return unanswered
 
@@ -291,7 +337,9 @@ class Downlink:
             {station: orders[station] for station in routes},
             SPARE_HOPS + max(map(len, routes.values())),
         )
-        if any(order.wants_reply for order in own.values()):
+        if any(order.parent is not None for order in own.values()):
+            wait_ms: float = PARENT_WAIT_MS
+        elif any(order.wants_reply for order in own.values()):
             failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
             queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
             wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
@@ -305,9 +353,12 @@ class Downlink:
 
     def _spent_mj(self, flight: _Flight) -> np.ndarray:
         radio, (carried_bytes, packets) = self._deployment.settings.radio, np.zeros((2, len(self._node_of)))
+        parents = flight.parents
         for target, hops in flight.routes.items():
             carried_bytes[hops] += flight.size_bytes[target] + 1.5 * len(hops) / len(flight.routes)
-            packets[hops] = np.maximum(packets[hops], 1 + flight.orders[target].wants_reply)
+            packets[hops] = np.maximum(
+                packets[hops], 1 + (flight.orders[target].wants_reply or target in parents)
+            )
         frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
         awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
         return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
