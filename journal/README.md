@@ -50,6 +50,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [process-memory.md](process-memory.md), [cluster.md](cluster.md) | 1,000 processes, on one machine and on several |
 | [simulation-speed.md](simulation-speed.md) | where the time of a simulation goes |
 | [verifier.md](verifier.md), [swarm.md](swarm.md), [double-counts.md](double-counts.md), [one-judge.md](one-judge.md), [soak-and-census.md](soak-and-census.md) | checking the promises |
+| [odd-trials.md](odd-trials.md) | uneven sampling, unusual SQL and long absences in the swarm |
 | [saved-seeds.md](saved-seeds.md) | keeping failed seeds safe from changes to the generator |
 | [first-minutes.md](first-minutes.md) | how soon and how steadily `make run` shows results |
 | [import.md](import.md) | field data that does not fit a node |

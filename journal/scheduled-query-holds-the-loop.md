@@ -13,4 +13,7 @@ time at which it was given, so it owes the same windows. In virtual time the loo
 **Test.** `tests/serve/test_backend.py::test_nor_is_that_of_a_scheduled_one`, `tests/base/catalog/test_orders.py`
 
 **Cost.** Such a query may be admitted up to 60 s of mesh time after it is given, which is half of its time for installing. Then the loop waits for the plan, and the
-emulator's clock with it. So it does for a drop or an operator's change that comes meanwhile, since neither may overtake it.
+emulator's clock with it. So it does for a scheduled drop that comes meanwhile, which may not overtake it (`test_the_loop_never_waits_for_the_plan`, expected to fail).
+
+**Independent check.** An operator's change that came meanwhile held the loop too. It now waits beside it, for one more call of the loop in each change
+(`tests/serve/test_backend.py::test_a_change_that_comes_while_that_is_planned_waits_beside_the_loop`).

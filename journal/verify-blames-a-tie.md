@@ -16,3 +16,6 @@ A choice that the query goes on to use can still raise a false alarm: following 
 **Cost.** The verifier sorts each window of a summary, and runs one with a tie again.
 
 **Independent check.** An engine that was made to name the other of two tied probes was called false, so the verifier still allows just one answer within a table. The test fails without the fix.
+
+**Independent check.** The fix let a row that was not provisional be traded for another of the tied in a later revision. The window's last word now says how each tie is broken
+(`test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied`).

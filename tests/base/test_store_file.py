@@ -1,7 +1,10 @@
 """Which files `--resume` takes for a sound store. It must refuse none that a kill or a rollback leaves."""
 
+import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
@@ -260,3 +263,63 @@ def test_the_statistics_that_sqlite_keeps_for_itself_are_no_damage(tmp_path):
         db.execute("ANALYZE")
     require_sound(path)
     Store(path, False, 0).close()
+
+
+@pytest.mark.parametrize("index", ["sqlite_autoindex_reports_1", "reports_by_query"])
+def test_an_index_that_hides_the_last_report_does_not_make_the_base_go_on_from_an_earlier_one(
+    tmp_path, index
+):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        for number in (1, 2, 3):
+            store.add_report(Report(number, 1, "wet", 10 * number, 40, 50, 0, [], [], 0, 0, 0, 0, True))
+    damage(path, index, b"\x0a\0\0\0\x03", b"\x0a\0\0\0\x01")  # the page's count of entries
+    with closing(Store(path, False, 0)) as store:
+        assert (store.last_window_start(1), store.last_report_of("WET")) == (30, 3)
+
+
+def test_damaged_totals_are_not_served(tmp_path):
+    damage(path := with_a_report(tmp_path / "base.sqlite"), "totals", b"wet", b"wat")
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        Archive(path, deployment_of("base", "rain")).totals()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_store_is_opened_without_a_rollback_journal_which_a_kill_would_leave_behind(tmp_path, is_restored):
+    path = tmp_path / "base.sqlite"
+    if is_restored:
+        by_vacuum(with_a_report(tmp_path / "old.sqlite"), path)
+    Path(f"{path}-journal").symlink_to(tmp_path / "nowhere" / "journal")
+    Store(path, True, 0).close()
+    require_sound(path)
+
+
+FAILING_SYNC = """
+#include <errno.h>
+#include <stdlib.h>
+int fsync(int file) { errno = ENOSPC; return getenv("DISK_FAILS") ? -1 : 0; }
+int fdatasync(int file) { return fsync(file); }
+"""
+KILLED_AFTER_A_FAILED_WRITE = """
+import os, pathlib, sys
+from meshjoin.base.store import Store, StoreError
+store = Store(pathlib.Path(sys.argv[1]), True, 0)
+store.put_state("shelf", "confirmed")
+os.environ["DISK_FAILS"] = "1"
+try:
+    store.put_state("shelf", "refused")
+except StoreError:
+    os._exit(9)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="the failing disk is written in C")
+def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(tmp_path):
+    disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=FAILING_SYNC, text=True, check=True
+    )
+    script = [sys.executable, "-c", KILLED_AFTER_A_FAILED_WRITE, path]
+    assert subprocess.run(script, env=os.environ | {"LD_PRELOAD": str(disk)}, check=False).returncode == 9
+    require_sound(path)
+    with closing(Store(path, True, 0)) as store:
+        assert store.state("shelf") == "confirmed"

@@ -46,6 +46,12 @@ def test_every_promise_holds(seed):
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --seed {seed}"])
 
 
+@pytest.mark.parametrize("seed", SHORT_SWARM[:4])
+def test_every_promise_holds_with_odd_inputs(seed):
+    outcome = run_seed(seed, is_odd=True)
+    assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --odd --seed {seed}"])
+
+
 @pytest.mark.parametrize("archive", saved_in("first_dozen") + saved_in("once_failed"))
 def test_every_promise_holds_in_a_saved_trial(archive):
     outcome = run_saved(Replay(archive))

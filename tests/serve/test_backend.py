@@ -169,13 +169,13 @@ def test_a_change_that_comes_while_that_is_planned_waits_beside_the_loop(mesh, c
     mesh.call(schedule)
     with ThreadPoolExecutor(1) as operator:
         calls = mesh.calls
-        dropped = operator.submit(client.drop, "slow")
+        dropped = operator.submit(client.drop, "flood")
         eventually(lambda: mesh.calls > calls)
         mesh.advance(10)
         assert not mesh.call(lambda base, _: base.catalog.named("slow"))
         freed.set()
         dropped.result(PATIENCE_S)
-    assert client.query("slow").state == "dropped"
+    assert (client.query("slow").state, client.query("flood").state) == ("running", "dropped")
 
 
 def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):

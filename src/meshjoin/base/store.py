@@ -64,7 +64,9 @@ class Store:
         try:
             self._db = db = connect(path, isolation_level=None)
             is_new = not has_schema(db, path)
-            db.execute("PRAGMA journal_mode = WAL")
+            if db.execute("PRAGMA journal_mode").fetchone() != ("wal",):
+                db.execute("PRAGMA journal_mode = MEMORY")  # or a kill leaves a file that no reader can undo
+                db.execute("PRAGMA journal_mode = WAL")
             db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
             if is_new:
                 db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};")
@@ -111,9 +113,17 @@ class Store:
                 if db.total_changes > changes:
                     count_commit(db)
         except sqlite3.OperationalError as error:
+            if error.sqlite_errorname.startswith("SQLITE_IOERR"):
+                self._write_over_failed_commit()
             self.failure = f"the base's store cannot be written: {error}"
             raise StoreError(self.failure) from error
         self.failure, self._unsaved_notices = None, []
+
+    def _write_over_failed_commit(self) -> None:
+        """If only its sync failed, it lies whole in the log, and recovery from a kill would carry it out."""
+        with suppress(sqlite3.OperationalError), self._db as db:
+            db.execute("BEGIN IMMEDIATE")
+            count_commit(db)
 
     # Numbers are read from the tables each time, so a transaction that is undone uses none up.
 
@@ -190,18 +200,23 @@ class Store:
                 "DO UPDATE SET reports = reports + 1, rows = rows + excluded.rows",
                 [report.query, report.status, report.revision > 0, report.rows],
             )
+            self._db.execute(
+                "INSERT INTO newest VALUES (?, ?, ?, ?) ON CONFLICT (query_id) DO UPDATE "
+                "SET report = excluded.report, window_start = max(window_start, excluded.window_start)",
+                [report.query_id, report.query, report.report, report.window_start],
+            )
 
     def answer(self, report: int) -> bytes | None:
         [data] = self._db.execute("SELECT data FROM answers WHERE report = ?", [report]).fetchone() or [None]
         return data
 
     def last_report_of(self, query: str) -> int:
-        sql = "SELECT max(report) FROM reports WHERE query = ?"
-        return self._db.execute(sql, [query]).fetchone()[0] or 0
+        """Not by an index of the reports, in which damage could hide the last one."""
+        return max(self._checked("SELECT report FROM newest WHERE query = ?", [query], "newest"), default=0)
 
     def last_window_start(self, query_id: int) -> int | None:
-        sql = "SELECT * FROM reports WHERE query_id = ? ORDER BY window_start DESC LIMIT 1"
-        return next((report.window_start for report in self._reports(sql, [query_id])), None)
+        sql = "SELECT window_start FROM newest WHERE query_id = ?"
+        return max(self._checked(sql, [query_id], "newest"), default=None)
 
     def last_reported_ms(self) -> int:
         row = self._db.execute("SELECT reported_at FROM reports ORDER BY report DESC LIMIT 1").fetchone()
@@ -317,7 +332,7 @@ class Store:
         with damage_explained(self._path):
             return [Report.of_row(row) for row in self._db.execute(sql, parameters)]
 
-    def _checked(self, sql: str, parameters: Sequence[int], *parts: str) -> Iterator[Any]:
+    def _checked(self, sql: str, parameters: Sequence[object], *parts: str) -> Iterator[Any]:
         """A query's one column, unless those parts of the store are damaged."""
         with damage_explained(self._path):
             require_whole(self._db, *parts)

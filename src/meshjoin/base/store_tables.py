@@ -32,6 +32,7 @@ CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
     query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
+CREATE TABLE newest (query_id INTEGER PRIMARY KEY, query TEXT COLLATE NOCASE, report INT, window_start INT);
 CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
 CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
 CREATE TABLE evidence (number INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);

@@ -39,6 +39,8 @@ def swarm(
         bool,
         Option("--full-size", help="900 nodes, instead of 8 to 80. This also picks among a folder's trials."),
     ] = False,
+    # Gains the inputs that wrong answers have come from. The gain was not measured. Off, so that each seed
+    # keeps its meaning. Turn it on after a change to SQL, rounds or logs. See journal/odd-trials.md.
     odd: Annotated[
         bool,
         Option("--odd", help="Add uneven sampling, unusual SQL, changes of round length and long absences."),

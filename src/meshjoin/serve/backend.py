@@ -9,6 +9,7 @@ import logging
 import threading
 import time
 from collections.abc import Callable, Hashable
+from concurrent.futures import wait
 from typing import Any, TypeVar
 
 from fastapi import HTTPException
@@ -172,6 +173,7 @@ class Backend:
             finally:
                 base.store.refusal = None
 
+        wait(self.host.look(lambda base, _: base.orders.being_planned()))
         try:
             outcome = self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
             if texts:

@@ -33,6 +33,8 @@ def check_window(
     """Each row of `given` ends with whether it is provisional."""
     start_ms, end_ms = revisions[0].window_start, revisions[0].window_end
     whole, tied_as = rows_if_any(truth, meaning, start_ms), partial(with_ties_as_in, truth, meaning, start_ms)
+    is_settled = not (revisions[-1].missing or revisions[-1].failure)
+    last_word = [row[:-1] for row in given.get(revisions[-1].report, [])]  # which says how each tie is broken
     for report in (report for report in revisions if not report.failure):
         rows, title, exact = given.get(report.report, []), report.title, whole
         counted = Variant(np.where(np.isin(truth.ids, report.excluded), -1, end_ms))
@@ -44,7 +46,7 @@ def check_window(
             yield Violation(Promise.EXACT, f"{title}: {_some(false, 'false or repeated')}")
         elif lacking := beyond(exact, stated):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: {_some(lacking, 'lacking')}")
-        elif whole is not None and (rash := beyond(firm, tied_as(firm, whole))):
+        elif whole is not None and (rash := beyond(firm, tied_as(last_word if is_settled else firm, whole))):
             yield Violation(Promise.EXACT, f"{title}: {_some(rash, 'not provisional, and not true')}")
         if len(firm) < len(stated) and not report.missing:
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")

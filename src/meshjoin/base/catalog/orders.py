@@ -65,6 +65,10 @@ class Orders:
         self.is_restoring = True
         self._give(now_ms, _Order(restore))
 
+    def being_planned(self) -> list[Future[dict[str, Planned]]]:
+        """For whoever would rather wait for these beside the loop than in `carry_out`."""
+        return [order.planning for order in self._waiting if order.planning]
+
     def retry(self, now_ms: int) -> bool:
         """Call it before publishing. False while orders wait for room: a window may yet cease to be owed."""
         if now_ms >= (self._retry_ms or 0):

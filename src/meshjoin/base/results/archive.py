@@ -23,7 +23,13 @@ import pyarrow.parquet as pq
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
-from meshjoin.base.store_file import connect, damage_explained, require_own_log, require_whole_pages
+from meshjoin.base.store_file import (
+    connect,
+    damage_explained,
+    require_own_log,
+    require_whole,
+    require_whole_pages,
+)
 from meshjoin.base.store_tables import (
     CatalogCopy,
     Notice,
@@ -155,8 +161,11 @@ class Archive:
         return next(iter(found), None)
 
     def totals(self) -> list[Total]:
-        totals = map(Total._make, self._select("SELECT * FROM totals", []))
-        return [total._replace(revised=bool(total.revised)) for total in totals]
+        def read(db: sqlite3.Connection) -> list[Total]:
+            require_whole(db, "totals")
+            return [Total._make(row) for row in db.execute("SELECT * FROM totals")]
+
+        return [total._replace(revised=bool(total.revised)) for total in self._read(read)]
 
     def joining_in_mesh(self) -> set[int]:
         """The ids of the queries that the mesh joined in the latest round in which it joined any."""
