@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.deployment import Hardware, Radio
+from meshjoin.deployment import Hardware, Lookup, Radio
 from tests.known_issues import known_issue, promised
 from tests.planner.test_admission import numbers, snapshots
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, query, summary
@@ -140,6 +140,22 @@ def test_a_replacement_that_fits_only_alone_is_told_to_drop_the_old_text_first()
         assert reason.endswith("only while the old text of q runs: drop that first")
     desk.drop(240_000, "q")
     assert desk.submit(240_000, gauges).admitted
+
+
+@pytest.mark.parametrize("teams", [1, 5])
+def test_a_new_table_is_judged_beside_the_old_texts_of_all_its_readers(teams):
+    def watching(first):
+        return Lookup(("probe", "team"), tuple((first + n, n % teams) for n in range(15)))
+
+    mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "soil " * 15, seconds=300)
+    admitted_of(mesh.sampling_every(220, "soil"))
+    desk = mesh.base.desk
+    select = "SELECT s.node, median(saturation) FROM soil s JOIN watch w ON w.probe = s.node WHERE w.team ="
+    assert desk.load_table(200_000, "watch", watching(6)).version
+    for team in range(teams):
+        assert desk.submit(200_000, summary(f"team_{team}", f"{select} {team} GROUP BY 1")).admitted
+    assert "air time" in str(desk.load_table(240_000, "watch", watching(21)).reason)
+    assert desk.load_table(240_000, "watch", watching(7)).version, "the same probes, but for one"
 
 
 @known_issue("admission refuses what would have fitted")

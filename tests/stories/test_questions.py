@@ -2,9 +2,11 @@
 
 import pytest
 
+from meshjoin.base.backfill.needs import Need
 from meshjoin.base.past.questions import PATIENCE_MS, Asked
+from meshjoin.base.results.windows import Windows
 from tests.known_issues import promised
-from tests.stories.mesh import line_of, summary
+from tests.stories.mesh import FLASH_FLOOD, line_of, summary
 
 
 def test_a_question_about_a_reboot_names_a_hole():
@@ -38,3 +40,21 @@ def test_it_fetches_what_matters_beside_the_hole_and_waits_for_no_more(select, r
     answer = past.get(number)
     assert (answer.missing, answer.rows) == ([(1, "hole")], rows)
     assert answer.ended_ms - answer.asked_ms < PATIENCE_MS
+
+
+def test_a_sensor_that_never_came_up_holds_up_no_question():
+    mesh = line_of("base", "soil soil rain", seconds=600).switched_on_late(3, at_s=10_000)
+    past = mesh.running(FLASH_FLOOD).run_to(500).base.past
+    number = past.ask(mesh.simulation.now_ms, Asked("SELECT count(*) AS n FROM soil", 300_000, 400_000)).id
+    assert mesh.run_to(545) and past.get(number).state == "complete"
+
+
+def test_nor_does_a_live_window_that_always_lacks_a_source_that_can_be_reached(monkeypatch):
+    mesh = line_of("base", "soil soil rain", seconds=600).running(FLASH_FLOOD).run_to(400)
+    past, settle = mesh.base.past, mesh.base.windows.settle
+    lack = {3: Need(0, 30_000, frozenset())}
+    monkeypatch.setattr(Windows, "next_deadline_ms", 10**9)
+    monkeypatch.setattr(mesh.base.windows, "settle", lambda *given: settle(*given)._replace(excused=lack))
+    number = past.ask(mesh.simulation.now_ms, Asked("SELECT count(*) AS n FROM soil", 200_000, 300_000)).id
+    assert mesh.run_to(450) and past.get(number).state == "waiting"
+    assert mesh.run_to(700) and past.get(number).state == "complete"

@@ -147,7 +147,9 @@ class Desk(CatalogApi):
             mesh = self._mapped_mesh
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
-        ended |= {id(each) for each in others if each.name.lower() == query.name.lower()}
+        known = {id(each.query) for each in self.catalog.owing}
+        renewed = {each.name.lower() for each in others if id(each) not in known} | {query.name.lower()}
+        ended |= {id(each) for each in others if id(each) in known and each.name.lower() in renewed}
         lasting = [*(each for each in others if id(each) not in ended), query]
         ending = [each for each in others if id(each) in ended]
         return objections(self._workload, mesh, lasting, self._strategy, self._knowledge.wear(), ending)

@@ -5,6 +5,7 @@ decides what may be asked of the mesh in each.
 """
 
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,7 @@ import numpy as np
 
 from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import NOTHING_LACKING, Need, Needs, Rechecks
+from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Need, Needs, Rechecks
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
@@ -232,7 +233,8 @@ class Base:
         lacking = windows.settle(now_ms, self._standing(now_ms)) if is_waiting else NOTHING_LACKING
         if len(self.topology.hellos) <= 1:
             return True
-        self._scheduler.step(now_ms, lacking, lambda: self._backlog(now_ms), self._roll_call.called_ms)
+        backlog = partial(self._backlog, now_ms, lacking)
+        self._scheduler.step(now_ms, lacking, backlog, self._roll_call.called_ms)
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
         return is_busy or not self._downlink.is_idle
 
@@ -355,7 +357,7 @@ class Base:
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
         return Standing(reach.reachable, reach.cut_off, *known, failed_ms, due)
 
-    def _backlog(self, now_ms: int) -> Needs:
+    def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""
         windows, round_ = self.windows, self._round
         anchors = self._inbox.intake.lacking_anchors(round_.end_ms)
@@ -365,7 +367,8 @@ class Base:
             cut_off = standing.cut_off | self.monitor.detector.found_down_since(since_ms)
             backlog = windows.catch_up(now_ms, standing._replace(cut_off=cut_off))
         has_time = round_.next_end_ms - now_ms > min(PAST_HUSH_MS, self.controller.round_ms // 3)
-        is_free = not windows.awaits_sources and has_time
+        is_fetching = self.monitor.reach.reachable[list(lacking.urgent | lacking.excused)].any()
+        is_free = has_time and (not is_fetching or self.past.is_starved(now_ms))
         past = self.past.step(now_ms, self._standing(now_ms)) if is_free else {}
         return past | {station: Need(*span, frozenset()) for station, span in anchors.items()} | backlog
 

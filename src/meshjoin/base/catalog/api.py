@@ -87,7 +87,9 @@ class CatalogApi:
                 record = self.record_of(old.record.sql, now_ms)
                 record = record._replace(id=record.id + len(entries), tables_version=table.version)
                 running = [each for each in running if each.record.name != record.name]
-                entry, decision = self._judge(record, running, bool(old.record.overridden), table)
+                renewed = first_windows_ms.keys() - {record.name}  # whose old texts run on beside the new
+                others = [*running, *(each for each in self.catalog.running if each.record.name in renewed)]
+                entry, decision = self._judge(record, others, bool(old.record.overridden), table)
                 if not entry:
                     reason = f"{record.name} could not run with this table: {decision.reason}"
                     return TableChange(0, {}, reason)

@@ -37,7 +37,7 @@ from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NAME = "once"
 PATIENCE_MS = 300_000  # long enough for a silent node to be probed again
-LONGEST_PAUSE_MS = 60_000  # that counts against its patience, when live windows have left it no air
+LONGEST_PAUSE_MS = 60_000  # between its turns, and that counts against its patience
 MOST_UNFINISHED = 8
 UNFINISHED = ("waiting", "fetching")
 
@@ -163,8 +163,15 @@ class Questions:
         """Returns whether the fact bears on the question in hand. Raises Malformed."""
         return self._work is not None and self._work.inquiry.take(station, fact)
 
+    def is_starved(self, now_ms: int) -> bool:
+        """Live windows may never leave any air, and a question must end all the same."""
+        if not self._unfinished:
+            return False
+        waits_from_ms = self._work.stepped_ms if self._work else self._unfinished[0].asked_ms
+        return now_ms - waits_from_ms >= LONGEST_PAUSE_MS
+
     def step(self, now_ms: int, standing: Standing) -> Needs:
-        """Call it only when no live window is waiting. Returns what to ask the sources for."""
+        """Call it when no live window needs the air, or it is starved. Returns what to ask the sources."""
         if self._unfinished:
             with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
                 try:

@@ -91,11 +91,6 @@ class Windows:
         return bool(self._answering)
 
     @property
-    def awaits_sources(self) -> bool:
-        """Whether a first report is waiting for the mesh, and not just for its answer."""
-        return any(not window.is_answering for windows in self._live.values() for window in windows)
-
-    @property
     def next_deadline_ms(self) -> int | None:
         """Of the windows that have ended and have no report yet."""
         return min(
