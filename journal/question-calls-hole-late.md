@@ -1,5 +1,7 @@
 # A question about a span with a reboot waited out its patience, and called the hole `late`
 
+> The fix was replaced: see [two-blocks-ask-a-hole-for-ever](two-blocks-ask-a-hole-for-ever.md).
+
 **How it showed.** A dry gauge rebooted once. Asked about those ten minutes, it answered at once: a hole, and nothing over 8 mm. It was asked
 the same for five minutes, and then named as `late`.
 

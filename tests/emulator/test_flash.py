@@ -1,3 +1,4 @@
+import errno
 import os
 from random import Random
 
@@ -90,3 +91,24 @@ def test_a_history_that_a_power_cut_has_torn_can_be_added_to(tmp_path, torn):
     save(chip := Chip.in_file(tmp_path / "1.flash", SIZE_BYTES), 20, 0, b"new")
     chip.roll_back(30_000, 15_000)
     assert chip.read(0, 3) == b"old"
+
+
+@pytest.mark.parametrize("failing", range(3))
+def test_a_sync_that_fails_is_waited_out_and_is_no_fault_of_the_program(tmp_path, monkeypatch, failing):
+    chip, syncs = Chip.in_file(path := tmp_path / "1.flash", SIZE_BYTES), iter(range(100))
+
+    def fsync(_):
+        if next(syncs) == failing:
+            path.write_bytes(bytes(SIZE_BYTES))  # the pages are dropped
+            raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    save(chip, 1, 0, b"new")
+    assert path.read_bytes()[:3] == b"new"
+
+
+def test_a_draft_that_a_kill_left_in_the_history_is_no_part_of_it(tmp_path):
+    save(Chip.in_file(tmp_path / "1.flash", SIZE_BYTES), 1, 0, b"old")
+    (tmp_path / "1.undo" / "0.new").write_bytes((tmp_path / "1.undo" / "0").read_bytes())
+    save(chip := Chip.in_file(tmp_path / "1.flash", SIZE_BYTES), 2, 0, b"new")
+    assert chip.read(0, 3) == b"new"

@@ -58,3 +58,13 @@ def test_nor_does_a_live_window_that_always_lacks_a_source_that_can_be_reached(m
     number = past.ask(mesh.simulation.now_ms, Asked("SELECT count(*) AS n FROM soil", 200_000, 300_000)).id
     assert mesh.run_to(450) and past.get(number).state == "waiting"
     assert mesh.run_to(700) and past.get(number).state == "complete"
+
+
+def test_a_question_with_two_blocks_names_a_hole_as_soon():
+    mesh = line_of("base", "rain rain", seconds=1_000).running()
+    mesh.run_to(400).fault("crash", 1, for_s=20)
+    past = mesh.run_to(700).base.past
+    select = "SELECT ts FROM rain WHERE node = 1 AND mm > 500 UNION ALL SELECT ts FROM rain WHERE node = 2"
+    number = past.ask(mesh.simulation.now_ms, Asked(select, 300_000, 500_000)).id
+    mesh.run_to(760)
+    assert (past.get(number).missing, past.get(number).rows) == ([(1, "hole")], 20)

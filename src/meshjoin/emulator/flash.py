@@ -11,7 +11,7 @@ import mmap
 import os
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -92,14 +92,12 @@ class Chip:
             for offset, data in self._unsynced
         )
         self._undo.append(self.now_ms // self._history_ms, b"".join(changes))
-        for offset, data in self._unsynced:
-            if self._descriptor is None:
+        if self._descriptor is None:
+            for offset, data in self._unsynced:
                 self._cells[offset : offset + len(data)] = data
-            else:  # through the map, a full disk would be a SIGBUS
-                _until_written(disk.write_at, self._descriptor, offset, data)
+        else:  # through the map, a full disk would be a SIGBUS
+            _until_written(_write_durably, self._descriptor, self._unsynced)
         self._unsynced.clear()
-        if self._descriptor is not None:
-            os.fsync(self._descriptor)
         if self._tear:
             raise PowerCut
         self.syncs += 1
@@ -152,6 +150,13 @@ def last_change_ms(folder: Path) -> int:
     return max((at_ms for history in histories for at_ms, _, _ in _changes(history)), default=0)
 
 
+def _write_durably(descriptor: int, changes: Iterable[tuple[int, bytes]]) -> None:
+    """A sync that has failed may have dropped the pages, so to try again is to write them again."""
+    for offset, data in changes:
+        disk.write_at(descriptor, offset, data)
+    os.fsync(descriptor)
+
+
 def _until_written(write: Callable[..., None], *args: object) -> None:
     while True:
         with suppress(OSError):
@@ -190,6 +195,8 @@ class _UndoInFiles:
         self._folder = flash_path.with_suffix(".undo")
         self._folder.mkdir(exist_ok=True)
         self._era = -1
+        for draft in self._folder.glob(f"*{disk.DRAFT_SUFFIX}"):  # left by a kill, as the logs came home
+            draft.unlink()
         for path in self._folder.iterdir():  # the last change may be torn
             os.truncate(path, sum(_CHANGE.size + len(old) for _, _, old in _changes(path.read_bytes())))
 

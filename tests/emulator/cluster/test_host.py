@@ -108,6 +108,23 @@ def test_a_machine_that_stood_idle_does_not_replace_one_that_reboots(cluster, li
     assert logged_s(run, 2) == [2, 12, 22, 52, 62, 72, 82, 92]
 
 
+def test_a_machine_that_has_come_back_at_a_new_address_is_waited_for_there(cluster, live, run):
+    def move():
+        cluster.disk("b").rename(cluster.disk("c"))
+        cluster.up.add("c")
+
+    script(
+        live,
+        (15, then_heard(live, cluster.cut_power, "b")),
+        (25, then_heard(live, move)),
+        (35, then_heard(live, int)),
+        (45, then_heard(live, cluster.cut_power, "c")),
+        (55, then_heard(live, cluster.up.add, "c")),
+    )
+    assert outages(run) == [("crash", "2")] * 2
+    assert logged_s(run, 2) == [2, 12, 32, 42, 62, 72, 82, 92]
+
+
 def break_disk(cluster, machine):
     shutil.rmtree(cluster.disk(machine))
     cluster.disk(machine).touch()

@@ -10,7 +10,7 @@ again.
 """
 
 from collections.abc import Callable, Iterator
-from functools import partial, reduce
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -25,10 +25,8 @@ from meshjoin.base.evidence.views import View
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.base.results.examiner import Standing
 from meshjoin.base.store import Store
-from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.wire.band import NOTHING, hull
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NO_BLOCK = (-1, 0)  # a key that no plan has, so that no batch vouches for anything
@@ -110,7 +108,9 @@ class Inquiry:
         for join, gaps in self._gaps(view, standing):
             for station in gaps.wanted.tolist():
                 if view.askable[station] and (span := view.span_to_ask_for(station)):
-                    needs[station] = Need(*span, frozenset([join])).along_with(needs.get(station))
+                    # No band settles a source that has lost part of the span, so it must send its readings.
+                    joins = frozenset(() if view.has_lost[station] else [join])
+                    needs[station] = Need(*span, joins).along_with(needs.get(station))
         return needs
 
     def finding(self, standing: Standing) -> Finding:
@@ -135,16 +135,7 @@ class Inquiry:
         )
 
     def _view(self) -> View:
-        """A source with a hole has no more to say once all else that it holds back fails its predicates."""
-        view = self._dossier.view(NO_BLOCK, *self._span)
-        if holed := np.flatnonzero(view.has_lost & view.askable).tolist():
-            bands = [reduce(hull, (s.unseen for s in view.lacking(h) if not s.lost), NOTHING) for h in holed]
-            held, may_pass = box.empty(view.unseen.lo.shape), np.zeros_like(view.askable)
-            held.lo[holed], held.hi[holed] = box.of_bands(bands, held.lo.shape[1])
-            for join in self._entry.joins:
-                may_pass |= join.may_pass(0, held) | join.may_pass(1, held)
-            view.askable[holed] = may_pass[holed]
-        return view
+        return self._dossier.view(NO_BLOCK, *self._span)
 
     def _gaps(self, view: View, standing: Standing) -> list[tuple[Join, Gaps]]:
         """The side that leads in live queries is asked first: its word often spares its partners."""

@@ -160,6 +160,7 @@ class RayHost:
         if isinstance(reply, str):
             if reply != self._disk:
                 self._report(Trouble.EMPTY_DISK)
+            if (reply, self.address) != (self._disk, self.home):  # a disk may come back at a new address
                 self._disk, self.home = reply, self.address
                 disk.if_there_is_room(self._note_whereabouts)
         else:

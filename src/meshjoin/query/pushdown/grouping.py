@@ -124,7 +124,11 @@ def read_grouping(cover: Cover) -> Grouping:
                 raise NotApplicable(f"nodes cannot work out their share of {printed(part)}")
     if _spells_a_grouped_column_twice(parts):
         raise NotApplicable("its grouping sets spell one column in two ways, which DuckDB takes for two")
-    is_grouped = bool(aggregates or scope.select.args.get("group"))
+    group = scope.select.args.get("group")
+    shown = (column for item in scope.select.expressions for column in columns_of(item))
+    if group and group.args.get("all") and not aggregates and not any(map(scope.resolve, shown)):
+        raise NotApplicable("GROUP BY ALL finds no column, so DuckDB does not group")
+    is_grouped = bool(aggregates or group)
     named = (_meaning(part, scope, is_grouped) for part in parts if isinstance(part, exp.Column))
     has_windows = any(isinstance(part, exp.Window) for part in parts)
     return Grouping(cover, aggregates, list(filter(None, named)), has_windows)
