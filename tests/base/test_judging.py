@@ -154,6 +154,18 @@ def test_a_base_that_loses_its_store_before_the_survey_still_judges_again(kind):
     assert states(mesh.run_to(240)) == {"probes": "refused", "wet": "running"}
 
 
+@pytest.mark.parametrize("rebooted", [(), range(1, 43)], ids=["alone", "with every node"])
+@pytest.mark.parametrize("heard", [1, 6])
+def test_a_base_that_has_lost_the_survey_warns_if_its_own_links_cannot_carry_a_query(heard, rebooted):
+    unheard = {link: 0 for gauge in range(1 + heard, 7) for link in ((0, gauge), (gauge, 0))}
+    mesh = behind_six_gauges(heard=6).with_links(unheard).running(PROBES, until_s=26)
+    mesh.fault("wipe", 0, for_s=60)
+    if rebooted:
+        mesh.fault("crash", *rebooted, for_s=60)
+    [record] = mesh.run_to(240).archive.queries()
+    assert (record.warning or "").startswith("energy: node 1 ") if heard == 1 else not record.warning
+
+
 def test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused(capsys):
     mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
     display = RunDisplay(mesh.deployment, mesh.folder)

@@ -254,7 +254,7 @@ def test_a_report_that_cannot_be_found_is_not_passed_over_in_its_querys_stream(s
 def test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_log(tmp_path):
     with closing(Store(path := tmp_path / "base.sqlite", durable=False, now_ms=0)):
         left = as_a_kill_leaves(path, tmp_path / "killed")
-    assert Archive(left, deployment_of("base", "rain")).written_ms() == 0
+    assert Archive(left, deployment_of("base", "rain")).progress() == (0, 0)
 
 
 def test_the_statistics_that_sqlite_keeps_for_itself_are_no_damage(tmp_path):

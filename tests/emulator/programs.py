@@ -191,8 +191,11 @@ class Archive:
     def require_sound(self):
         pass
 
-    def written_ms(self):
-        return 0
+    def require_own(self, key):
+        pass
+
+    def progress(self):
+        return 0, 0
 
     def catalog(self, after_table):
         """Here a query's text is its name in capitals, and its name is its id."""

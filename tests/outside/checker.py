@@ -232,6 +232,8 @@ class Check:
         for number, seen in digests.items():
             same = seen == seen[:1] * 2 or number in self._lost
             self._demand(same, Promise.REPORTS_KEPT, f"report {number}'s rows have changed")
+        unasked_ms = self._record.end.get("restored_ms")  # nobody here restores a store
+        self._demand(not unasked_ms, Promise.REPORTS_KEPT, f"the store lost commits unharmed: {unasked_ms}")
         losses, kept = self._outages.store_losses, set(before)
         for report in self._lost.values():
             fair = any(o.lost_from_ms <= report["reported_at_ms"] <= o.surely_from_ms for o in losses)

@@ -15,7 +15,8 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
     sheet    a report's whole window as CSV: the file's name, how many rows it had, and their status
     denial   the answer to a request that has to be turned away
     listing  the queries, at the `first` and at the `last`
-    end      all reports as they were read back at last, the nodes' memory, and what the run logged
+    end      all reports as they were read back at last, the nodes' memory, what the run logged, and
+             the losses of the store that it found and no fault had caused
 """
 
 import json

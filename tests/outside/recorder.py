@@ -4,6 +4,7 @@ The system is met only through its command and its API. The run is given a very 
 stopped from here, so that however slow the clients are, they can read everything back.
 """
 
+import json
 import re
 import subprocess
 import sys
@@ -66,8 +67,9 @@ def record(trial: Trial, folder: Path) -> None:
         pen.note("listing", when="last", queries=api.get("/queries"))
         reports = _read_back(api, pen)
         memory, now_ms = api.get("/emulator")["memory"], api.now_ms()
+    restored_ms = json.loads((folder / "run" / "run.json").read_text()).get("restored_ms", [])
     failures = folder / "run" / "failures.log"
-    pen.note("end", now_ms=now_ms, reports=reports, memory=memory,
+    pen.note("end", now_ms=now_ms, reports=reports, memory=memory, restored_ms=restored_ms,
              failures=failures.read_text() if failures.exists() else "")  # fmt: skip
 
 

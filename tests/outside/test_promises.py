@@ -198,6 +198,10 @@ def lose_a_report_in_a_restart(record):
     record.events["head"][-1]["report"] -= 1
 
 
+def lose_commits_that_no_client_had_seen(record):
+    record.end["restored_ms"] = [500_000]
+
+
 def stream_a_report_twice(record):
     record.events["report"].append(record.events["report"][-1])
 
@@ -302,6 +306,7 @@ DOCTORS = {
     forget_a_query: Promise.QUERIES_KEPT,
     alter_published_rows: Promise.REPORTS_KEPT,
     lose_a_report_in_a_restart: Promise.REPORTS_KEPT,
+    lose_commits_that_no_client_had_seen: Promise.REPORTS_KEPT,
     stream_a_report_twice: Promise.STREAM,
     cut_a_file_short: Promise.FILES,
     call_every_file_complete: Promise.FILES,

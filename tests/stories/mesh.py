@@ -252,13 +252,13 @@ class Mesh:
             (sorted(tuple(row.values()) for row in rows.to_pylist()), left_out) for rows, left_out in tables
         ]
 
-    def verdict(self) -> Verdict:
+    def verdict(self, operated: bool = False) -> Verdict:
         """Runs to the end, and checks the whole run against every promise."""
         simulation, motes = self.simulation, self.simulation.world.motes
         simulation.run_until(self.deployment.settings.finish_ms)
         simulation.finish()
         measured = replace(self.scenario, readings={node: motes[node].sensor.trace for node in self._times})
-        return verify(measured, self.folder, simulation.world.outages)
+        return verify(measured, self.folder, simulation.world.outages, operated=operated)
 
     def keeps_every_promise(self) -> None:
         verdict = self.verdict()

@@ -167,7 +167,7 @@ def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are
     mesh.run_to(500).fault("crash", 0, for_s=10)
     for part in mesh.run_to(505).folder.glob("base.sqlite*"):
         part.unlink()
-    verdict = mesh.verdict()
+    verdict = mesh.verdict(operated=True)
     assert first_reports_s(mesh.reports()) == list(range(240, 1140, 30))
     assert mesh.reports(240)[0].reported_at > 510_000
     assert {r.window_start: r.total_rows for r in mesh.reports()} == dict.fromkeys(

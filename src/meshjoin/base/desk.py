@@ -112,18 +112,20 @@ class Desk(CatalogApi):
         topology = self._knowledge.topology
         if not topology.is_mostly_known or self._knowledge.surveyed_mesh() is None:
             return
-        admit = partial(self._objections, mesh=Mesh.at_best(self._workload.deployment, topology.hellos))
+        at_best = Mesh.at_best(self._workload.deployment, topology.hellos)
+        likely = at_best.as_the_base_hears(topology.hellos)
         running = self.catalog.running
         first = next((each for each in running if each.query in self._judged_on_the_map), None)
         if first and self._is_judging_each:
             earlier = [each.query for each in running[: running.index(first)]]
-            found = [
-                Objection(budget, f"{why}. {FOUND_LATER}") for budget, why in admit(first.query, earlier)
-            ]
+            found = sure = self._objections(first.query, earlier, at_best)
+            if not sure and likely is not at_best:
+                found = self._objections(first.query, earlier, likely)
+            found = [Objection(budget, f"{why}. {FOUND_LATER}") for budget, why in found]
             with suppress(StoreError):
-                self.judge_again(now_ms, first, found)
+                self.judge_again(now_ms, first, found, are_sure=bool(sure))
                 self._judged_on_the_map.remove(first.query)
-        elif first and admit(running[-1].query, [each.query for each in running[:-1]]):
+        elif first and self._objections(running[-1].query, [each.query for each in running[:-1]], likely):
             self._is_judging_each = True
         else:
             self._judged_on_the_map.clear()

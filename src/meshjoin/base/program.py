@@ -74,7 +74,7 @@ class Base:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         settings, size = deployment.settings, len(deployment.stations)
         self._deployment, self._timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms)
+        self.store = store = Store(store_path, durable, now_ms, key)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)

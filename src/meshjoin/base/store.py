@@ -33,6 +33,7 @@ from meshjoin.base.store_file import (
 )
 from meshjoin.base.store_tables import (
     CATALOG_VERSION,
+    MESH,
     NO_WIPE,
     RECENT_NOTICES,
     SCHEMA,
@@ -45,6 +46,7 @@ from meshjoin.base.store_tables import (
     TableVersion,
     Wipe,
     has_schema,
+    mark_of,
     query_records,
     recent_notices,
     state_of,
@@ -59,8 +61,10 @@ RECENT_QUESTIONS = 100
 
 
 class Store:
-    def __init__(self, path: Path, durable: bool, now_ms: int) -> None:
-        """Raises UnreadableStore, or StoreError if there is no room even to open it."""
+    def __init__(self, path: Path, durable: bool, now_ms: int, key: bytes = b"") -> None:
+        """Raises UnreadableStore, or StoreError if there is no room even to open it.
+
+        A new store is marked as that of the mesh which has this key."""
         try:
             self._db = db = connect(path, isolation_level=None)
             is_new = not has_schema(db, path)
@@ -71,8 +75,10 @@ class Store:
             if is_new:
                 db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};")
                 begin_checksums(db)
-                db.execute("COMMIT")
             keep_checksum(db)
+            if is_new:
+                db.execute("INSERT INTO state VALUES (?, ?)", [MESH, mark_of(key)])
+                db.execute("COMMIT")
             with damage_explained(path):
                 require_whole(db, "state")
         except sqlite3.OperationalError as error:

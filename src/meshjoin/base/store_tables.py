@@ -7,6 +7,7 @@ import json
 import sqlite3
 import zlib
 from collections.abc import Sequence
+from hashlib import blake2s
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -48,7 +49,7 @@ CREATE TABLE clock (written_ms INT);
 CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
 """
 RECENT_NOTICES = 10
-CATALOG_VERSION, WIPE = "catalog version", "wipe"  # keys of the state
+CATALOG_VERSION, WIPE, MESH = "catalog version", "wipe", "mesh"  # keys of the state
 NO_WIPE = 0, (), (), ()
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
@@ -186,6 +187,11 @@ def has_schema(db: sqlite3.Connection, path: Path) -> bool:
     return bool(tables)
 
 
+def mark_of(key: bytes) -> bytes:
+    """Tells the store of one mesh from that of another, and gives nothing of the key away."""
+    return blake2s(key, digest_size=16, person=b"store").digest()
+
+
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     require_whole(db, "queries")
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
@@ -206,7 +212,7 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
     if tables_version > after_table:
         require_whole(db, "lookups")
-    wiped_ms, reported_ms, paused, _ = state_of(db, WIPE) or NO_WIPE
+    wiped_ms, reported_ms, paused, unsettled_ms = state_of(db, WIPE) or NO_WIPE
     return CatalogCopy(
         state_of(db, CATALOG_VERSION) or 0,
         tables_version,
@@ -216,6 +222,7 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
         reported_ms,
         paused,
         [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
+        unsettled_ms,
     )
 
 

@@ -127,6 +127,7 @@ def run(
     """Run a scenario with one process for each node. Serves the console, and shows results as they come."""
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator.processes.driver import LiveRun, Options, default_speed
+    from meshjoin.emulator.processes.overtime import finish_ms, with_overtime
     from meshjoin.emulator.processes.service import Service
     from meshjoin.emulator.run_folder import is_finished
 
@@ -155,9 +156,11 @@ def run(
         access.save(out)
         if resume:
             print(f"Resuming at {clock(live.world.agenda.now_ms)}. To the mesh, every node has lost power.")
+            if (until_ms := finish_ms(live.world)) > loaded.deployment.settings.finish_ms:
+                print(f"The store has been restored. To catch up, the run goes on until {clock(until_ms)}.")
         print(f"Starting {nodes} processes, to run at {options.speed:g} times real time. Ctrl-C stops them.")
         print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
-        display, shown = RunDisplay(loaded.deployment, out), []
+        display, shown = RunDisplay(with_overtime(live.world), out), []
 
         def sum_up(summary: Summary) -> None:
             shown.append(summary)
@@ -172,7 +175,7 @@ def run(
             summary = live.run(display.show_time_and_results, linger if keep_serving else None)
     if not shown:
         sum_up(summary)
-    if summary.ended_ms < loaded.deployment.settings.finish_ms:
+    if not live.is_over:
         print(f"Carry on with: meshjoin run {scenario} --out {out} --resume{' --mqtt URL' * bool(broker)}")
         raise typer.Exit(INTERRUPTED)
     is_all_sent = broker is None or _send_backlog(broker, loaded, out)

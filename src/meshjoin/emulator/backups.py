@@ -56,7 +56,14 @@ class Backups:
         self._go_back(-1, now_ms)
 
     def roll_back(self, now_ms: int, back_ms: int) -> None:
-        self._go_back(now_ms - back_ms, now_ms)
+        self._go_back(max(now_ms - back_ms, 0), now_ms)
+
+    def begin_anew(self) -> None:
+        """Another store has been put in its place. No rollback may bring back the one that was moved away,
+        so this one counts as having been there from the start."""
+        self._identity = None
+        self._remove_generations(self._generations_ms())
+        self.update(0)
 
     def _is_written_over(self, log: BinaryIO) -> bool:
         """A writer that is killed may leave a whole commit that the log's index does not know, and the next

@@ -1,20 +1,22 @@
 """The base as the world sees it: a mote with a disk instead of flash, and an operator who gives it orders.
 
 An order is kept until the store shows it. The operator also keeps a copy of the catalog, which takes in each
-change before that is confirmed. Whenever the base starts, it is first given what its store lacks of that
-copy, however that was lost, and then the orders.
+change before that is confirmed, and within a second each that the base makes of itself. Whenever the base
+starts, it is first given what its store lacks of that copy, however that was lost, and then the orders.
 """
 
 import sqlite3
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import dropwhile
+from typing import Any
 
 from meshjoin.base.store import CatalogCopy, Report
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.energy import Batteries
+from meshjoin.emulator.losses import Losses
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
@@ -44,8 +46,7 @@ class BaseMote(Mote):
         self.orders: list[Order] = []
         """Those that no store has been seen to hold."""
         self.confirmed = Confirmed()
-        self.stored_ms = 0
-        """The latest time that the store has been seen to hold, since a fault last spoilt it."""
+        self.losses = Losses()
         self._note_outage = note_outage
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
@@ -69,30 +70,49 @@ class BaseMote(Mote):
         it may not open even for reading. It then counts as empty, which at worst repeats something."""
         stored = CatalogCopy()
         with suppress(sqlite3.OperationalError):
-            stored = self._folder.archive().catalog(self.confirmed.tables_version)
+            stored = self._own_archive().catalog(self.confirmed.tables_version)
+            self._note_progress()
         self.confirmed.note(stored)
         records = self.confirmed.records
         self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))
         return stored
 
+    def note_restore(self, at_ms: int) -> None:
+        """While the base is down. If its store is not as it was left, that is recorded as a rollback."""
+        archive, losses = self._folder.insist(self._own_archive), self.losses
+        if not losses.is_restore(found := self._folder.insist(archive.progress)):
+            return
+        self._folder.insist(self._backups.begin_anew)
+        self.confirmed.undo_wipes_after(self._folder.insist(archive.catalog, self.confirmed.tables_version))
+        restore = Fault(at_ms, at_ms + 1, "rollback", (self.node,), max(at_ms - found[0], 1))
+        losses.note_struck(restore, found)
+        losses.restored_ms.append(at_ms)
+        self._note_outage(restore)
+
     def release(self, kind: str) -> None:
-        if kind == "wipe":
+        if kind == "wipe" and not self.losses.is_restored_since_wipe:
             paused = [record.id for record in self.confirmed.records if record.paused]
             self.confirmed.add(CatalogCopy(wiped_ms=self._agenda.now_ms, paused=paused))
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:
+        """Only once, though a run resumes inside the fault: by then a backup may be in the store's place."""
+        if self.losses.has_struck(fault):
+            return
+        self.note_restore(self._agenda.now_ms - 2)
         self.note_changes()
         if fault.kind == "wipe":
             with suppress(sqlite3.OperationalError):
                 self._ask_the_readers(fault.start_ms - IN_TRANSIT_MS)
-        self.stored_ms = 0
+        self.losses.seen = 0, 0
         self._folder.write_ahead()
         self._folder.insist(self._backups.update, fault.start_ms)
         if fault.kind == "wipe":
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+        self.losses.note_struck(fault, self._folder.insist(self._folder.archive().progress))
+        self._folder.write_ahead()
 
     def _ask_the_readers(self, by_ms: int) -> None:
         """As the store is wiped. They know which windows they have had the last word on, and nothing but
@@ -107,15 +127,17 @@ class BaseMote(Mote):
         last_words = archive.last_words(by_ms - self._logged_ms) if cursors != (None, {}) else ()
         self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), filter(is_unsettled, last_words))
 
-    def _note_loss_by_hand(self) -> None:
-        """A store that has gone back of itself was deleted, or replaced by a backup. That is a rollback."""
-        with suppress(sqlite3.OperationalError):
-            if (written_ms := self._folder.archive().written_ms()) < self.stored_ms:
-                at_ms, self.stored_ms = self._agenda.now_ms - 2, written_ms  # over, so it never strikes
-                self._note_outage(Fault(at_ms, at_ms + 1, "rollback", (self.node,), at_ms - written_ms))
+    def _own_archive(self) -> Any:
+        """Nothing may be taken from the store of another run. Raises UnreadableStore."""
+        archive = self._folder.archive()
+        archive.require_own(self._folder.kept_key())
+        return archive
+
+    def _note_progress(self) -> None:
+        self.losses.seen = max(self.losses.seen, self._folder.archive().progress())
 
     def _boot(self) -> None:
-        self._note_loss_by_hand()
+        self.note_restore(self._agenda.now_ms - 2)  # so that it is over
         lacking = self.confirmed.lacking_in(self.note_changes())
         self._ungiven = list(self.orders)
         super()._boot()
@@ -135,7 +157,7 @@ class BaseMote(Mote):
         if not self.powered or self.device.come_to_rest():
             if self._folder.insist(self._backups.update, self._agenda.now_ms):
                 with suppress(sqlite3.OperationalError):
-                    self.stored_ms = max(self.stored_ms, self._folder.archive().written_ms())
-            if self.running and self.orders:
+                    self._note_progress()
+            if self.running and (self.orders or self.losses.seen[1] > self.confirmed.version):
                 self.note_changes()
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)

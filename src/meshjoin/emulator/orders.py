@@ -11,6 +11,8 @@ from typing import Any, Literal, NamedTuple
 
 from meshjoin.base.store_tables import CatalogCopy, QueryRecord, Report, Row
 
+NEVER_WIPED = CatalogCopy(wiped_ms=-1)  # as news, it takes back all that was noted of wipes
+
 
 class Order(NamedTuple):
     """One of the scenario's. Made of plain values, so that it can be logged."""
@@ -43,7 +45,7 @@ class Confirmed:
     def __init__(self) -> None:
         self.news: list[tuple[Any, ...]] = []
         """All that has been added, in plain values. A resumed run adds it again."""
-        self._version = self._wiped_ms = 0
+        self.version = self._wiped_ms = 0
         self._queries: dict[int, Row] = {}  # by id
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
@@ -61,7 +63,9 @@ class Confirmed:
 
     def add(self, news: CatalogCopy) -> None:
         self.news.append(tuple(news))
-        self._version = max(self._version, news.version)
+        self.version = max(self.version, news.version)
+        if news.wiped_ms == NEVER_WIPED.wiped_ms:
+            self._wiped_ms, self._paused, self._reported_ms, self.unsettled_ms = 0, (), {}, {}
         if news.wiped_ms > self._wiped_ms:
             self._wiped_ms, self._paused = news.wiped_ms, news.paused
         self._queries |= {row[0]: row for row in news.queries}
@@ -84,19 +88,24 @@ class Confirmed:
         unsettled_ms = [(query_id, sorted(each)) for query_id, each in starts_ms.items()]
         self.add(CatalogCopy(reported_ms=reported_ms, unsettled_ms=unsettled_ms))
 
+    def undo_wipes_after(self, restored: CatalogCopy) -> None:
+        """A backup goes on from where it ends, and knows of the wipes before that."""
+        self.add(NEVER_WIPED)
+        self.add(restored._replace(version=0, queries=(), tables=(), questions=()))
+
     def note(self, stored: CatalogCopy) -> None:
         """An old store has nothing to tell."""
-        if stored.version > self._version:
+        if stored.version > self.version:
             changed = [row for row in stored.queries if row != self._queries.get(row[0])]
             questions = [row for row in stored.questions if row != self._questions.get(row[0])]
-            self.add(stored._replace(queries=changed, reported_ms=(), questions=questions))
+            self.add(stored._replace(queries=changed, reported_ms=(), questions=questions, unsettled_ms=()))
 
     def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
-        if stored.version >= self._version and stored.wiped_ms >= self._wiped_ms:
+        if stored.version >= self.version and stored.wiped_ms >= self._wiped_ms:
             return None
         held = {*stored.queries, *stored.questions}
         return CatalogCopy(
-            self._version,
+            self.version,
             self.tables_version,
             [row for row in self._queries.values() if row not in held],
             [row for version, row in self._tables.items() if version > stored.tables_version],

@@ -156,6 +156,11 @@ def facts_of(path: Path) -> dict[str, Any]:
     return {}
 
 
+def key_of(folder: Path) -> bytes:
+    """Empty if there is none yet."""
+    return bytes.fromhex(path.read_text()) if (path := folder / KEY_NAME).exists() else b""
+
+
 def _is_vacant(path: Path) -> bool:
     return not path.exists() or (path.is_dir() and not any(path.iterdir()))
 
@@ -245,8 +250,7 @@ class RunFolder:
         disk.put(self.path / KEY_NAME, f"{key.hex()}\n".encode(), mode=0o600)
 
     def kept_key(self) -> bytes:
-        """Empty if there is none yet."""
-        return bytes.fromhex(path.read_text()) if (path := self.path / KEY_NAME).exists() else b""
+        return key_of(self.path)
 
     def archive(self) -> Any:
         """A reader of the base's store as it is now."""
@@ -306,7 +310,7 @@ class RunFolder:
             hottest_node=hottest.node,
             joined_in_mesh=archive.joined_in_mesh(self._saved_readings(traces), self.found.read()),
         )
-        finished = now_ms >= self._deployment.settings.finish_ms
+        finished = now_ms >= self._deployment.settings.finish_ms  # unless `facts` say otherwise
         self._sync_records()
         self._write_facts({"finished": finished, **facts, **vars(summary)})
         return summary

@@ -79,6 +79,7 @@ class World:
                 replace(outage, end_ms=max(stopped_ms, outage.start_ms + 1)) if is_over else outage
             )
         self._faults.append(Fault(stopped_ms, stopped_ms + RESUME_AFTER_MS, "crash", tuple(self.motes)))
+        self.base.note_restore(stopped_ms + 1)
         for storm in storms:
             self._skip_sensors_past(storm.from_ms)
             self._raise(storm)
@@ -169,6 +170,8 @@ class World:
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
         if unsettled_ms := self.base.confirmed.unsettled_ms:
             facts["owed_again"] = list(unsettled_ms.items())
+        if restored_ms := self.base.losses.restored_ms:
+            facts["restored_ms"] = restored_ms
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)

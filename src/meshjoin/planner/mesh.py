@@ -88,6 +88,18 @@ class Mesh:
         quality = cls.surveyed(deployment, hellos).uninterrupted(hellos).quality
         return cls(deployment, np.maximum(quality, good * may_be_good))
 
+    def as_the_base_hears(self, hellos: Mapping[int, Hello]) -> "Mesh":
+        """Of a base that missed the survey or has lost its counts: without those of its links that neither
+        end lists. That is no proof, since either may have been asleep when the other asked."""
+        heard, counted = _counts(self.deployment, hellos)
+        is_listed = heard[BASE] + heard[:, BASE] > 0
+        is_missing = (self.quality[BASE] > 0) & ~is_listed & np.isin(np.arange(self.size), list(hellos))
+        if counted[BASE] or not (is_listed.any() and is_missing.any()):
+            return self
+        quality = self.quality.copy()
+        quality[BASE, is_missing] = quality[is_missing, BASE] = 0
+        return Mesh(self.deployment, quality)
+
     def uninterrupted(self, hellos: Mapping[int, Hello]) -> "Mesh":
         """With the data sheet's quality for the links whose counts show that the survey was interrupted.
 

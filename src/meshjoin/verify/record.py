@@ -86,6 +86,8 @@ class Record:
     strategy: str
     speed: float | None
     ended_ms: int | None  # None if the run does not say
+    finish_ms: int  # after a restore it may be later than the scenario's. 0 if the run does not say
+    restored_ms: list[int]  # when the base's store was found to have gone back, with no fault to cause it
     program_failures: int  # exceptions, each of which outages.csv lists as a crash
     admissions: list[Admission]
     history: list[Submission] | None  # oldest first; None if the run folder has none
@@ -146,6 +148,8 @@ def read_record(folder: Path) -> Record:
         strategy=strategy,
         speed=speed,
         ended_ms=run.get("ended_ms"),
+        finish_ms=run.get("finish_ms", 0),
+        restored_ms=run.get("restored_ms", []),
         program_failures=run.get("program_failures", 0),
         admissions=admissions,
         history=history,

@@ -9,6 +9,13 @@ from dataclasses import replace
 from meshjoin.scenario.model import Fault, Scenario
 
 
+def prolonged(scenario: Scenario, finish_ms: int) -> Scenario:
+    """A run whose store was restored near its end has a longer drain, in which to catch up."""
+    settings = scenario.deployment.settings
+    longer = replace(settings, drain_ms=max(settings.drain_ms, finish_ms - settings.duration_ms))
+    return replace(scenario, deployment=replace(scenario.deployment, settings=longer))
+
+
 def cut_short(scenario: Scenario, ended_ms: int | None) -> Scenario:
     settings = scenario.deployment.settings
     if ended_ms is None or ended_ms >= settings.finish_ms:

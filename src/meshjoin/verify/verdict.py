@@ -13,8 +13,9 @@ from meshjoin.verify.air import AirCheck
 from meshjoin.verify.energy import Energy, charges_for, energy_of, flat_batteries
 from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import Record, Report, read_frames, read_record
+from meshjoin.verify.restores import as_restored
 from meshjoin.verify.results import ResultCheck
-from meshjoin.verify.stopped import cut_short
+from meshjoin.verify.stopped import cut_short, prolonged
 from meshjoin.verify.submissions import History
 from meshjoin.verify.violation import Promise, Violation, seconds
 
@@ -41,6 +42,7 @@ class Verdict:
     peak_ram_bytes: int
     live_changes: int  # queries that were added, or ended early, on the word of the base's history alone
     stopped_ms: int | None  # if that was before the scenario's end
+    restored_ms: tuple[int, ...]  # when the store lost commits, which is put down to an operator
 
     @property
     def ok(self) -> bool:
@@ -54,6 +56,9 @@ class Verdict:
             caveats.append(f"Operators added or ended {self.live_changes} queries, going by queries.json.")
         if self.stopped_ms is not None:
             caveats.append(f"The run was stopped at {seconds(self.stopped_ms)}, and is judged that far.")
+        for at_ms in self.restored_ms:
+            excuse = "That is excused as a restore by hand. If nobody restored or deleted it, it is a bug."
+            caveats.append(f"Note that {_loss_at(at_ms)}. {excuse}")
         return caveats
 
     def broken(self) -> dict[Promise, list[str]]:
@@ -70,12 +75,17 @@ def verify(
 ) -> Verdict:
     """`also_faults` are those injected from outside, which the scenario does not list.
 
-    A run in real time has an API, through which operators may have changed its queries. One in virtual
-    time is held to the scenario's queries and no others, unless the caller says that it was `operated`.
+    A run in real time has operators, who may have changed its queries or restored its store. One in virtual
+    time is held to the scenario's queries and faults alone, unless the caller says that it was `operated`.
     A run that was stopped early is judged as far as it got.
     """
-    record, planned_ms = read_record(run), scenario.deployment.settings.finish_ms
-    scenario = cut_short(replace(scenario, faults=(*scenario.faults, *also_faults)), record.ended_ms)
+    record = read_record(run)
+    operated = operated or record.speed is not None
+    scenario = replace(
+        scenario, faults=tuple(as_restored([*scenario.faults, *also_faults], record.restored_ms))
+    )
+    scenario = prolonged(scenario, record.finish_ms) if record.restored_ms else scenario
+    scenario, planned_ms = cut_short(scenario, record.ended_ms), scenario.deployment.settings.finish_ms
     deployment, faults, ratios = scenario.deployment, scenario.faults, delivery_ratios(scenario)
     frames = read_frames(run, deployment)
     slack_ms = max(SLACK_MS, round(1000 * (record.speed or 0)))
@@ -86,7 +96,7 @@ def verify(
         charges = charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
     scenario = _without_the_forgotten(scenario, record, outages.base_remembers_from_ms)
-    history = History(scenario, record, operated or record.speed is not None, outages)
+    history = History(scenario, record, operated, outages)
     violations = (
         *ResultCheck(scenario, record, frames, outages, threads).check(history),
         *budgets.check_saved(scenario, record, outages),
@@ -95,13 +105,17 @@ def verify(
         *(() if history.budget_overridden else budgets.check_season(scenario, record, energy)),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
         *_check_programs(record),
+        *(() if operated else (Violation(Promise.NOT_LOST, _loss_at(ms)) for ms in record.restored_ms)),
     )
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     delivery = delivery_of(record.reports)
     stopped_ms = record.ended_ms if deployment.settings.finish_ms < planned_ms else None
-    return Verdict(
-        violations, energy, delivery, len(frames.src), peak_ram_bytes, history.live_changes, stopped_ms
-    )
+    on_trust = history.live_changes, stopped_ms, tuple(record.restored_ms if operated else ())
+    return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust)
+
+
+def _loss_at(at_ms: int) -> str:
+    return f"by {seconds(at_ms)} the base's store had lost commits, and no fault had taken them"
 
 
 def _check_programs(record: Record) -> Iterator[Violation]:

@@ -6,6 +6,7 @@ import os
 import signal
 import sqlite3
 from contextlib import closing
+from dataclasses import replace
 
 import pyarrow.parquet as pq
 import pytest
@@ -15,7 +16,9 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.meshes import line, table
+from meshjoin.scenario.read import as_it_happened
+from meshjoin.verify.verdict import verify
+from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
 
 
@@ -97,7 +100,64 @@ def test_what_the_store_lost_while_the_run_was_stopped_is_recorded_as_a_rollback
         part.unlink()
     if is_restored:
         backup.rename(run / "base.sqlite")
-    kept_ms = Archive(run / "base.sqlite", scenario.deployment).written_ms()
+    kept_ms = Archive(run / "base.sqlite", scenario.deployment).progress()[0]
     LiveRun(scenario, run, Options(100, resume=True)).run()
     [loss] = [outage for outage in table(run / "outages.csv") if outage["kind"] == "rollback"]
     assert (loss["nodes"], round(1000 * (float(loss["start_s"]) - float(loss["back_s"])))) == ("0", kept_ms)
+
+
+def back_up(run):
+    with closing(sqlite3.connect(run / "base.sqlite")) as store:
+        store.execute("VACUUM INTO ?", [str(run.with_suffix(".sqlite"))])
+
+
+def restore(run, backup):
+    for part in run.glob("base.sqlite*"):
+        part.unlink()
+    backup.rename(run / "base.sqlite")
+
+
+def assert_ends_with_every_window(scenario, run):
+    LiveRun(scenario, run, Options(200, resume=True)).run()
+    reports = pq.read_table(run / "reports.parquet").to_pylist()
+    for name in ("wet", "late"):
+        starts_s = {report["window_start"] // 1000 for report in reports if report["query"] == name}
+        assert starts_s == {*range(120 if name == "wet" else 330, 390, 30)}
+    assert json.loads((run / "run.json").read_text())["finished"] and not (run / "resume.log").exists()
+    assert verify(as_it_happened(scenario, run), run).violations == ()
+
+
+def with_a_late_query(*faults):
+    late = ScheduledQuery("late", wet(-1).replace("wet", "late"), 205_000)
+    scenario = line(1, 400, faults, [*SCENARIO.queries, late])
+    settings = replace(scenario.deployment.settings, must_last_season=False)
+    return replace(scenario, deployment=replace(scenario.deployment, settings=settings))
+
+
+def test_a_store_that_is_found_damaged_as_the_run_ends_is_made_good_from_a_backup(tmp_path, monkeypatch):
+    def export(*_):
+        raise UnreadableStore("it is damaged")
+
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    with monkeypatch.context() as patch, pytest.raises(UnreadableStore):
+        patch.setattr(Archive, "export", export)
+        script(LiveRun(scenario, run, Options(200)), (200, lambda: back_up(run)))
+    restore(run, run.with_suffix(".sqlite"))
+    assert_ends_with_every_window(scenario, run)
+
+
+def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):
+    scenario, run = with_a_late_query(fault("wipe", 250, 300, 0)), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(200))
+    script(live, (200, lambda: back_up(run)), (255, live.stop))
+    kept = Archive(run.with_suffix(".sqlite"), scenario.deployment).reports()
+    restore(run, run.with_suffix(".sqlite"))
+    assert_ends_with_every_window(scenario, run)
+    assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+
+
+def test_the_backup_of_another_run_is_refused_and_nothing_is_changed(tmp_path):
+    kill(run := tmp_path / "run")
+    kill(other := tmp_path / "other")
+    restore(run, other / "backup.sqlite")
+    assert_is_refused(run, "another run")

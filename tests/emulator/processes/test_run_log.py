@@ -19,6 +19,7 @@ from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import ThisMachine
 from meshjoin.emulator.processes.run_log import RunLog
+from meshjoin.emulator.run_folder import key_of
 from meshjoin.scenario.model import Air, ScheduledQuery
 from tests.emulator.meshes import RAIN, fault, frames, line, saved_s, table
 from tests.emulator.processes.test_driver import FAST, eventually, pid_of, status_of
@@ -244,7 +245,10 @@ def test_so_is_one_that_is_older_than_the_store(tmp_path):
     kill(line(), tmp_path, 25.5)
     for part in tmp_path.glob("base.sqlite*"):
         part.unlink()
-    with closing(Store(tmp_path / "base.sqlite", False, 0)) as store, store.transaction(60_000):
+    with (
+        closing(Store(tmp_path / "base.sqlite", False, 0, key_of(tmp_path))) as store,
+        store.transaction(60_000),
+    ):
         pass
     is_refused_untouched(tmp_path, OSError, "sqlite was written at 60 s", replace(RESUME, software=MESHJOIN))
 

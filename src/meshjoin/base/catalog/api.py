@@ -107,9 +107,10 @@ class CatalogApi:
         running = self.catalog.running
         return [old.record.sql for query in running for old in self._texts_to_renew(now_ms, query, table)]
 
-    def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection]) -> None:
+    def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection], are_sure: bool) -> None:
         """It is refused after all if it does not fit, unless its first window has ended or an earlier text
-        has made way for it: then it runs on, with a warning. An override stands."""
+        has made way for it: then it runs on, with a warning, as for objections that are not sure. An override
+        stands."""
         record, query = entry.record, entry.query
         first_end_ms = self.catalog.first_start_ms(record.submitted_ms, query.advance_ms) + query.size_ms
         has_replaced = any(
@@ -117,7 +118,7 @@ class CatalogApi:
             for old in self.catalog.named(record.name)
         )
         decision = decide(record.name, objections, self.enforces_season, bool(record.overridden))
-        if not decision.admitted and (now_ms >= first_end_ms or has_replaced):
+        if not decision.admitted and (now_ms >= first_end_ms or has_replaced or not are_sure):
             decision = decision_on(record)._replace(warning=decision.reason)
         if decision != decision_on(record):
             self.catalog.commit(now_ms, [_decided(record, decision)])

@@ -21,6 +21,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.tables import with_tables
+from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
 from meshjoin.base.store_file import (
@@ -31,6 +32,8 @@ from meshjoin.base.store_file import (
     require_whole_pages,
 )
 from meshjoin.base.store_tables import (
+    CATALOG_VERSION,
+    MESH,
     CatalogCopy,
     Notice,
     QueryRecord,
@@ -39,8 +42,10 @@ from meshjoin.base.store_tables import (
     Total,
     catalog_copy,
     has_schema,
+    mark_of,
     query_records,
     recent_notices,
+    state_of,
     table_versions,
     unpack_readings,
 )
@@ -92,10 +97,22 @@ class Archive:
             if db:
                 require_whole_pages(db)
 
-    def written_ms(self) -> int:
-        """The latest time that the store has seen."""
+    def require_own(self, key: bytes) -> None:
+        """That it is the store of the mesh with this key, if there is one. Raises UnreadableStore."""
         with self._snapshot() as db:
-            return (db and db.execute("SELECT max(written_ms) FROM clock").fetchone()[0]) or 0
+            if db and state_of(db, MESH) not in (mark_of(key), None):
+                require_whole(db, "state")
+                raise UnreadableStore(
+                    f"{self._path} is the store of another run, or mesh.key is not this run's. Put back this "
+                    "run's own store, a backup of it or nothing, and resume the run"
+                )
+
+    def progress(self) -> tuple[int, int]:
+        """The latest time that the store has seen, and the version of its catalog."""
+        sql = "SELECT max(written_ms), (SELECT CAST(data AS INT) FROM state WHERE key = ?) FROM clock"
+        with self._snapshot() as db:
+            written_ms, version = db.execute(sql, [CATALOG_VERSION]).fetchone() if db else (0, 0)
+        return written_ms or 0, version or 0
 
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""

@@ -38,6 +38,7 @@ from meshjoin.emulator.processes.host import (
 )
 from meshjoin.emulator.processes.machine import Machine
 from meshjoin.emulator.processes.memory import proportional_bytes
+from meshjoin.emulator.processes.overtime import finish_ms, with_overtime
 from meshjoin.emulator.processes.pace import Account, Pace
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, RemoteBase
@@ -45,7 +46,7 @@ from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
-from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, stopped_run
+from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, key_of, stopped_run
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Fault, Scenario
@@ -87,7 +88,8 @@ def _take_over(out: Path, scenario: Scenario, software: Software) -> tuple[Folde
         store_path, node_folder = out / STORE_NAME, out / NODES_NAME
         archive = resolve_name(software.archive)(store_path, scenario.deployment)
         archive.require_sound()
-        written_ms = {store_path: archive.written_ms(), node_folder: last_change_ms(node_folder)}
+        archive.require_own(key_of(out))
+        written_ms = {store_path: archive.progress()[0], node_folder: last_change_ms(node_folder)}
         run_log = RunLog(out, scenario, written_ms)
         require_home(node_folder, scenario.deployment.settings.hardware.flash_bytes)
         return lock, run_log
@@ -121,6 +123,10 @@ class LiveRun:
     def failures(self) -> int:
         """How often a program has raised an exception."""
         return self._past.failures + sum(device.failures for device in self._devices.values())
+
+    @property
+    def is_over(self) -> bool:
+        return self.world.agenda.now_ms >= finish_ms(self.world)
 
     def stop(self) -> None:
         """End the run early and in good order. Safe to call from a signal handler or another thread."""
@@ -159,9 +165,11 @@ class LiveRun:
     def _write_folder(self) -> Summary:
         folder = self.world.folder
         folder.insist(partial(self._log.write, with_accounts=True))
+        self.world.base.note_changes()
+        folder.write_ahead()
         folder.write_log = lambda: None
         summary = folder.insist(partial(self.world.finish, **self._facts()))
-        if summary.ended_ms >= self.world.settings.finish_ms:
+        if self.is_over:
             self._log.discard()
         return summary
 
@@ -214,7 +222,7 @@ class LiveRun:
     def _add_base(self, share: Share) -> RemoteBase:
         options, scenario = self._options, self.world.scenario
         setup = BaseSetup(
-            scenario.deployment,
+            with_overtime(self.world),
             share.firmware,
             options.strategy,
             self.world.folder.store_path,
@@ -265,10 +273,13 @@ class LiveRun:
                 self._devices[node].audit(in_doubt)
 
     def _keep_pace(self, progress: Callable[[int], None] | None) -> None:
-        agenda, switchboard = self.world.agenda, self._switchboard
         # Anew, so that start-up does not count.
-        self.pace = pace = Pace(self._options.speed, agenda.now_ms, self.world.settings.warmup_ms)
-        finish_us, progress_at_s = self.world.settings.finish_ms * 1000, 0.0
+        self.pace = Pace(self._options.speed, self.world.agenda.now_ms, self.world.settings.warmup_ms)
+        while not self.is_over and self._give_up_at_s is None:
+            self._keep_pace_until(finish_ms(self.world) * 1000, progress)
+
+    def _keep_pace_until(self, finish_us: int, progress: Callable[[int], None] | None) -> None:
+        agenda, switchboard, pace, progress_at_s = self.world.agenda, self._switchboard, self.pace, 0.0
         while agenda.now_us < finish_us and self._give_up_at_s is None:
             due_us = min(finish_us, pace.due_us)
             while agenda.step(min(due_us, switchboard.horizon_us)):
@@ -330,6 +341,8 @@ class LiveRun:
 
     def _facts(self) -> dict[str, object]:
         return {
+            "finished": self.is_over,
+            "finish_ms": finish_ms(self.world),
             "fingerprint": fingerprint(self.world.scenario),
             "machines": self._machines,
             "start_up_s": round(self._start_up_s, 1),

@@ -1,0 +1,105 @@
+"""An operator puts a backup in the place of the base's store, before or after other losses."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from meshjoin.base.errors import UnreadableStore
+from meshjoin.scenario.model import Fault
+from meshjoin.verify.violation import Promise
+from tests.base.test_judging import PROBES, RAIN, behind_six_gauges
+from tests.stories.mesh import FLASH_FLOOD, STORM, line_of
+
+EVERY_WINDOW = dict.fromkeys(range(240_000, 1_140_000, 30_000), 9)
+
+
+def in_a_storm():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    return mesh
+
+
+def backup_of(mesh):
+    path = mesh.folder.with_name(f"{mesh.simulation.now_ms}.sqlite")
+    with closing(sqlite3.connect(mesh.folder / "base.sqlite")) as store:
+        store.execute("VACUUM INTO ?", [str(path)])
+    return path
+
+
+def restore(mesh, backup):
+    """To the base and to the run's records, a stop and a resumption are a crash."""
+    mesh.fault("crash", 0, for_s=10)
+    for part in mesh.run_to(mesh.simulation.now_ms / 1000 + 5).folder.glob("base.sqlite*"):
+        part.unlink()
+    if backup:
+        backup.rename(mesh.folder / "base.sqlite")
+
+
+def assert_has_every_window(mesh):
+    verdict = mesh.verdict(operated=True)
+    assert verdict.ok, "\n".join(map(str, verdict.violations))
+    assert {report.window_start: report.total_rows for report in mesh.reports()} == EVERY_WINDOW
+
+
+@pytest.mark.parametrize("back_s", [200, 500], ids=["to after the backup", "to before it"])
+def test_a_rollback_does_not_bring_back_the_store_that_a_backup_has_replaced(back_s):
+    mesh = in_a_storm().run_to(400)
+    backup, kept = backup_of(mesh), mesh.reports()
+    restore(mesh.run_to(700), backup)
+    mesh.run_to(800).simulation.inject(Fault(800_000, 810_000, "rollback", (0,), back_s * 1000))
+    assert_has_every_window(mesh)
+    assert [report for report in mesh.reports() if report.reported_at < 800_000] == kept
+
+
+@pytest.mark.parametrize("restored_s", [605, 615, 800], ids=["inside it", "just after", "long after"])
+@pytest.mark.parametrize("kind", ["wipe", "rollback"])
+def test_a_backup_makes_good_a_later_loss(kind, restored_s):
+    mesh = in_a_storm().run_to(500)
+    backup, kept = backup_of(mesh), mesh.reports()
+    mesh.run_to(600).simulation.inject(Fault(600_000, 612_000, kind, (0,), 300_000))
+    restore(mesh.run_to(restored_s), backup)
+    assert_has_every_window(mesh)
+    assert mesh.reports()[: len(kept)] == kept
+
+
+def test_but_not_an_earlier_wipe():
+    mesh = in_a_storm()
+    mesh.run_to(400).fault("wipe", 0, for_s=10)
+    backup, kept = backup_of(mesh.run_to(600)), mesh.reports()
+    mesh.run_to(650).fault("wipe", 0, for_s=10)
+    restore(mesh.run_to(800), backup)
+    assert mesh.verdict(operated=True).violations == ()
+    assert [r.window_start for r in mesh.reports()] == [*range(kept[0].window_start, 1_140_000, 30_000)]
+
+
+def test_a_restore_can_be_taken_back_by_another():
+    mesh = in_a_storm()
+    older, newer = backup_of(mesh.run_to(400)), backup_of(mesh.run_to(600))
+    restore(mesh.run_to(700), older)
+    restore(mesh.run_to(800), newer)
+    assert_has_every_window(mesh)
+
+
+@pytest.mark.parametrize("operated", [True, False])
+def test_commits_that_vanish_in_a_crash_are_never_excused_in_silence(operated):
+    mesh = in_a_storm()
+    backup = backup_of(mesh.run_to(400))
+    restore(mesh.run_to(500), backup)
+    verdict = mesh.verdict(operated)
+    [said] = verdict.caveats if operated else verdict.broken()[Promise.NOT_LOST]
+    assert "had lost commits" in said and verdict.ok == operated
+
+
+def test_a_query_that_the_base_refused_after_the_survey_stays_refused_as_it_was():
+    mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
+    decided = mesh.run_to(280).archive.queries()
+    restore(mesh, None)
+    assert mesh.run_to(400).archive.queries() == decided and decided[0].state == "refused"
+
+
+def test_a_base_does_not_start_on_the_store_of_another_run():
+    mesh, other = in_a_storm(), line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD, seed=2)
+    restore(mesh.run_to(400), backup_of(other))
+    with pytest.raises(UnreadableStore, match="another run"):
+        mesh.run_to(420)
