@@ -18,3 +18,6 @@ and `test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reve
 `test_a_join_that_reads_a_union_is_priced_by_its_rows`, an expected failure.
 
 **Cost.** Such a statement is refused where its flat form is. A condition on an aggregate is taken to pass.
+
+**Independent check.** The fix erred both ways. It refused "the latest reading of each gauge" when that was written as a join on `max(ts)`, which now leaves one reading.
+And it still admitted a named `WINDOW`, a `QUALIFY` that ranks nothing, and `GROUP BY ts // 1000`. All are now among those tests' cases.

@@ -259,3 +259,26 @@ def test_readings_too_far_apart_for_the_clock_stop_the_import(tmp_path):
     with pytest.raises(ScenarioError, match=r"rain\.csv:4: this reading is too long before"):
         imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + "\nMill,1970-01-01T00:00:00Z,3")
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize(
+    "time", ["2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00"]
+)
+def test_a_time_that_python_would_misread_is_set_aside(tmp_path, time):
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
+    assert measured(scenario) == {"mm": ["1", "2"]}
+    assert ["rain.csv:4: time must look like" in line for line in remarks.unused] == [True]
+
+
+@pytest.mark.parametrize(
+    "time", ["20260301T140520Z", "2026-03-01 15:05:20.000+0100", "2026-03-01T14:05:20 Z"]
+)
+def test_the_usual_spellings_of_a_time_are_read(tmp_path, time):
+    scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
+    assert (scenario.readings[1].ts - scenario.readings[1].ts[0]).tolist() == [0, 10_000, 20_000]
+
+
+def test_codes_that_would_become_one_number_are_kept_apart(tmp_path):
+    scenario, remarks = imported(tmp_path, with_column("reach", "2", "1.1", "1.10"), MM)
+    assert sorted(static(scenario, "reach")) == ["1.1", "1.10", "2"]
+    assert "both 1.1 and 1.10" in remarks.changes[0]

@@ -8,6 +8,7 @@ import pytest
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
+from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
@@ -155,3 +156,11 @@ def test_commas_with_nothing_between_them_are_no_columns(tables):
     (tables / "limits.csv").write_text("a,,b,,\n1,,3,,\n4\n,,,,\n")
     lookup = read_scenario(tables.parent).deployment.lookups["limits"]
     assert lookup == Lookup(("a", "b"), ((1, 3), (4, None)))
+
+
+def test_an_operators_table_may_not_merge_two_codes(tmp_path):
+    (path := tmp_path / "limits.csv").write_text("station,mm\n1.1,5\n1.2,5.0\n1.2,0.5\n1.3,.5\n")
+    assert read_lookups(tmp_path, (), may_round=False)
+    path.write_text("station,mm\n1.1,5\n1.10,50\n")
+    with pytest.raises(ScenarioError, match=r"station has both 1\.1 and 1\.10"):
+        read_lookups(tmp_path, (), may_round=False)

@@ -37,9 +37,26 @@ def first_rounded(cells: Sequence[str], values: Sequence[StaticValue]) -> int | 
     )
 
 
+def merged_codes(cells: Sequence[str]) -> str | None:
+    """Says which two cells would become one number, if they may be codes, as 1.1 and 1.10 may."""
+    spelt: dict[Decimal, str] = {}
+    for cell, value in zip(cells, typed(cells), strict=True):
+        if isinstance(value, Decimal) and value % 1:
+            other = spelt.setdefault(Decimal(cell), cell)
+            if other.partition(".")[2] != cell.partition(".")[2]:
+                return f"{other} and {cell}"
+    return None
+
+
 def typed_column(path: Path, name: str, cells: Sequence[str], may_round: bool = True) -> list[StaticValue]:
-    """As `typed`, with a warning if a value is rounded, or else an error."""
+    """As `typed`, with a warning if a value is rounded or merged with another, or else an error."""
     values = typed(cells)
+    if merged := merged_codes(cells):
+        problem = f"{name} has both {merged}, which are one number"
+        if not may_round:
+            advice = "Write them alike, or if they are codes, add a row in which that column has a word"
+            raise ScenarioError.at(path, None, f"{problem}. {advice}")
+        warn(path, None, problem)
     if (index := first_rounded(cells, values)) is not None:
         if not may_round:
             problem = f"{name} is {cells[index]}, but a column holds {STATIC_SCALE} decimal places"

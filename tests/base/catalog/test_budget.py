@@ -97,6 +97,7 @@ def test_queries_share_the_time_of_the_base(submit):
 COLUMNS = "r.node AS gauge, r.ts AS gauge_ts, r.mm, s.node AS probe, s.ts AS probe_ts, s.saturation"
 NEAR = "ON ST_DWithin(r.pos, s.pos, 200)"
 
+LAST = "(SELECT node, max(ts) AS t FROM rain GROUP BY 1)"
 PAIRS = f"WITH p AS (SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR})"
 
 
@@ -176,6 +177,10 @@ def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(su
         f"SELECT r.node, r.ts FROM rain r LEFT JOIN soil s {NEAR} WHERE s.node IS NULL",
         f"FROM (SELECT node, pos, max(mm) FROM rain GROUP BY ALL) r JOIN soil s {NEAR}",
         f"FROM (SELECT *, rank() OVER (ORDER BY mm) AS n FROM rain) r JOIN soil s {NEAR} WHERE n = 1",
+        f"FROM (SELECT a.* FROM rain a JOIN {LAST} b ON a.node = b.node AND a.ts = b.t) r JOIN soil s {NEAR}",
+        f"FROM rain r JOIN soil s {NEAR} WHERE r.ts = (SELECT max(ts) FROM rain b WHERE b.node = r.node)",
+        f"FROM (FROM rain QUALIFY ts = max(ts) OVER (PARTITION BY node)) r JOIN soil s {NEAR}",
+        f"FROM (FROM rain QUALIFY rank() OVER (PARTITION BY node ORDER BY ts) <= 1) r JOIN soil s {NEAR}",
         f"{PAIRS} FROM p WHERE gauge = 1",
         f"{PAIRS} FROM p WHERE abs(gauge_ts - probe_ts) < 5000",
         f"{PAIRS} SELECT gauge, median(mm) FROM p WHERE mm > 0 GROUP BY gauge",
@@ -204,6 +209,9 @@ def test_a_subquery_over_a_table_function_is_priced_like_any_other(submit):
         f"FROM (SELECT DISTINCT {COLUMNS} FROM rain r JOIN soil s {NEAR}) WHERE mm >= 0",
         f"{PAIRS}, wet AS (FROM p WHERE mm > 0) SELECT gauge FROM wet WHERE saturation > 0",
         f"{PAIRS} SELECT n.x, p.mm FROM nodes n JOIN p ON n.node = p.gauge",
+        f"FROM (SELECT pos, sum(mm) OVER w FROM rain WINDOW w AS (PARTITION BY node)) r JOIN soil s {NEAR}",
+        f"FROM (FROM rain QUALIFY mm >= lag(mm) OVER (PARTITION BY node ORDER BY ts)) r JOIN soil s {NEAR}",
+        f"FROM (SELECT pos, max(mm) FROM rain GROUP BY node, pos, ts // 1000) r JOIN soil s {NEAR}",
     ],
 )
 def test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups(

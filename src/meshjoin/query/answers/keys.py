@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 from sqlglot import exp
 
+from meshjoin.query.sql.dialect import DIALECT
 from meshjoin.query.sql.scalars import is_scalar_step
 from meshjoin.query.sql.scope import Reference, Scope, Source
 
@@ -25,7 +26,7 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
         return None if has_star else _references(scope, [*shown, *group.find_all(exp.Column)])
     if distinct and (on := distinct.args.get("on")):
         return _references(scope, list(on.find_all(exp.Column)))
-    if qualify:
+    if qualify and (qualify.find(exp.EQ) or any(_is_rank(each) for each in select.find_all(exp.Window))):
         parts = (
             part for window in select.find_all(exp.Window) for part in window.args.get("partition_by") or ()
         )
@@ -34,18 +35,25 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
     return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
 
 
+def _is_rank(window: exp.Window) -> bool:
+    return window.this.sql(DIALECT).lower().startswith(("row_number(", "rank(", "dense_rank("))
+
+
 def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:
     parts = item.walk(prune=lambda part: not is_scalar_step(part))
     return (part for part in parts if isinstance(part, exp.Column))
 
 
 def _references(scope: Scope, columns: Collection[exp.Column]) -> list[Reference]:
-    """A time that is only part of an expression, such as its minute, counts as a measured value does."""
+    """A time that is only part of an expression, such as its minute, counts as a measured value does,
+    unless its steps are about as short as the sensor's period."""
     found = []
     for column in columns:
         if reference := scope.resolve(column):
             is_whole = isinstance(column.parent, exp.Select | exp.Alias | exp.Group | exp.Tuple | exp.Window)
             if reference.name == "ts" and not is_whole and (sensor := reference.source.sensor):
-                reference = Reference(reference.source, sensor.columns[0].name.lower())
+                step = column.parent.expression if isinstance(column.parent, exp.IntDiv) else None
+                if not (step and step.is_int and int(step.to_py()) < 2 * sensor.period_ms):
+                    reference = Reference(reference.source, sensor.columns[0].name.lower())
             found.append(reference)
     return found

@@ -6,6 +6,8 @@ resolves, so a condition on that is taken to pass. A full or a right join become
 as many pairs.
 """
 
+from itertools import permutations
+
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
@@ -16,7 +18,10 @@ from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
 MOST_MERGES, MOST_PARTS = 16, 500  # a merge copies expressions, so that a statement could grow without end
 
-_CLAUSES = ("distinct", "expressions", "from_", "joins", "where", "group", "having", "qualify", "order")
+_CLAUSES = (
+    *("distinct", "expressions", "from_", "joins", "where"),
+    *("group", "having", "windows", "qualify", "order"),
+)
 _GROUPED = "grouped join"  # a WITH that nothing reads, and that stands for the work of a merged subquery
 
 
@@ -29,6 +34,8 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
         if join.side in ("FULL", "RIGHT"):
             join.set("side", None)
             join.set("kind", None)
+    for scope in Scopes(tree, deployment):
+        _mark_extremes(scope)
     for _ in range(MOST_MERGES):
         scopes = {id(scope.select): scope for scope in Scopes(tree, deployment)}
         items = (clause.this for clause in tree.find_all(exp.From, exp.Join))
@@ -59,6 +66,26 @@ def query_behind(item: exp.Expr) -> exp.Expr | None:
             return None if found.alias_column_names else found.this
         inner = outer
     return None
+
+
+def _mark_extremes(scope: Scope) -> None:
+    """A time that must equal a subquery's first or last leaves one reading of each station."""
+
+    def is_extreme(side: exp.Expr) -> bool:
+        inner, name = side.unnest() if isinstance(side, exp.Subquery) else None, None
+        if isinstance(side, exp.Column):
+            items = (s.node for s in scope.sources if fold_case(side.table) in ("", s.alias))
+            inner, name = next(filter(None, map(query_behind, items)), None), fold_case(side.name)
+        shown = inner.expressions if isinstance(inner, exp.Select) else ()
+        named = (each for each in shown if name in (None, fold_case(each.alias)))
+        return any(isinstance(each.unalias(), exp.Min | exp.Max) for each in named)
+
+    for test in scope.select.find_all(exp.EQ):
+        if test.parent_select is scope.select and not test.find_ancestor(exp.Or, exp.Not, exp.Case):
+            for time, other in permutations((test.this, test.expression)):
+                reference = scope.resolve(time) if isinstance(time, exp.Column) else None
+                if reference and reference.name == "ts" and reference.source.sensor and is_extreme(other):
+                    reference.source.node.meta["kept_power"] = 0
 
 
 def _can_merge(item: exp.Expr, inner: Scope) -> bool:

@@ -4,6 +4,7 @@ A node keeps a value in 16 bits. Where the data does not fit that, or has gaps, 
 the options, because each of them either loses something or changes what a query costs.
 """
 
+import re
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -20,6 +21,10 @@ from meshjoin.scenario.rows import Row
 
 READING_COLUMNS = ("station", "time")
 MOST_PLACES = 9
+
+_TIME = re.compile(  # Python alone takes anything for the separator, and any fraction for one of a second
+    r"\d{4}-?\d\d-?\d\d([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)? ?(Z|[+-]\d\d(:?\d\d)?)?)?"
+)
 
 
 @dataclass(frozen=True)
@@ -97,7 +102,7 @@ def _values(row: Row, sources: Sources, markers: Counter[str], remarks: Remarks)
 
 def _time(row: Row) -> datetime:
     try:
-        time = datetime.fromisoformat(row.cells["time"])
+        time = datetime.fromisoformat(row.cells["time"] if _TIME.fullmatch(row.cells["time"]) else "")
     except ValueError:
         raise row.error(f"time must look like 2026-03-01T14:05:00Z, not {row.cells['time']!r}") from None
     if time.year not in YEARS:

@@ -11,7 +11,7 @@ from meshjoin.scenario.importer.sources import Remarks, Sources, number_in, read
 from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.scenario.rows import Row
-from meshjoin.scenario.static_columns import first_rounded, typed
+from meshjoin.scenario.static_columns import first_rounded, merged_codes, typed
 
 STATION_COLUMNS = ("station", "kind", "latitude", "longitude")
 
@@ -80,6 +80,10 @@ def _column(rows: Sequence[Row], name: str, sources: Sources, remarks: Remarks) 
             problem = f"{name} is text, and compares as text, because of {odd[0].cells[name]!r}"
             remarks.changes.append(str(odd[0].error(problem)))
         return typed(written)
+    if merged := merged_codes(cells):
+        problem = f"{name} is text, and compares as text, because it has both {merged}"
+        remarks.changes.append(f"{sources.stations}: {problem}")
+        return [cell or None for cell in written]
     if markers := [cell for cell in written if cell and sources.is_missing(cell)]:
         found = ", ".join(dict.fromkeys(markers))
         remarks.changes.append(

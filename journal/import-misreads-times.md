@@ -1,0 +1,13 @@
+# The import moved readings to other times in silence
+
+**How it showed.** `2026-03-01 14.15` became 14:00:00.150, and `20260301000500Z` became 00:50. The readings were published in complete windows at those times.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**Cause.** Python's `fromisoformat` takes any character for the separator, and any fraction for one of a second.
+
+**Fix.** A time must first match a strict pattern. One that does not is listed with its reason, as any line that cannot be understood.
+
+**Test.** `tests/scenario/test_importer.py::test_a_time_that_python_would_misread_is_set_aside`, and the one after it
+
+**Cost.** Dates by the week's number, and other separators than `T` or a space, are no longer read.
