@@ -20,6 +20,7 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, pr
 
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.base.errors import StoreError
+from meshjoin.base.store import CatalogCopy
 from tests.base.disk import Disk
 from tests.stories.mesh import STORM, WARMUP_S, line_of, query
 
@@ -59,6 +60,7 @@ class Operator(RuleBasedStateMachine):
         self.disk = self.stack.enter_context(Disk().mounted())
         self.mesh = line_of("base", "rain", "soil", seconds=STEPS * LONGEST_WAIT_S + 2 * SETTLE_S)
         self.mesh.running(until_s=0).measure(**STORM)
+        self.mesh.simulation.world.base.note_changes = CatalogCopy  # this operator keeps no copy to put back
         self.terms = defaultdict(list)  # the model: by name, oldest first
         self.backup = b"", deepcopy(self.terms), []  # to restore this one is a wipe
         self.kept = []  # the reports that the store must still hold

@@ -21,6 +21,7 @@ from meshjoin import disk
 from meshjoin.base.store_file import FRAME_HEADER, LOG_HEADER, damage_explained
 
 _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log
+_ALWAYS_MS = -(2**50)  # further back than any rollback goes
 
 
 class Backups:
@@ -53,17 +54,17 @@ class Backups:
             return bool(piece)
 
     def wipe(self, now_ms: int) -> None:
-        self._go_back(-1, now_ms)
+        self._go_back(_ALWAYS_MS - 1, now_ms)
 
     def roll_back(self, now_ms: int, back_ms: int) -> None:
-        self._go_back(max(now_ms - back_ms, 0), now_ms)
+        self._go_back(now_ms - back_ms, now_ms)
 
     def begin_anew(self) -> None:
         """Another store has been put in its place. No rollback may bring back the one that was moved away,
-        so this one counts as having been there from the start."""
+        so this one counts as having been there always."""
         self._identity = None
         self._remove_generations(self._generations_ms())
-        self.update(0)
+        self.update(_ALWAYS_MS)
 
     def _is_written_over(self, log: BinaryIO) -> bool:
         """A writer that is killed may leave a whole commit that the log's index does not know, and the next
