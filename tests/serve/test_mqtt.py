@@ -16,10 +16,11 @@ from paho.mqtt.enums import CallbackAPIVersion
 
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.cursors import BROKER_NAME
+from meshjoin.serve.cursors import BROKER_NAME, Cursors
+from meshjoin.serve.logs import LOG_NAME
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
-from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, live_mesh
+from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood, live_mesh
 from tests.serve.programs import program
 
 
@@ -32,14 +33,21 @@ class Mosquitto:
         self._reserved.bind((LOOPBACK, 0))
         self.port = self._reserved.getsockname()[1]
         self._command = [program("mosquitto"), "-c", folder / "mosquitto.conf"]
+        self._access_list = folder / "mosquitto.acl"
+        self._access_list.write_text("topic readwrite #\n")
         self._command[-1].write_text(
             f"listener {self.port} {LOOPBACK}\nallow_anonymous true\nuser {getpass.getuser()}\n"
             f"log_dest none\npersistence true\npersistence_location {folder}/\n"
+            f"acl_file {self._access_list}\n"
         )
         self.start()
 
     def start(self):
         self._process = subprocess.Popen(self._command)
+
+    def let_write(self, topics):
+        self._access_list.write_text(f"topic read #\ntopic readwrite {topics}\n")
+        self._process.send_signal(signal.SIGHUP)
 
     def stop(self):
         self._process.terminate()
@@ -86,7 +94,7 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
             so_far = list(client.reports())
             return len([*so_far, *islice(client.watch(after=so_far[-1].report), 3)])
 
-        eventually(lambda: consumer.messages and (mesh.run / BROKER_NAME).exists())
+        eventually(lambda: consumer.messages and Cursors.of_run(mesh.run).broker)
         for kill_base in (False, True):
             broker.stop()
             wait_for_more_reports()
@@ -157,3 +165,27 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
         eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
         lost = waiting - {report["window_start_ms"] for report in consumer.reports()}
         assert not lost
+
+
+def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(Consumer(broker.port)) as consumer,
+        closing(
+            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        ) as mesh,
+        mesh.client() as client,
+    ):
+        broker.let_write("basin/reports/flood")
+        client.submit(flood("other"))
+        mesh.stop_service()
+        mesh.advance(WARMUP_S + 170)
+        mesh.start_service()
+        numbers, log = [report.report for report in client.reports()], mesh.folder / LOG_NAME
+        eventually(
+            lambda: "mqtt refused" in log.read_text() or Cursors.of_run(mesh.folder).broker == numbers[-1]
+        )
+        assert Cursors.of_run(mesh.folder).broker < next(client.reports("other")).report
+        broker.let_write("#")
+        eventually(lambda: len(consumer.messages) >= len(numbers))
+        assert [json.loads(message.payload)["report"] for message in consumer.messages] == numbers

@@ -4,6 +4,9 @@ The queue is the base's store itself. All that is kept here is the number of the
 broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
 a crash of the base can repeat a few reports, which their ids give away, but cannot lose one. If the store is
 wiped, the windows of the reports that were still waiting are reported afresh: see `cursors`.
+
+Only MQTT 5 tells a refusal from an acknowledgement, so no older version is spoken. Reports go one at a time,
+since any that were already on their way would overtake one that is refused.
 """
 
 import logging
@@ -11,10 +14,11 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from paho.mqtt.client import Client, ReasonCode
-from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
 from meshjoin import disk
 from meshjoin.base.store import Report
@@ -27,6 +31,7 @@ AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
 LONGEST_RECONNECT_S = 5
+AFTER_REFUSAL_S = 2
 LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
 
 
@@ -35,12 +40,14 @@ class Publisher:
         self._broker, self._results = broker, results
         self._cursor = run_folder / BROKER_NAME
         self.acknowledged = Cursors.of_run(run_folder).broker or 0
-        self._acknowledgements = threading.Semaphore(0)
-        self._client = client = Client(CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}")
+        self._answers = SimpleQueue[ReasonCode]()
+        self._client = client = Client(
+            CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}", protocol=MQTTProtocolVersion.MQTTv5
+        )
         client.username_pw_set(broker.user, broker.password)
         client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
         client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
-        client.on_publish = lambda *_: self._acknowledgements.release()
+        client.on_publish = lambda _client, _data, _id, reason, _more: self._answers.put(reason)
         if broker.tls:
             client.tls_set()
 
@@ -64,32 +71,36 @@ class Publisher:
         running.join()
 
     def run(self, stop: threading.Event) -> None:
-        self._advance(self.acknowledged)  # so that a broker which has had nothing yet is known to wait
+        self._save()  # so that a broker which has had nothing yet is known to wait
         self._client.connect_async(self._broker.host, self._broker.port)
         self._client.loop_start()
         while not stop.is_set():
             batch = self._results.archive.reports(self.acknowledged, limit=BATCH_REPORTS)
             if not (batch and self.connected):
                 stop.wait(POLL_S)
-            elif self._deliver(batch, stop):
-                self._advance(batch[-1].report)
+            else:
+                is_taken = all(self._deliver(report, stop) for report in batch)
+                self._save()
+                stop.wait(0 if is_taken else AFTER_REFUSAL_S)
         self._client.disconnect()
         self._client.loop_stop()
 
-    def _deliver(self, batch: list[Report], stop: threading.Event) -> bool:
-        """The client sends again, after each reconnection, whatever has not been acknowledged."""
-        for report in batch:
-            payload = self._results.as_json(report)
-            self._client.publish(f"{self._broker.prefix}/reports/{report.query}", payload, AT_LEAST_ONCE)
-        awaited = len(batch)
-        while awaited and not stop.is_set():
-            awaited -= self._acknowledgements.acquire(timeout=POLL_S)
-        return not awaited
+    def _deliver(self, report: Report, stop: threading.Event) -> bool:
+        """The client sends it again after each reconnection, until the broker has answered."""
+        topic = f"{self._broker.prefix}/reports/{report.query}"
+        self._client.publish(topic, self._results.as_json(report), AT_LEAST_ONCE)
+        while not stop.is_set():
+            with suppress(Empty):
+                if (reason := self._answers.get(timeout=POLL_S)).is_failure:
+                    log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
+                    return False
+                self.acknowledged = report.report
+                return True
+        return False
 
-    def _advance(self, number: int) -> None:
+    def _save(self) -> None:
         with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
-            disk.put(self._cursor, b"%d" % number)
-        self.acknowledged = number
+            disk.put(self._cursor, b"%d" % self.acknowledged)
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:
         if reason.is_failure:
