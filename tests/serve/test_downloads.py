@@ -5,7 +5,7 @@ import io
 import json
 import weakref
 from contextlib import ExitStack
-from http.client import HTTPResponse
+from http.client import HTTPResponse, IncompleteRead
 
 import numpy as np
 import pyarrow as pa
@@ -106,3 +106,19 @@ def test_a_window_with_no_rows_is_a_file_all_the_same(mesh, client, format):
     mesh.advance(350)
     file = client.download(client.latest()[0].report, format)
     assert b"gauge" in file or json.loads(file)["features"] == []
+
+
+@pytest.mark.parametrize("format", NOTES_IN)
+def test_a_client_of_http_1_0_can_tell_a_whole_download_from_one_that_was_cut_short(flooded, made, format):
+    asking = request(f"/reports/1/download?format={format}", flooded.access.viewer_token)
+    with ExitStack() as stack:
+        whole, cut = (
+            stack.enter_context(HTTPResponse(connect(stack, flooded, asking.replace("HTTP/1.1", "HTTP/1.0"))))
+            for _ in range(2)
+        )
+        whole.begin()
+        assert NOTES_IN[format](whole.read()) == TABLE["note"].to_pylist()
+        cut.begin()
+        flooded.stop_service()
+        with pytest.raises(IncompleteRead):
+            cut.read()

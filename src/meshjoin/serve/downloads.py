@@ -10,7 +10,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from meshjoin.serve.results import Results
-from meshjoin.serve.schemas import Format, Report, Value
+from meshjoin.serve.schemas import Format, Report, Scope, Value
 from meshjoin.serve.values import plain, to_json
 
 BATCH_ROWS, BATCH_BYTES = 5_000, 1 << 20  # the most of a file that is made at once
@@ -20,7 +20,7 @@ Chunks = Generator[bytes, None, None]
 
 class Writer(NamedTuple):
     media_type: str
-    write: Callable[[Results, Report, pa.Table], Chunks]
+    write: Callable[[Results, Report, str, pa.Table], Chunks]
 
 
 def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
@@ -28,10 +28,16 @@ def plain_rows(table: pa.Table | pa.RecordBatch) -> list[list[Value]]:
     return [list(row) for row in zip(*columns, strict=True)]
 
 
-def file_name(report: Report, extension: Format) -> str:
+def status_of(report: Report, scope: Scope) -> str:
+    """A file that lacks the rows of earlier reports must not pass for its window."""
+    is_part = scope == "report" and report.rows < report.total_rows
+    return f"{report.status}-added-rows" if is_part else report.status
+
+
+def file_name(report: Report, status: str, extension: Format) -> str:
     window = f"{report.window_start_ms // 1000}s-{report.window_end_ms // 1000}s"
     blind = f"-{len(report.no_reading)}-without-readings" if report.no_reading else ""
-    return f"{report.query}-{window}-r{report.revision}{blind}-{report.status}.{extension}"
+    return f"{report.query}-{window}-r{report.revision}{blind}-{status}.{extension}"
 
 
 def _batches(table: pa.Table) -> Iterator[pa.Table]:
@@ -40,20 +46,21 @@ def _batches(table: pa.Table) -> Iterator[pa.Table]:
     return (table.slice(start, rows) for start in range(0, max(1, len(table)), rows))
 
 
-def _csv(_: Results, report: Report, table: pa.Table) -> Chunks:
+def _csv(_: Results, _report: Report, status: str, table: pa.Table) -> Chunks:
     """A list or a position is written as JSON."""
     for number, batch in enumerate(_batches(table)):
         for position, field in enumerate(batch.schema):
             if pa.types.is_nested(field.type):
                 texts = [None if v is None else to_json(plain(v)) for v in batch[position].to_pylist()]
                 batch = batch.set_column(position, field.name, pa.array(texts, pa.string()))
-        out, batch = io.BytesIO(), batch.append_column("window_status", pa.repeat(report.status, len(batch)))
+        out, batch = io.BytesIO(), batch.append_column("window_status", pa.repeat(status, len(batch)))
         pyarrow.csv.write_csv(batch, out, pyarrow.csv.WriteOptions(include_header=number == 0))
         yield out.getvalue()
 
 
-def _parquet(_: Results, report: Report, table: pa.Table) -> Chunks:
-    out, table = io.BytesIO(), table.replace_schema_metadata({"report": report.model_dump_json()})
+def _parquet(_: Results, report: Report, status: str, table: pa.Table) -> Chunks:
+    metadata = {"report": report.model_dump_json(), "window_status": status}
+    out, table = io.BytesIO(), table.replace_schema_metadata(metadata)
     with pyarrow.parquet.ParquetWriter(out, table.schema) as writer:
         for batch in _batches(table):
             writer.write_table(batch)
@@ -63,25 +70,28 @@ def _parquet(_: Results, report: Report, table: pa.Table) -> Chunks:
     yield out.getvalue()
 
 
-def _geojson(results: Results, report: Report, table: pa.Table) -> Chunks:
+def _geojson(results: Results, report: Report, status: str, table: pa.Table) -> Chunks:
     """A feature for each row, at the nodes that it names; and one for each node that gave nothing."""
     units = "degrees" if results.origin else "metres"
     head = {"type": "FeatureCollection", "units": units, "report": report.model_dump(mode="json")}
+    head["window_status"] = status
     yield f'{json.dumps(head)[:-1]}, "features": ['.encode()
     separator = ""
-    for features in filter(None, _features(results, report, table)):
+    for features in filter(None, _features(results, report, status, table)):
         yield (separator + to_json(features)[1:-1]).encode()
         separator = ","
     yield b"]}"
 
 
-def _features(results: Results, report: Report, table: pa.Table) -> Iterator[list[dict[str, Any]]]:
+def _features(
+    results: Results, report: Report, status: str, table: pa.Table
+) -> Iterator[list[dict[str, Any]]]:
     def feature(nodes: list[Any], properties: dict[str, Any]) -> dict[str, Any]:
         points = [results.position(node) for node in nodes if results.is_node(node)]
         return {
             "type": "Feature",
             "geometry": {"type": "MultiPoint", "coordinates": points} if points else None,
-            "properties": properties | {"window_status": report.status},
+            "properties": properties | {"window_status": status},
         }
 
     for missing in report.missing:

@@ -1,7 +1,8 @@
 """Downloads take turns, because each keeps a whole window's rows in memory for as long as it lasts.
 
 One that waits for its turn holds nothing. One that has stopped reading is cut off, but only if another is
-waiting. Its answer then lacks HTTP's last chunk, so no client takes it for the whole file.
+waiting. Its answer then lacks HTTP's last chunk, so no client takes it for the whole file. HTTP/1.0,
+which proxies often speak, has no chunks. For it the file is made twice: first only to learn its length.
 """
 
 import asyncio
@@ -49,9 +50,14 @@ class Download(StreamingResponse):
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async with self._turns.turn():
+            if scope["http_version"] == "1.0":
+                self.headers["Content-Length"] = str(await run_in_threadpool(self._length_bytes))
             with closing(await run_in_threadpool(self._prepare)) as chunks, suppress(_Stalled):
                 self.body_iterator = _in_pieces(chunks)
                 await super().__call__(scope, receive, partial(self._send_or_give_way, send))
+
+    def _length_bytes(self) -> int:
+        return sum(map(len, self._prepare()))
 
     async def _send_or_give_way(self, send: Send, message: Message) -> None:
         sending = asyncio.ensure_future(send(message))

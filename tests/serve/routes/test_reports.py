@@ -124,3 +124,21 @@ def test_every_download_has_the_rows_and_says_that_they_are_not_all(revised, flo
     named = rows[0]["properties"]
     places = [[named[f"{side}_longitude"], named[f"{side}_latitude"]] for side in ("gauge", "probe")]
     assert rows[0]["geometry"]["coordinates"] == places
+
+
+def test_a_download_of_the_rows_that_a_revision_adds_does_not_pass_for_the_window(revised, flooded):
+    def said(report, scope):
+        """In the file's name, and within each kind of file."""
+        path = f"/api/v1/reports/{report.report}/download?scope={scope}&format="
+        text, parquet, geojson = (flooded.http("GET", path + each) for each in ("csv", "parquet", "geojson"))
+        return {
+            text.headers["content-disposition"].split(f"-r{report.revision}-")[1].removesuffix('.csv"'),
+            *(row["window_status"] for row in csv.DictReader(io.StringIO(text.text))),
+            pq.read_table(io.BytesIO(parquet.content)).schema.metadata.get(b"window_status", b"").decode(),
+            geojson.json().get("window_status"),
+            *(feature["properties"]["window_status"] for feature in geojson.json()["features"]),
+        }
+
+    first, last = revised
+    assert said(last, "report") == {"complete-added-rows"}
+    assert (said(last, "window"), said(first, "report")) == ({"complete"}, {"incomplete"})

@@ -20,7 +20,7 @@ from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.cursors import EVERY_QUERY
-from meshjoin.serve.downloads import WRITERS, file_name, plain_rows
+from meshjoin.serve.downloads import WRITERS, file_name, plain_rows, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download
@@ -149,11 +149,12 @@ def download_rows(
 ) -> Response:
     results, writer = backend.results, WRITERS[format]
     described = results.describe(report)
+    status = status_of(described, scope)
     return Download(
         backend.downloads[role],
-        lambda: writer.write(results, described, results.table(report.report, scope)),
+        lambda: writer.write(results, described, status, results.table(report.report, scope)),
         media_type=writer.media_type,
-        headers={"Content-Disposition": f'attachment; filename="{file_name(described, format)}"'},
+        headers={"Content-Disposition": f'attachment; filename="{file_name(described, status, format)}"'},
     )
 
 
