@@ -87,6 +87,12 @@ def test_nor_if_a_join_at_the_base_brings_them_or_all_but_a_stray_one():
     assert placed(far, filtered, workload=Workload(deployment))[0].mode == Mode.TOTALS
 
 
+def test_followers_sleep_through_a_long_window_only_if_their_readings_could_be_fetched_in_time():
+    workload = Workload(deployment_of("base", "rain " + "soil " * 30))
+    leads = [placed(query(size_s=60 * minutes), workload=workload)[0].lead for minutes in (5, 20, 60)]
+    assert leads == [0, 0, NO_LEAD]
+
+
 def test_the_smaller_table_leads_and_only_if_it_has_a_predicate_to_wake_the_other_by():
     for columns, lead in (("rain soil soil soil", 0), ("rain rain rain soil", 1)):
         assert placed(FLASH_FLOOD, workload=Workload(deployment_of("base", columns)))[0].lead == lead

@@ -43,3 +43,15 @@ def test_no_wave_outgrows_the_longest_packet(monkeypatch):
     mesh.running(query(within_m=4_000, size_s=60), strategy="path").measure(**STORM)
     mesh.run_to(480)
     promised(not refused_bytes, refused_bytes)
+
+
+def test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end():
+    places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
+    for x in (900, 1080, 1260):
+        places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(24)]
+    flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=7_200)
+    mesh = placed(places, seconds=14_400).noisy(30).running(flooded)
+    mesh.measure(soil=96.0)
+    mesh.run_to(13_800).measure(rain=9.0)
+    late = late_windows(mesh.run_to(14_461))
+    promised(not late, late)

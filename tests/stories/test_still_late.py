@@ -28,15 +28,15 @@ def late_windows(mesh):
 
 
 @known_issue("long-window-join-is-late")
-def test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end():
+def test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes_at_their_end():
     places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
-    for x in (900, 1080, 1260):
-        places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(24)]
-    flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=7_200)
-    mesh = placed(places, seconds=14_400).noisy(30).running(flooded)
+    for x in range(900, 2340, 180):
+        places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(36)]
+    flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=300)
+    mesh = placed(places, seconds=600).noisy(30).running(flooded)
     mesh.measure(soil=96.0)
-    mesh.run_to(13_800).measure(rain=9.0)
-    late = late_windows(mesh.run_to(14_461))
+    mesh.run_to(585).measure(rain=9.0)
+    late = late_windows(mesh.run_to(661))
     promised(not late, late)
 
 

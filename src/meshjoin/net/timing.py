@@ -15,6 +15,7 @@ CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
 PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
 CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
+TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
 
 

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.net.timing import TRIES_PER_FRAME, Timing
 from meshjoin.planner.season import share_of_time
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -26,6 +27,8 @@ from meshjoin.wire.plan import NO_LEAD, Mode, Peak
 DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long before the base
 BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
+FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
+SLEEPY_WINDOW_MS = 300_000  # up to which they sleep in any case: in harsh air, waking them costs the season
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
@@ -90,7 +93,8 @@ def _place_all(
         if shipped[sources].sum() >= SHIPPED_SHARE * sources.sum():
             placed[key] = Placement(block, Mode.FILTER)
         elif (table := leads.get(frozenset(block.tables))) and block.own[block.tables.index(table)] != TRUE:
-            placed[key] = placement._replace(lead=block.tables.index(table))
+            if _may_sleep(workload, *blocks[key], 1 - block.tables.index(table), round_ms):
+                placed[key] = placement._replace(lead=block.tables.index(table))
     return placed
 
 
@@ -127,6 +131,18 @@ def longest_tuple_ms(placed: Mapping[BlockKey, Placement], table: str, round_ms:
 def _is_short(query: Query, round_ms: int) -> bool:
     longest_ms = max(LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS * round_ms)
     return query.size_ms == query.advance_ms <= longest_ms
+
+
+def _may_sleep(workload: Workload, query: Query, block: Block, side: int, round_ms: int) -> bool:
+    """The lead may wake them all in the window's last round. Then all their earlier readings are fetched."""
+    settings, followers = workload.deployment.settings, int(workload.profile(block).members[side].sum())
+    table = settings.tables[block.tables[side]]
+    values = followers * len(table.columns) * (query.size_ms - round_ms) // table.period_ms
+    fetching_ms = values * TRIES_PER_FRAME * Timing.of(settings).try_ms / settings.radio.payload_bytes
+    return (
+        query.size_ms <= max(SLEEPY_WINDOW_MS, round_ms)
+        or fetching_ms <= FETCHING_SHARE * settings.deadline_ms
+    )
 
 
 def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, round_ms: int) -> Placement:

@@ -18,7 +18,7 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import PACKET_LIFE_MS, Timing
+from meshjoin.net.timing import PACKET_LIFE_MS, TRIES_PER_FRAME, Timing
 from meshjoin.node.source import answer_bytes
 from meshjoin.planner.mesh import route
 from meshjoin.wire import facts
@@ -30,7 +30,6 @@ FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
 FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
 ORDER_BYTES = 4
-TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries

@@ -1,0 +1,20 @@
+# Probes that slept through a long window could not be fetched by its deadline, which is only partly mended
+
+**How it showed.** With no fault, a join in windows of two hours named healthy probes when rain came in its last minutes.
+
+**Cause.** Followers sleep until a lead passes its predicate. The base then needs all their earlier readings of the
+window, and has one deadline in which to fetch them.
+
+**Fix.** In a window of over five minutes, followers sleep only if those readings would take under a fifth of the
+deadline to fetch. For 72 probes that is up to 9.5 minutes, and such a window is home in 39 s. The story's takes 5 s.
+**Still open:** in shorter windows they sleep in any case. With rain in the last 15 s of five minutes, 144 probes
+on a road were just in time, and 192 were late.
+
+**Test.** `tests/stories/test_full_air.py::test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end`, and one
+in `tests/planner/test_placement.py`. What is open:
+`tests/stories/test_still_late.py::test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes_at_their_end`.
+
+**Cost.** The followers of such a join speak in every round, which admission prices.
+
+**Tried and failed.** The same rule for every window. It wakes all probes for the example's five-minute digest, and
+a dry season then lasts 552 days, not 635. In harsh air, followers that stay awake were measured before at 77 days, which is less than a season.
