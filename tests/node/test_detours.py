@@ -66,3 +66,26 @@ def test_a_fact_that_is_about_to_be_dropped_takes_no_other_with_it():
     air.programs[4].wake_at_ms = air.now_ms
     sent = [(s.message.setbacks, s.message.facts) for s in air.run_for(2_000).said(m.Detour, src=4)]
     assert sent == [(MOST_SETBACKS, [m.Broken(4, 8)]), (0, [m.Broken(4, 10)])]
+
+
+def test_a_batch_whose_only_way_was_in_a_bad_spell_comes_when_that_ends():
+    air = without_parents((0, 2, 4, 6, 5, 8))
+    air.lose = lambda sent: {sent.frame.src, sent.frame.dst} == {4, 6} and sent.at_ms < END_MS + 5_000
+    assert covered(air.run_to(END_MS + 10_000)) == [5]
+
+
+def test_a_batch_that_has_found_no_way_comes_after_the_next_flood():
+    air = without_parents((0, 2, 4, 5), (4, 6, 5))
+    air.lose = lambda sent: 2 in sent.frame[:2] and sent.at_ms < END_MS + 40_000
+    assert covered(air.run_to(END_MS + 45_000)) == []
+    assert covered(air.flood(is_thorough=True).run_for(5_000)) == [5]
+
+
+def test_batches_go_before_answers_and_the_oldest_first():
+    air = without_parents((0, 2, 4))
+    answers = [m.Hole(4, ms, ms + 1, False) for ms in range(100)]
+    newer, older = (m.Packed(0, END_MS - n * ROUND_MS, 1, bytes(200)) for n in (1, 2))
+    air.programs[4]._detours.post(air.now_ms, [*answers, newer, older])
+    air.programs[4].wake_at_ms = air.now_ms
+    first, second, *_ = (sent.message.facts for sent in air.run_for(5_000).said(m.Detour, src=4))
+    assert older in first and newer in second

@@ -68,9 +68,9 @@ class Collection:
         ):
             self._notes.add(facts)
             if self._notes.air_bytes > self._largest_bytes // 4:
-                self._send_up(now_ms, self._notes.take(), hops)
+                self.send_up(now_ms, self._notes.take(), hops)
         else:
-            self._send_up(now_ms, facts, hops)
+            self.send_up(now_ms, facts, hops)
 
     def tell_health(self, now_ms: int, facts: list[Fact], next_at_ms: int) -> None:
         self.health_at_ms = next_at_ms
@@ -99,7 +99,7 @@ class Collection:
                 self._open(now_ms, batch.end_ms)
             self._add(now_ms, batch, 0)
         elif batch:
-            self._send_up(now_ms, [batch], 0)
+            self.send_up(now_ms, [batch], 0)
         if batch and wave.notes:
             self.on_upward(now_ms, Upward(0, wave.notes))
         self.reschedule(now_ms)
@@ -112,7 +112,7 @@ class Collection:
             if plan and packed.checksum == plan.checksum and self.round.is_gathering_for(packed.end_ms):
                 self._add(now_ms, read_batch(BitReader.of(packed.data), packed.end_ms, plan, None), hops)
             else:
-                self._send_up(now_ms, [packed], hops)
+                self.send_up(now_ms, [packed], hops)
         if notes:
             self.note(now_ms, notes, hops)
 
@@ -189,7 +189,7 @@ class Collection:
             if not hops and self.round.is_gathering_for(left_over.end_ms):
                 # An acknowledged wave queues behind this, so the parent is still gathering when it comes.
                 self.round.apply(Event.DOUBT_ARISES)
-            self._send_up(now_ms, [pack(left_over, self._plan)], hops)
+            self.send_up(now_ms, [pack(left_over, self._plan)], hops)
 
     def _close(self, now_ms: int) -> None:
         batch, plan, parent, before = self.round.batch, self._plan, self.parent, self._context.batch
@@ -246,7 +246,7 @@ class Collection:
         if not self._transport.send(now_ms, parent, data, wave, in_order=in_order, expires_ms=expires_ms):
             self._detours.post(now_ms, [sent.packed(), *wave.notes])
 
-    def _send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:
+    def send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:
         parent, transport = self.parent, self._transport
         if hops > LONGEST_ROUTE_HOPS:
             self._detours.post(now_ms, [*facts, Unplaced(transport.node)])

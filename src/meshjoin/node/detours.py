@@ -3,9 +3,10 @@
 Detours follow the gradient, need no plan, and are acknowledged at every hop. When a neighbour fails, the next
 best is tried. Facts that meet on the way share their frames, but batches are never merged here, because one
 may be a copy. A fact that has had too many setbacks is dropped, so that nothing wanders about a district
-that is cut off: the base will ask again.
+that is cut off: the base will ask again. A batch is parked instead.
 """
 
+from bisect import insort
 from collections import deque
 from itertools import chain, islice
 from typing import NamedTuple
@@ -15,8 +16,9 @@ from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
+from meshjoin.node.parking import Parking
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Status
+from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Packed, Status
 
 MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
@@ -32,11 +34,17 @@ class _Waiting(NamedTuple):
     expires_ms: int
 
 
+def _place(waiting: _Waiting) -> int:
+    """Batches go first, as one stands for many answers, and of those the one with the earliest deadline."""
+    return waiting.fact.end_ms if isinstance(waiting.fact, Packed) else NEVER
+
+
 class Detours:
     def __init__(self, transport: Transport, discovery: Discovery) -> None:
         self.wake_at_ms = NEVER
         self.news_held_until_ms = 0
         """In a roll call, a node waits for the answers of those behind it, and sends them all together."""
+        self.parking = Parking(transport)
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
         self._packet_bytes = min(
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
@@ -50,15 +58,15 @@ class Detours:
     def post(self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0) -> None:
         """They wait a moment for company, or as long as is given."""
         ready_ms = now_ms + (wait_ms or self._transport.timing.try_ms)
-        if not (self._evidence or self._news):
+        if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
         for fact in facts:
             is_answer = isinstance(fact, Alive | Status | Hello | Logged | Bounded)
-            if setbacks <= (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS) and self._pool.take(
-                held_bytes(fact)
-            ):
+            if setbacks > (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS):
+                self.parking.park(now_ms, fact)
+            elif self._pool.take(held_bytes(fact)):
                 queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
-                queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
+                insort(queue, _Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS), key=_place)
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
 
@@ -80,8 +88,10 @@ class Detours:
     def on_timer(self, now_ms: int) -> None:
         transport, neighbours, self.wake_at_ms = self._transport, self._transport.neighbours, NEVER
         for queue in (self._evidence, self._news):
-            while queue and queue[0].expires_ms <= now_ms:
-                self._pool.give_back(held_bytes(queue.popleft().fact))
+            for each in [each for each in queue if each.expires_ms <= now_ms]:
+                queue.remove(each)
+                self._pool.give_back(held_bytes(each.fact))
+                self.parking.park(now_ms, each.fact)
         was_rested, self._is_rested = self._is_rested, False
         if not (self._evidence or self._news):
             return
@@ -100,7 +110,10 @@ class Detours:
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
             ways = neighbours.nearly_best(now_ms) or [next_hop]
             next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
-        self._send(now_ms, next_hop, Detour(cost, packet[0].setbacks, [each.fact for each in packet]))
+        facts = [each.fact for each in packet]
+        if packet[0].setbacks < TURN_BACK:  # or it may have left a copy already
+            self.parking.keep_copies(now_ms, facts, next_hop)
+        self._send(now_ms, next_hop, Detour(cost, packet[0].setbacks, facts))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
 

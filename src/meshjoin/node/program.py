@@ -145,6 +145,8 @@ class Node:
             self._tell_health(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
+        if self._detours.parking.wake_at_ms <= now_ms:
+            self.collection.send_up(now_ms, self._detours.parking.on_timer(now_ms), 0)
         if self._plans.serve_at_ms <= now_ms:
             self._plans.serve(now_ms)
         if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
@@ -167,7 +169,7 @@ class Node:
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
-            self._plans.serve_at_ms,
+            self._plans.serve_at_ms, self._detours.parking.wake_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -262,6 +264,8 @@ class Node:
 
     def _on_flood(self, now_ms: int, flood: m.Flood) -> None:
         """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
+        wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
+        self._detours.post(now_ms, self._detours.parking.on_flood(now_ms), wait_ms=wait_ms)
         if not flood.roll_call or now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
             return
         transport, collection = self._transport, self.collection
