@@ -79,13 +79,14 @@ class Base:
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         self.desk = Desk(workload, self.catalog, Strategy(strategy), self, explainer, has_survey)
-        self.orders = Orders(self.desk)
+        self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         publisher = Publisher(store, self.catalog, self._workers)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
+        self.controller.reconciler.resume(now_ms, store.state("unplaced"))
         self.topology = Topology(deployment, store.state("hellos"))
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
@@ -210,7 +211,7 @@ class Base:
         self.monitor.note_healing(now_ms)
         self._call_roll(now_ms)
         self._plan(now_ms)
-        self.desk.confirm_on_real_links(now_ms, self.topology)
+        self.desk.confirm_on_real_links(now_ms)
         if now_ms // controller.round_ms * controller.round_ms > round_.end_ms:
             self._begin_round(now_ms)
         round_.note_part_of_batch(self._radio.batch_frame_ms)
@@ -296,11 +297,13 @@ class Base:
         round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
         self._downlink.begin_round()
-        if controller.plan:
+        if controller.plan and not controller.is_silent(round_.end_ms):
             self.batteries.charge(now_ms, controller.plan.energy_mj)
         joined, self._inbox.joined = self._inbox.joined, []
         with suppress(StoreError), self.store.transaction():
             self.store.put_state("batteries", self.batteries.state)
+            self.store.put_state("parents", controller.parent)
+            self.store.put_state("unplaced", controller.reconciler.state(now_ms))
             self.store.put_state("harsh air", self.monitor.air.state)
             counted = self._frames_before + np.array([self.rejected_frames, self.repeated_frames])
             self.store.put_state("frames", counted.tolist())
