@@ -89,3 +89,13 @@ def test_batches_go_before_answers_and_the_oldest_first():
     air.programs[4].wake_at_ms = air.now_ms
     first, second, *_ = (sent.message.facts for sent in air.run_for(5_000).said(m.Detour, src=4))
     assert older in first and newer in second
+
+
+def test_on_a_link_too_a_batch_overtakes_the_answers_that_wait():
+    air = without_parents((0, 2, 4))
+    transport, holes = air.programs[4]._transport, [m.Hole(4, ms, ms + 1, False) for ms in range(20)]
+    for _ in range(10):
+        transport.deliver(air.now_ms, 2, m.Reply(air.now_ms, False, holes))
+    transport.deliver(air.now_ms, 2, m.Upward(0, [m.Packed(0, END_MS - ROUND_MS, 1, bytes(20))]))
+    kinds = [type(sent.message) for sent in air.run_for(9_000).said(m.Reply | m.Upward, src=4)]
+    assert kinds.index(m.Upward) == 1 and len(kinds) == 11

@@ -11,7 +11,7 @@ from meshjoin.net.timing import Timing, usual_shape
 from meshjoin.wire import codec
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Beacon, Enrol, Message
+from meshjoin.wire.messages import Beacon, Detour, Enrol, Message, Packed, Reply
 from meshjoin.wire.seal import COUNT_BITS, Seal, sealed_ms
 
 MOST_AHEAD_S = 1 << 30  # that a plan's stamp may be of a clock that was set back. It must fit 32 bits
@@ -45,10 +45,10 @@ class Transport(Link):
         super().__init__(seal, mac, settings.radio.payload_bytes, memory, self.neighbours)
 
     def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:
-        """With acknowledgements. False if there is no room for it."""
-        return self.send(
-            now_ms, dst, codec.encode(message, now_ms), message, tries, isinstance(message, Enrol)
-        )
+        """With acknowledgements. False if there is no room for it. Answers give way to batches."""
+        data, in_order = codec.encode(message, now_ms), isinstance(message, Enrol)
+        gives_way = isinstance(message, Reply | Detour) and Packed not in map(type, message.facts)
+        return self.send(now_ms, dst, data, message, tries, in_order, gives_way=gives_way)
 
     def decode(self, now_ms: int, frame: Frame, data: bytes) -> Message:
         """The packet that this frame has completed. Raises Malformed."""

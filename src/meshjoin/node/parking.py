@@ -1,8 +1,8 @@
 """Batches that have found no way to the base wait here, because their sources would cost far more to ask.
 
 One that has had too many setbacks waits for the next flood, which shows the ways that work. And where a node
-can only send a batch away from the base, it keeps a copy, and tries its failed neighbour a few times more: the
-link may only be in a bad spell. A batch that arrives twice counts once.
+can only send a batch away from the base, it keeps a copy, and tries its failed neighbour a few times more:
+the link may only be in a bad spell. A batch that arrives twice counts once.
 """
 
 from typing import NamedTuple

@@ -93,8 +93,9 @@ def _place_all(
         if shipped[sources].sum() >= SHIPPED_SHARE * sources.sum():
             placed[key] = Placement(block, Mode.FILTER)
         elif (table := leads.get(frozenset(block.tables))) and block.own[block.tables.index(table)] != TRUE:
-            if _may_sleep(workload, *blocks[key], 1 - block.tables.index(table), round_ms):
-                placed[key] = placement._replace(lead=block.tables.index(table))
+            lead = block.tables.index(table)
+            may_sleep = _may_sleep(workload, *blocks[key], 1 - lead, round_ms)
+            placed[key] = placement._replace(lead=lead if may_sleep else NO_LEAD)
     return placed
 
 
