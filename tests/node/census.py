@@ -38,6 +38,7 @@ CHARGED_TO = {
     "Round.sent": "queue",
     "Detours._evidence": "queue",
     "Detours._news": "queue",
+    "Parking._parked": "queue",
     "Flooding._pages": "queue",
     "Replies._echoes": "queue",
 }
