@@ -15,7 +15,8 @@ def test_an_empty_base_never_publishes_one_nodes_readings_as_anothers(asleep):
     mesh = columns_of(*FIELD, seconds=1200).noisy(tenths=20).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(380).fault("sleep", *asleep, for_s=200)
-    first_unreported_ms = mesh.run_to(400).reports()[-1].window_start + 30_000
+    arrived = [r for r in mesh.run_to(400).reports() if r.reported_at < 399_000]  # the rest is sent again
+    first_unreported_ms = arrived[-1].window_start + 30_000
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
     assert mesh.reports()[0].window_start == first_unreported_ms
