@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, a join in windows of two hours named healthy probes when rain came in its last minutes.
 
+**Found by.** An independent check.
+
 **Cause.** Followers sleep until a lead passes its predicate. The base then needs all their earlier readings of the
 window, and has one deadline in which to fetch them.
 

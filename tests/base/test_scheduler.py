@@ -235,3 +235,11 @@ def test_the_backlog_gives_way_to_live_windows_but_has_its_turn_in_every_round(b
 def test_a_source_that_a_report_may_rightly_name_is_asked_with_the_backlog(base):
     base.lacking = NOTHING_LACKING._replace(excused=needs(FEW, *OLD))
     assert {at_s for at_s, _ in base.run_to(END_S + WAVE_S + 1).requests()} == {END_S + WAVE_S}
+
+
+@pytest.mark.parametrize(("spoke_s", "until_s"), [(30, END_S), (END_S - 2 * ROUND_S, END_S - ROUND_S)])
+def test_a_few_sources_that_send_no_batches_are_asked_for_the_latest_round_too(base, spoke_s, until_s):
+    base.controller.statistics.spoke_ms[FEW] = 1000 * spoke_s
+    base.lack(FEW, end_s=END_S - ROUND_S, deadline_s=END_S + 30)
+    base.run_to(END_S + 10)
+    assert {order.request.end_ms for *_, order in base.radio.orders if order.request} == {1000 * until_s}

@@ -99,3 +99,16 @@ def test_on_a_link_too_a_batch_overtakes_the_answers_that_wait():
     transport.deliver(air.now_ms, 2, m.Upward(0, [m.Packed(0, END_MS - ROUND_MS, 1, bytes(20))]))
     kinds = [type(sent.message) for sent in air.run_for(9_000).said(m.Reply | m.Upward, src=4)]
     assert kinds.index(m.Upward) == 1 and len(kinds) == 11
+
+
+def test_the_only_way_is_still_tried_after_a_spell_that_has_outlasted_many_tries():
+    air = without_parents((0, 2, 4, 6, 5, 8))
+    air.lose = lambda sent: {sent.frame.src, sent.frame.dst} == {4, 6} and sent.at_ms < END_MS + 20_000
+    assert covered(air.run_to(END_MS + 40_000)) == [5]
+
+
+def test_setbacks_from_before_a_flood_do_not_strand_a_batch_that_was_on_its_way_as_it_passed():
+    air = without_parents((0, 2, 4)).flood(is_thorough=True).run_for(1_000)
+    air.programs[4]._detours.post(air.now_ms, [m.Packed(0, ROUND_MS, 1, bytes(20))], MOST_SETBACKS + 1)
+    air.programs[4].wake_at_ms = air.now_ms
+    assert way(air.run_for(2_000)) == [(4, 2), (2, 0)]

@@ -39,7 +39,7 @@ def test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes
 @known_issue("reachable-sources-named-late")
 def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds():
     wet, late = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8"), []
-    for seed in (1, 2, 3):
+    for seed in range(1, 9):
         mesh = line_of("base", *["rain"] * 14, seconds=1_560).in_air(burst_ms=3_000, burst_from_ms=300_000)
         mesh.running(wet, seed=seed).measure(rain=9.0)
         late += late_windows(mesh.run_to(1_861))

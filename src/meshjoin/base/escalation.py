@@ -92,6 +92,13 @@ class Escalation:
         end_ms = end_ms or max(need.end_ms for need in needs.values())
         self.radio.flood(now_ms, flood, self.flooded.pages(now_ms, flood, needs, reach, end_ms))
 
+    def renew_gradient(self, now_ms: int) -> None:
+        """Relays that start again together learn their costs from those behind them, and nobody reports a
+        failure. A flood mends that, and fetches the batches that were parked meanwhile."""
+        if self._may_flood(now_ms):
+            self.flooded.note_roll_call(now_ms)
+            self.radio.flood(now_ms, self.radio.next_flood(now_ms, self.monitor.air.is_harsh))
+
     @property
     def _stalled_ms(self) -> int:
         return STALLED_TRIES * self.radio.timing.crowded_ms

@@ -4,6 +4,7 @@
     the wave                      from just before a round ends until it is in   all the air that it needs
     parents for orphans           at once                                        a window of their own
     requests for live windows     the same; a few of them, at any time           that window, oldest first
+    a flood that asks nothing     when a crowd's batches have not come           once in a round
     a flooded request             when those have stalled                        a few sources at a time
     other parents                 while no crowd is lacking                      one dispatch at a time
     the backlog, other orders     with what is left, and at least once a round   what can drain in the round
@@ -84,7 +85,7 @@ class Scheduler:
         self.escalation.suspect_the_deaf(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
-        needs = self._not_merely_slow(now_ms, lacking, urgency)
+        needs = self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency))
         self.escalation.keep_to(needs)
         within_reach = self._within_reach(needs)
         if within_reach > FEW_SOURCES and self.round.is_still_jammed(now_ms):
@@ -159,6 +160,8 @@ class Scheduler:
             or self.round.is_backed_up(now_ms)
             or (is_planless and not self.flooded.is_ready(now_ms))
         )
+        if not is_air_taken and self._is_wave_stranded(needs):
+            self.escalation.renew_gradient(now_ms)
         routed = {station: need for station, need in needs.items() if station not in district}
         self._request(now_ms, routed, lacking, urgency == Urgency.LAST_CHANCE, is_air_taken)
         has_room = not is_air_taken or self._within_reach(needs) <= MANY_SOURCES
@@ -213,6 +216,12 @@ class Scheduler:
             and 2 * (leads & (self.controller.statistics.spoke_ms < 0)).sum() > leads.sum() > 0
         )
 
+    def _is_wave_stranded(self, needs: Needs) -> bool:
+        """A crowd's batches have ceased to be awaited, and no flood has shown them a way in this round."""
+        round_, spoke_ms = self.round, self.controller.statistics.spoke_ms
+        unheard = {s: need for s, need in needs.items() if round_.due[s] and spoke_ms[s] < need.end_ms}
+        return self.flooded.sent_ms < round_.end_ms and self._within_reach(unheard) > MANY_SOURCES
+
     def _is_wave_near(self, now_ms: int) -> bool:
         round_ = self.round
         is_early = 3 * (now_ms - round_.end_ms) < round_.next_end_ms - round_.end_ms
@@ -239,6 +248,15 @@ class Scheduler:
         if urgency == Urgency.LAST_CHANCE:
             slow -= lacking.earliest.keys()
         return {station: need for station, need in needs.items() if station not in slow}
+
+    def _up_to_date(self, needs: Needs) -> Needs:
+        """A source that sends no batches is asked for the latest round too, before its windows are opened.
+        For a few that costs less than a second trip."""
+        end_ms, spoke_ms = self.round.end_ms, self.controller.statistics.spoke_ms
+        silent_ms = end_ms - 2 * (self.round.next_end_ms - end_ms)
+        behind = (s for s, need in needs.items() if need.end_ms < end_ms and spoke_ms[s] < silent_ms)
+        is_few = len(needs) <= MANY_SOURCES
+        return needs | {s: needs[s]._replace(end_ms=end_ms) for s in behind} if is_few else needs
 
     def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
         """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""

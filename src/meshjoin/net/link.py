@@ -110,8 +110,8 @@ class Link:
         gives_way: bool = False,
     ) -> bool:
         """False if it does not fit. `about` is handed back if the neighbour has to be given up.
-        Only a packet `in_order` is sure not to overtake those before it. None is sealed once it expires.
-        One that `gives_way` is overtaken by any that does not, until it is in flight."""
+        One that `gives_way` is overtaken by any that does not, until it is in flight. Otherwise only a packet
+        `in_order` is sure not to overtake those before it. None is sealed once it expires."""
         fits = len(data) <= longest_packet_bytes(self.payload_bytes)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False

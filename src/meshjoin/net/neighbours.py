@@ -96,6 +96,8 @@ class Neighbours:
 
     def on_beacon(self, node: int, cost: int, flood_s: int) -> None:
         known = self.entry(node)
+        if flood_s > known.flood_s and known.is_proven:  # it is back, however often it was tried meanwhile
+            known.failures = min(known.failures, 1)
         known.cost, known.flood_s, known.raised_until_ms = cost, flood_s, 0
         if flood_s >= self.flood_s and known.is_proven:
             self._fresh_cost = min(self._fresh_cost, cost + round(COST_STEPS * known.etx))

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import PACKET_LIFE_MS
+from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.parking import Parking
 from meshjoin.wire.facts import held_bytes, size_bytes
@@ -25,6 +25,7 @@ MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ag
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
+RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
 REST_MS = 5_000  # when every neighbour has failed
 
 
@@ -53,6 +54,7 @@ class Detours:
         self._news: deque[_Waiting] = deque()  # of the nodes' health, which gives way to evidence
         self._stalled_ms = 0  # from when the latest detour is not waited for
         self._is_rested = False
+        self._renewed_until_ms = 0
         self._company_ms = 0  # until when the facts that have just come wait for others
 
     def post(self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0) -> None:
@@ -62,7 +64,9 @@ class Detours:
             self._company_ms = ready_ms
         for fact in facts:
             is_answer = isinstance(fact, Alive | Status | Hello | Logged | Bounded)
-            if setbacks > (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS):
+            if setbacks > MOST_SETBACKS and isinstance(fact, Packed) and now_ms < self._renewed_until_ms:
+                self.post(now_ms, [fact])
+            elif setbacks > (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS):
                 self.parking.park(now_ms, fact)
             elif self._pool.take(held_bytes(fact)):
                 queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
@@ -75,6 +79,12 @@ class Detours:
         neighbours.on_detour(now_ms, src, detour.cost)
         has_turned_back = neighbours.best(now_ms)[0] >= detour.cost
         self.post(now_ms, detour.facts, detour.setbacks + TURN_BACK * has_turned_back)
+
+    def on_flood(self, now_ms: int) -> None:
+        """It has renewed the gradient, so the batches that found no way start afresh."""
+        crowded_ms = self._transport.timing.crowded_ms
+        self._renewed_until_ms = now_ms + RENEWED_TRIES * crowded_ms
+        self.post(now_ms, self.parking.on_flood(), wait_ms=ANSWER_TRIES * crowded_ms)
 
     def on_sent(self, now_ms: int) -> None:
         if (self._evidence or self._news) and not self._is_rested:

@@ -8,7 +8,7 @@ rarely: the link may only be in a bad spell. A batch that arrives twice counts o
 from typing import NamedTuple
 
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import ANSWER_TRIES
+from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import COST_STEPS, Fact, Packed, Solicit
@@ -47,7 +47,7 @@ class Parking:
         for fact in facts if failed else ():
             self.park(now_ms, fact, min(failed)[-1])
 
-    def on_flood(self, now_ms: int) -> list[Fact]:
+    def on_flood(self) -> list[Fact]:
         return self._take([each for each in self._parked if each.behind is None])
 
     def on_timer(self, now_ms: int) -> list[Fact]:
@@ -56,14 +56,15 @@ class Parking:
         failures = {node: known.failures for node, known in transport.neighbours.table.items()}
         self._take([each for each in self._parked if self._useless_ms(each.batch) <= now_ms])
         back = self._take([e for e in self._parked if e.behind is not None and not failures.get(e.behind)])
-        awaited, tried_ms = {each.behind for each in self._parked if each.behind is not None}, self._tried_ms
-        for node in sorted(awaited):
+        copies = {(e.behind, e.batch.end_ms) for e in self._parked if e.behind is not None}
+        tried_ms = self._tried_ms
+        for node in sorted({node for node, end_ms in copies if now_ms < end_ms + PACKET_LIFE_MS}):
             pause_ms = RETRY_MS << max(failures[node] - SPELL_FAILURES, 0)
             if now_ms - tried_ms >= pause_ms and not transport.is_busy(node):
                 transport.deliver(now_ms, node, Solicit(has_route=True))
                 self._tried_ms = now_ms
         useless_ms = min((self._useless_ms(each.batch) for each in self._parked), default=NEVER)
-        self.wake_at_ms = now_ms + RETRY_MS if awaited else useless_ms
+        self.wake_at_ms = now_ms + RETRY_MS if copies else useless_ms
         return back
 
     def _take(self, leaving: list[_Parked]) -> list[Fact]:

@@ -264,8 +264,7 @@ class Node:
 
     def _on_flood(self, now_ms: int, flood: m.Flood) -> None:
         """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
-        wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
-        self._detours.post(now_ms, self._detours.parking.on_flood(now_ms), wait_ms=wait_ms)
+        self._detours.on_flood(now_ms)
         if not flood.roll_call or now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
             return
         transport, collection = self._transport, self.collection

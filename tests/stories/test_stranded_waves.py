@@ -1,0 +1,21 @@
+"""A wave that finds no way to the base is fetched whole, which costs far less than asking its sources."""
+
+import pytest
+
+from meshjoin.wire.messages import Detour, Packed
+from tests.stories.mesh import columns_of, summary
+
+WET = summary("wet", "SELECT count(*) AS n FROM rain WHERE mm > 8")
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_wave_comes_home_after_a_band_of_relays_has_started_again_and_learnt_its_costs_from_behind(seed):
+    mesh = columns_of("base", *["relay relay"] * 6, *["rain " * 8] * 7).running(WET, seed=seed)
+    mesh.measure(rain=9.0)
+    mesh.run_to(322).fault("crash", *range(1, 11), for_s=5)
+    said = mesh.run_to(330).transcript()
+    mesh.run_to(359)
+    detoured = [f for frame, m in said if frame.dst == 0 and isinstance(m, Detour) for f in m.facts]
+    assert any(isinstance(fact, Packed) for fact in detoured)
+    assert (mesh.base.controller.statistics.spoke_ms[mesh.nodes_of("rain")] == 330_000).all()
+    assert mesh.answers(300) == [([(3 * 56, False)], ())]
