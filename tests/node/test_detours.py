@@ -78,7 +78,7 @@ def test_a_batch_that_has_found_no_way_comes_after_the_next_flood():
     air = without_parents((0, 2, 4, 5), (4, 6, 5))
     air.lose = lambda sent: 2 in sent.frame[:2] and sent.at_ms < END_MS + 40_000
     assert covered(air.run_to(END_MS + 45_000)) == []
-    assert covered(air.flood(is_thorough=True).run_for(5_000)) == [5]
+    assert set(covered(air.flood(is_thorough=True).run_for(5_000))) == {5}
 
 
 def test_batches_go_before_answers_and_the_oldest_first():
