@@ -17,7 +17,8 @@ Batches go before answers, in the queue and on the link. The base floods once in
 
 **Test.** `tests/stories/test_stranded_waves.py`, and the last six in `tests/node/test_detours.py`.
 
-**Cost.** Up to a quarter of a node's queue. A node at the edge of a district that is cut off spends about 50 frames on each round's tries, and 200 in harsh air. A flood in a round whose wave is lost. DAYS
+**Cost.** Up to a quarter of a node's queue. A node at the edge of a district that is cut off spends about 50 frames on each round's tries, and 200 in harsh air. A flood in a round whose wave is lost.
+With the mends of the tree before it, the first battery lasts 309 days on `gusty` and 176 on `scatter`, where it lasted 336 and 183.
 
 **Tried and failed.** Taking a dispatch as a sign that its sender had heard the latest flood: no gain in six runs of trial 246379.
 **Still open:** the line of 14 hops is late in about one window in 35. Suspects behind each other are probed one hop for each round trip, and the first spells come before the air is known to be harsh.
