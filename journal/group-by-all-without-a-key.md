@@ -8,6 +8,6 @@
 
 **Fix.** Such a SELECT is not summarised in the mesh.
 
-**Test.** `tests/stories/test_group_by_all.py`
+**Test.** `tests/stories/test_unusual_sql.py::test_a_select_that_is_not_grouped_after_all_keeps_a_row_for_each_reading`
 
 **Cost.** Its matching readings come to the base.

@@ -2,10 +2,13 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
-from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.scenario.model import Fault, ScheduledQuery
+from meshjoin.verify.outages import Outages
 from meshjoin.verify.violation import Promise
+from tests.stories.mesh import line_of
 from tests.verify.handmade import PROBE, word_at
 
 
@@ -101,3 +104,10 @@ def test_a_base_that_never_returns_from_a_wipe_has_only_crashed(run):
     run.schedule("wipe", 0, 999_000, None)
     run.entries.pop()
     assert run.holds()
+
+
+def test_a_radio_that_ran_between_two_outages_is_not_surely_off():
+    faults = [Fault(10_000, 15_000, "crash", (1,)), Fault(24_000, 60_000, "crash", (1,))]
+    outages = Outages(line_of("base", "rain").running().scenario, faults, slack_ms=12_000)
+    is_off = outages.radio_surely_off(np.ones(4, int), np.array([24_000, 35_999, 36_000, 48_000]))
+    assert is_off.tolist() == [False, False, True, False]

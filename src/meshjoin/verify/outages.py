@@ -63,6 +63,7 @@ class Outages:
             for spell in mine:
                 during = (spell.start_ms <= self._epochs_ms) & (self._epochs_ms < spell.end_ms)
                 self._radio_off[during, deployment.index_of[node]] = True
+        self._epochs_on = np.cumsum(~self._radio_off, axis=0, dtype=np.int32)
         self._cut_off = self._find_cut_off(scenario)
 
     def _find_cut_off(self, scenario: Scenario) -> Mask:
@@ -85,8 +86,9 @@ class Outages:
         return self._radio_off[self._epoch(time_ms), index]
 
     def radio_surely_off(self, index: Integers, time_ms: Integers) -> Mask:
-        before, after = (self.radio_off(index, time_ms + sign * self.slack_ms) for sign in (-1, 1))
-        return before & self.radio_off(index, time_ms) & after
+        """Without a break, from the slack before until the slack after."""
+        first, last = (self._epoch(time_ms + sign * self.slack_ms) for sign in (-1, 1))
+        return self._radio_off[first, index] & (self._epochs_on[first, index] == self._epochs_on[last, index])
 
     def surely_apart(self, one: Integers, other: Integers, time_ms: Integers) -> Mask:
         return self._apart(one, other, time_ms, -self.slack_ms)

@@ -112,6 +112,8 @@ def read_grouping(cover: Cover) -> Grouping:
         raise NotApplicable("a condition depends on the time of a reading")
     if (distinct := scope.select.args.get("distinct")) and distinct.args.get("on"):
         raise NotApplicable("DISTINCT ON chooses among whole rows")
+    if _is_sorted_from_outside(scope.select):
+        raise NotApplicable("an ORDER BY follows its parentheses")
     parts = [part for clause in _clauses(scope.select) for part in outside_aggregates(clause)]
     aggregates = [_aggregate(part) for part in parts if _is_aggregate(part)]
     for part in parts:
@@ -170,6 +172,14 @@ def _spells_a_grouped_column_twice(parts: list[exp.Expr]) -> bool:
     spellings = {(fold_case(c.table), fold_case(c.name)) for c in parts if isinstance(c, exp.Column)}
     has_sets = any(isinstance(part, exp.Rollup | exp.Cube | exp.GroupingSets) for part in parts)
     return has_sets and any(table and ("", name) in spellings for table, name in spellings)
+
+
+def _is_sorted_from_outside(query: exp.Expr) -> bool:
+    """DuckDB takes such an ORDER BY into the SELECT, where it may use aggregates and hidden columns."""
+    around = query.parent
+    return isinstance(around, exp.Subquery) and bool(
+        around.args.get("order") or _is_sorted_from_outside(around)
+    )
 
 
 def _clauses(select: exp.Select) -> Iterator[exp.Expr]:

@@ -25,7 +25,7 @@ _LITERAL = re.compile(
 # Through these, a number of milliseconds stays one, or is compared with one.
 _TRANSPARENT = (
     *(exp.Paren, exp.Add, exp.Sub, exp.Neg, exp.Abs, exp.Min, exp.Max, exp.Window),
-    *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.Between, exp.WindowSpec, exp.Order, exp.Ordered),
+    *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.Between, exp.Order, exp.Ordered),
 )
 
 
@@ -55,10 +55,22 @@ def _replaced(sql: str, literals: list[re.Match[str]]) -> str:
 
 
 def _is_beside_ts(top: exp.Expr) -> bool:
-    while top.parent and _is_transparent(top.parent):
+    """A window's value is its function's. Only a bound of its frame is measured along its ORDER BY."""
+    while top.parent and _is_transparent(top.parent) and not _shapes_a_window(top):
         top = top.parent
-    reached = top.walk(prune=lambda node: not _is_transparent(node))
-    return any(isinstance(node, exp.Column) and fold_case(node.name) == "ts" for node in reached)
+    if isinstance(frame := top.parent, exp.WindowSpec) and frame.parent:
+        top = frame.parent.args.get("order") or top
+    return _reaches_ts(top)
+
+
+def _reaches_ts(node: exp.Expr) -> bool:
+    if not _is_transparent(node):
+        return isinstance(node, exp.Column) and fold_case(node.name) == "ts"
+    return any(_reaches_ts(part) for part in node.iter_expressions() if not _shapes_a_window(part))
+
+
+def _shapes_a_window(part: exp.Expr) -> bool:
+    return isinstance(part.parent, exp.Window) and part.arg_key != "this"
 
 
 def _is_transparent(node: exp.Expr) -> bool:
