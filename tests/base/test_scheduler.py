@@ -110,6 +110,17 @@ def test_so_do_most_requests_when_there_are_many(base):
     assert 2 * during < len(base.run_to(END_S + WAVE_S + 0.2).requests())
 
 
+def test_a_roll_call_that_goes_on_and_on_does_not_keep_requests_to_a_trickle(tmp_path):
+    def asked(called_s):
+        (folder := tmp_path / str(called_s)).mkdir()
+        base = Station(folder).run_to(END_S + 10)
+        base.lack(GAUGES, span_s=290)
+        base.scheduler.step(base.now_ms, base.lacking, dict, called_s and 1000 * called_s)
+        return len(base.requests())
+
+    assert 2 * asked(END_S + 5) < asked(END_S - 40) == asked(None)
+
+
 def test_a_few_requests_do_not_wait_for_the_wave(base):
     base.lack(FEW, END_S - ROUND_S)
     assert sorted(base.run_to(END_S + 1).requests()) == [(END_S, gauge) for gauge in FEW]

@@ -22,6 +22,16 @@ def test_a_restarted_base_reads_the_first_wave_and_asks_for_nothing():
     mesh.keeps_every_promise()
 
 
+def test_nor_does_it_ask_for_a_wave_that_sets_out_before_it_has_made_its_plan():
+    mesh = columns_of("base", *["relay relay"] * 4, *["rain soil " * 4] * 8, radio=Radio(loss=0))
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    mesh.run_to(380).fault("crash", 0, for_s=39.5)
+    said = mesh.run_to(419.5).transcript()
+    mesh.run_to(424)
+    assert not any(isinstance(message, Dispatch) and message.branch.wants_reply for _, message in said)
+    assert not mesh.run_to(480).reports(390)[0].missing
+
+
 def test_a_wiped_base_fetches_the_plan_that_the_mesh_runs_instead_of_spreading_another():
     """A query that has been dropped makes that plan differ from any that a new store would make."""
     dropped = ScheduledQuery("damp", query("damp", where="r.mm < s.saturation - 80"), 0, 300_000)

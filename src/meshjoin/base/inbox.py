@@ -56,6 +56,7 @@ class Inbox:
     def take(self, now_ms: int, sender: int, arrival: Arrival) -> None:
         index_of = self.deployment.index_of
         self.roll_call.on_heard(now_ms)
+        self.downlink.note_frame(now_ms, sender)
         facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
         for station, fact in facts:
             if isinstance(fact, m.Confirm):  # first, because the batch may already rest on that band

@@ -292,6 +292,8 @@ class Base:
         if round_.is_time_to_open(now_ms, 0):
             self.windows.open_ended(now_ms, round_.end_ms, self._standing(now_ms))
         spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
+        if controller.plan is None and not self._is_commissioning:  # the mesh runs one that it had before
+            spoke[1:] = True
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
         round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
         self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))

@@ -77,9 +77,9 @@ class Round:
         self.end_ms, self.next_end_ms, self.due = end_ms, end_ms + round_ms, due
         self._came_ms = {ms: came_ms for ms, came_ms in self._came_ms.items() if ms >= end_ms - round_ms}
         self._delays_ms = [*self._delays_ms[1:], []]
-        # One slow round is damage, and two are the load.
+        # One slow round is damage, and two are the load. After a silence, the wave may be of any size.
         self._usual_delay_ms = min(
-            int(np.percentile(each or [0], USUAL_PERCENTILE)) for each in self._delays_ms[:2]
+            int(np.percentile(each or [round_ms // 2], USUAL_PERCENTILE)) for each in self._delays_ms[:2]
         )
 
     def note_summaries(self, is_due: np.ndarray, time_left_ms: int) -> None:

@@ -42,6 +42,7 @@ from meshjoin.wire.messages import Flood, Order
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
 MOST_CALLED = 300  # sources whose readings a roll call may ask for
+ROLL_CALL_AIR_MS = 30_000  # for which its answers go before requests. A whole mesh's hellos take minutes
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
@@ -139,7 +140,7 @@ class Scheduler:
             district = {station for station in needs if self.controller.leads[station]}
         is_air_taken = (
             self._is_wave_near(now_ms)
-            or self._roll_call_ms is not None
+            or (self._roll_call_ms is not None and now_ms - self._roll_call_ms < ROLL_CALL_AIR_MS)
             or self.round.is_backed_up(now_ms)
             or (is_planless and not self.flooded.is_ready(now_ms))
         )

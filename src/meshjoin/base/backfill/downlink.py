@@ -2,7 +2,9 @@
 
 As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
 shrinks when a dispatch times out for no known reason. A dead node is no sign of congestion: a report of a
-broken link only frees whatever was routed over it. The timeout follows the measured round trip for each hop.
+broken link only frees whatever was routed over it. The timeout follows the measured round trip for each hop,
+but nothing times out in a loaded branch while that still delivers, or a wave has the air:
+to ask again would only lengthen its queue.
 Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
 """
 
@@ -37,6 +39,8 @@ LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already ca
 LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
 DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
 QUEUED_MS = 9_000  # a round trip that takes longer has stood in a queue
+DELIVERING_TRIES = 60  # between the frames of a branch whose queue is draining, at most
+LONGEST_QUEUED_MS = 45_000
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -82,6 +86,7 @@ class Downlink:
         self._rerouted_now: set[int] = set()
         self.is_narrow = False
         """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
+        self._delivered_ms: dict[int, int] = {}  # by neighbour: when its latest frame came
         self._lost = np.zeros(len(self._node_of))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
@@ -199,6 +204,9 @@ class Downlink:
                 )
         return outgoing
 
+    def note_frame(self, now_ms: int, neighbour: int) -> None:
+        self._delivered_ms[neighbour] = now_ms
+
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole)
@@ -253,7 +261,8 @@ class Downlink:
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
         is_flowing = self.is_flowing(now_ms)
         for issued_ms, flight in list(self._flights.items()):
-            if flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2 <= now_ms:
+            until_ms = flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2
+            if until_ms <= now_ms and not self._is_queued(now_ms, flight):
                 del self._flights[issued_ms]
                 if issued_ms in self._recent:
                     self._recent[issued_ms].is_timed = flight.is_timed
@@ -270,6 +279,16 @@ class Downlink:
         """The nodes that a reply from these stations has shown to be alive."""
         routes = self._recent[issued_ms].routes if issued_ms in self._recent else {}
         return {hop for station in answering for hop in routes.get(station, ())}
+
+    def _is_queued(self, now_ms: int, flight: _Flight) -> bool:
+        """One that is lost is found out when the others have been answered, as its branch is then light."""
+        first = next((hops[0] for s, hops in flight.routes.items() if flight.orders[s].wants_reply), None)
+        if first is None or flight.is_probe or now_ms - flight.sent_ms > LONGEST_QUEUED_MS:
+            return False
+        flights = self._flights.values()
+        load_bytes = sum(f.size_bytes[s] for f in flights for s, hops in f.routes.items() if hops[0] == first)
+        is_delivering = now_ms - self._delivered_ms.get(first, -NEVER) < DELIVERING_TRIES * self._try_ms
+        return (is_delivering or self.is_narrow) and 4 * load_bytes > self._first_window_bytes
 
     def _time(self, now_ms: int, recent: _Flight) -> None:
         hops = SPARE_HOPS + max(map(len, recent.routes.values()), default=0)
