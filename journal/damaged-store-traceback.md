@@ -7,8 +7,7 @@
 **Fix.** `--resume` first has SQLite check every page, read-only. Damage that is found then, or later by a reader, is one line that names the file and says what to do. Readings and answers
 have checksums, as a damaged answer could crash Arrow. SQLite has none of its own, so the store keeps the sum of all its rows' checksums, and `--resume` checks that too.
 A report also has a checksum of its own, which is checked whenever it is read, so a damaged one is neither served nor revised (`test_a_report_that_is_damaged_while_the_base_runs_is_not_served`).
-Still open: a row that damage hides is never read, so no checksum of its own can help. Until `--resume`, a changed time in an index can drop a chunk of readings from a listing
-(`test_damage_to_an_index_hides_no_readings_while_the_base_runs`, expected to fail). The other rows, such as queries, lookup tables and evidence, also have only the sum.
+Damage to the other rows and to indexes is [noticed while the base runs](damaged-index-hides-rows.md) too.
 
 **Test.** `tests/base/test_store_file.py::test_whichever_page_is_damaged_the_store_is_refused_and_left_alone`, and `tests/emulator/processes/test_restored_by_hand.py`
 

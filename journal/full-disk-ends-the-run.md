@@ -17,4 +17,4 @@ and the others there
 **Cost.** Mesh time stands still while the disk is full, and a fault or a storm is confirmed only once there is room. Lines
 of the display may be skipped meanwhile.
 
-**Independent check.** On a real file system, a disk that filled during the final export, before a Ctrl-C there, and during `--keep-serving` did no harm, and `simulate` ended with one line at ten sizes of disk. Three things broke, and are mended. With free bytes but no more files (or beyond a quota), a base that restarted failed ten times and ended the run: the room is now proved by taking it (`test_no_base_is_started_beyond_a_quota_though_the_disk_has_room`). While one change waited for the log, `/status` waited too (`test_the_base_can_be_read_while_a_change_waits_for_the_log`). And `simulate` went on with a base that could not commit: it now looks at the disk every ten seconds of mesh time (`tests/emulator/test_virtual.py`). A second check found no test that a change is still confirmed only once the log has it: `tests/serve/test_backend.py::test_no_change_is_confirmed_on_a_look_alone`. A reader may see a change before then, and it may yet be lost with the store.
+**Independent check.** On a real file system, a disk that filled during the final export, before a Ctrl-C there, and during `--keep-serving` did no harm, and `simulate` ended with one line at ten sizes of disk. Three things broke, and are mended. With free bytes but no more files (or beyond a quota), a base that restarted failed ten times and ended the run: the room is now proved by taking it (`test_no_base_is_started_beyond_a_quota_though_the_disk_has_room`). While one change waited for the log, `/status` waited too (`test_the_base_can_be_read_while_a_change_waits_for_the_log`). And `simulate` went on with a base that could not commit: it now looks at the disk every ten seconds of mesh time (`tests/emulator/test_virtual.py`). A second check found no test that a change is still confirmed only once the log has it: `tests/serve/test_backend.py::test_no_change_is_confirmed_on_a_look_alone`. [Nor does a reader see it before then](change-seen-before-it-is-safe.md).

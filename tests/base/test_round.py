@@ -30,6 +30,11 @@ def patience_ms(round_):
     return first_ms(round_, lambda now_ms: round_.has_waited_enough(now_ms, DEADLINE_MS))
 
 
+def test_after_a_silence_a_wave_is_given_half_a_round():
+    round_ = after_waves()
+    assert first_ms(round_, lambda ms: not round_.is_wave_flowing(ms, 0)) == ROUND_MS // 2 + SPARE_MS
+
+
 def test_a_round_goes_from_collecting_through_repair_to_a_hush():
     round_, phases = after_waves(), []
     for event in (Event.END_IS_NEAR, Event.WAVE_IS_IN, Event.END_IS_NEAR, Event.WAVE_IS_IN):

@@ -13,10 +13,10 @@ import pytest
 from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Report, Store
+from meshjoin.base.store import QueryRecord, Report, Store, TableVersion
+from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import deployment_of
+from tests.stories.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
 
 PAGE_BYTES = 4096
 
@@ -150,13 +150,102 @@ def test_a_sound_report_is_read_back_whatever_sqlite_makes_of_its_numbers(tmp_pa
     assert Archive(path, deployment_of("base", "rain")).reports() == [report]
 
 
-@known_issue("a damaged index of the store is noticed only on resuming")
 def test_damage_to_an_index_hides_no_readings_while_the_base_runs(tmp_path):
     with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
         store.add_readings(np.array([[1, 0x123456, 85]], np.int64))
     path.write_bytes(path.read_bytes().replace(b"\x12\x34\x56", b"\x02\x34\x56"))
     with suppress(UnreadableStore), closing(Store(path, False, 0)) as store:
-        promised(len(list(store.readings_since(0x123456, 1))) == 1, "a chunk of readings was passed over")
+        assert len(list(store.readings_since(0x123456, 1))) == 1, "a chunk of readings was passed over"
+
+
+AT_MS = 0x123456
+CHUNK = np.array([[1, AT_MS, 85]], np.int64)
+SPANS = {
+    "readings": (
+        lambda store: store.add_readings(CHUNK),
+        lambda store: store.readings_between(AT_MS, 2**40, 1),
+    ),
+    "evidence": (
+        lambda store: store.add_evidence([(AT_MS, b"x")], 0),
+        lambda store: store.evidence_since(AT_MS),
+    ),
+    "recalled": (
+        lambda store: store.add_recalled(0, AT_MS, CHUNK, b"x"),
+        lambda store: store.recalled_evidence(AT_MS, 2**40),
+    ),
+}
+
+
+@pytest.mark.parametrize("table", SPANS)
+def test_damage_to_an_index_alone_is_noticed_when_it_is_searched(tmp_path, table):
+    add, find = SPANS[table]
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        add(store)
+        assert len(list(find(store))) == 1
+    damage(path, f"{table}_by_time", AT_MS.to_bytes(3), b"\x02\x34\x56")
+    with closing(Store(path, False, 0)) as store, pytest.raises(UnreadableStore, match="is damaged"):
+        list(find(store))
+
+
+def damage(path, part, written, read):
+    """In the first page of a table or an index."""
+    with closing(sqlite3.connect(path)) as db:
+        [(page,)] = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [part])
+    whole = path.read_bytes()
+    at = whole.index(written, (page - 1) * PAGE_BYTES, page * PAGE_BYTES)
+    path.write_bytes(whole[:at] + read + whole[at + len(read) :])
+
+
+@pytest.mark.parametrize(
+    ("table", "of_store", "of_archive"),
+    [
+        ("queries", Store.queries, Archive.queries),
+        ("lookups", Store.table_versions, Archive.table_versions),
+        ("questions", lambda store: store.question(1), lambda archive: archive.catalog(0)),
+        ("state", lambda store: store.state("shelf"), lambda archive: archive.catalog(0)),
+    ],
+)
+def test_a_small_table_that_is_damaged_while_the_base_runs_is_not_believed(
+    tmp_path, table, of_store, of_archive
+):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.put_query(QueryRecord(1, "wet", "mm > 4321", True, None, None, 0))
+        store.add_table(TableVersion(1, "limits", 0, Lookup(("mm",), ((4321,),))))
+        store.put_question(1, True, {"sql": "mm > 4321"}, None)
+        store.put_state("shelf", [4321])
+    damage(path, table, b"4321", b"4331")
+    with pytest.raises(UnreadableStore, match="is damaged"), closing(Store(path, False, 0)) as store:
+        of_store(store)
+    archive = Archive(path, deployment_of("base", "rain"))
+    for read in (of_archive, lambda archive: archive.catalog(0)):
+        with pytest.raises(UnreadableStore, match="is damaged"):
+            read(archive)
+
+
+@pytest.fixture
+def storm(tmp_path):
+    """A copy of a store with some windows of rows, and a reader of it."""
+    mesh = line_of("base", "soil", "rain").running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    page_by_page(mesh.run_to(400).simulation.store_path, path := tmp_path / "base.sqlite")
+    return mesh, path, Archive(path, mesh.deployment)
+
+
+def test_a_listing_whose_readings_an_index_hides_is_not_served_short(storm):
+    mesh, path, archive = storm
+    with closing(sqlite3.connect(path)) as db:
+        [(first_ms,)] = db.execute("SELECT first_ms FROM readings WHERE first_ms BETWEEN 300000 AND 329999")
+    damage(path, "readings_by_time", first_ms.to_bytes(3), b"\x7f")
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        archive.rows(mesh.reports(300)[0])
+
+
+def test_a_report_that_cannot_be_found_is_not_passed_over_in_its_querys_stream(storm):
+    _, path, archive = storm
+    with closing(sqlite3.connect(path, isolation_level=None)) as db:
+        db.execute("DELETE FROM reports WHERE report = 2")
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        archive.reports(query="flash_flood")
 
 
 def test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_log(tmp_path):

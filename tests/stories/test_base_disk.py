@@ -160,7 +160,6 @@ def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_l
     promised(story == [complete(rows=9)], story)
 
 
-@known_issue("verify-blames-a-deleted-store")
 def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():
     """To the base and to the run's records, a stop and a resumption are a crash."""
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
@@ -174,7 +173,15 @@ def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are
     assert {r.window_start: r.total_rows for r in mesh.reports()} == dict.fromkeys(
         range(240_000, 1_140_000, 30_000), 9
     )
-    promised(verdict.ok, "\n".join(map(str, verdict.violations)))
+    assert verdict.ok, "\n".join(map(str, verdict.violations))
+
+
+@pytest.mark.parametrize("kind", ["crash", "pause", "wipe", "rollback"])
+def test_no_loss_by_hand_is_noted_where_there_was_none(kind):
+    mesh = line_of("base", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.run_to(700).fault(kind, 0, for_s=10)
+    mesh.run_to(715).fault("crash", 0, for_s=10)
+    assert [outage.kind for outage in mesh.run_to(800).simulation.world.outages] == [kind, "crash"]
 
 
 def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again():

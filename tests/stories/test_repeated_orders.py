@@ -10,7 +10,6 @@ from meshjoin.base.past.questions import MOST_UNFINISHED, Asked, Question
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import Fault, ScheduledQuery
 from tests.base.disk import Disk
-from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
@@ -291,7 +290,6 @@ def test_it_is_not_fetched_again_at_the_cost_of_the_season(monkeypatch):
     assert question.state == "failed" and "cannot be fetched again: energy" in question.failure
 
 
-@known_issue("questions-lost-with-the-store")
 def test_answers_that_are_being_fetched_again_leave_room_for_a_new_question():
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
 
@@ -303,7 +301,9 @@ def test_answers_that_are_being_fetched_again_leave_room_for_a_new_question():
     assert [each.state for each in mesh.run_to(900).base.past.recent()] == ["complete"] * MOST_UNFINISHED
     mesh.fault("wipe", 0, for_s=10)
     assert len(mesh.run_to(915).base.past.recent()) == MOST_UNFINISHED
-    promised(isinstance(outcome := ask(200), Question), outcome)
+    assert isinstance(outcome := ask(200), Question), outcome
+    assert [isinstance(ask(201 + n), Question) for n in range(MOST_UNFINISHED)].count(False) == 1
+    assert [each.state for each in mesh.run_to(1500).base.past.recent()] == ["complete"] * 2 * MOST_UNFINISHED
 
 
 def test_a_scheduled_submission_that_changed_nothing_does_not_undo_a_drop_of_the_same_millisecond():

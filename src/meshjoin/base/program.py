@@ -339,17 +339,20 @@ class Base:
         )
 
     def _standing(self, now_ms: int) -> Standing:
-        due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)
+        due, known = self._round.due, (self._given_up_ms, self._away_ms)
         if len(self.topology.hellos) <= 1:
-            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, due)
+            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, self._failed_ms, due)
         reach = self.monitor.reach
-        self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
+        self._reached_ms[reach.reachable] = now_ms
+        # Links fail by chance too. A node that is heard again at once was never out of reach.
+        self._failed_ms[now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)] = now_ms
+        failed_ms = np.where(reach.reachable, self._failed_ms, now_ms)
         self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
         # A node whose links are unknown is given a round, in which it would have made itself known.
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
         is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
-        return Standing(reach.reachable, reach.cut_off, *known, due)
+        return Standing(reach.reachable, reach.cut_off, *known, failed_ms, due)
 
     def _backlog(self, now_ms: int) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""

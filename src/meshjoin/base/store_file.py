@@ -4,9 +4,10 @@ SQLite applies whatever write-ahead log lies beside a file, even that of the sto
 replaced, and so destroys both. Each commit therefore raises a count in the file's first page. A log belongs
 to a file whose count is among its own, or comes just before them.
 
-SQLite notices only damage that breaks its own structure. So the store keeps the sum of its rows' checksums,
-which triggers bring up to date inside each commit. That can be checked only by reading everything, so a
-report also has a checksum of its own, which is checked whenever it is read.
+SQLite notices only damage that breaks its own structure. So the store keeps the sum of the rows' checksums
+for each of its parts, which triggers bring up to date inside each commit. A sum also shows a row that damage
+has hidden, but it takes reading the whole part. That is done whenever a small table is read. A row of a large
+one has a checksum of its own, and the sum that is checked is that of the index by which it is found.
 
 The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
 """
@@ -27,6 +28,12 @@ FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame e
 _FIRST_PAGE = struct.Struct(">18xB49xi")  # the format, and the application id, which holds the count
 _WITH_A_LOG = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
 _PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
+_QUESTION_RECORDS = "question_records"  # without their answers
+_TIME_INDEXES = "readings_by_time", "evidence_by_time", "recalled_by_time"
+_SPAN_CHECKSUM = (  # in plain SQL, since a season has half a million chunks. Nothing can overflow
+    "(({row}.rowid % 2147483647) * 48271 + ({row}.first_ms % 2147483647) * 69621 "
+    "+ ({row}.last_ms % 2147483647) * 16807) % 2147483647"
+)
 
 
 def count_commit(db: sqlite3.Connection) -> None:
@@ -56,16 +63,40 @@ def require_own_log(path: Path) -> None:
             )
 
 
+def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
+    db = sqlite3.connect(path, **options)
+    db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
+    return db
+
+
 def keep_checksum(db: sqlite3.Connection) -> None:
     """Of all that this connection writes from now on."""
     db.execute("PRAGMA recursive_triggers = true")  # or a row that is replaced would not count as deleted
-    for table, term in _checksum_terms(db).items():
+    for part in _parts(db):
+        table, term = _summed(db, part)
         added, removed = f"+ {term.format(row='new')}", f"- {term.format(row='old')}"
         for event, change in ("INSERT", added), ("DELETE", removed), ("UPDATE", added + removed):
             db.execute(
-                f"CREATE TEMP TRIGGER {table}_{event} AFTER {event} ON {table} "
-                f"BEGIN UPDATE checksum SET total = total {change}; END"
+                f"CREATE TEMP TRIGGER {part}_{event} AFTER {event} ON {table} "
+                f"BEGIN UPDATE checksums SET total = total {change} WHERE part = '{part}'; END"
             )
+
+
+def begin_checksums(db: sqlite3.Connection) -> None:
+    """In the transaction that makes the tables."""
+    db.executemany("INSERT INTO checksums VALUES (?, 0)", [[part] for part in _parts(db)])
+
+
+def require_whole(db: sqlite3.Connection, *parts: str) -> None:
+    """Reads all of each: a table, an index of times, or the questions' records. Inside `damage_explained`."""
+    for part in parts:
+        table, term = _summed(db, part)
+        source = f"{table} INDEXED BY {part}" if part in _TIME_INDEXES else table
+        total = f"SELECT coalesce(sum({term.format(row=table)}), 0) FROM {source}"
+        if db.execute(f"SELECT total = ({total}) FROM checksums WHERE part = ?", [part]).fetchall() != [
+            (True,)
+        ]:
+            raise sqlite3.DatabaseError(f"the rows of {part} are not those that were written")
 
 
 def require_whole_pages(db: sqlite3.Connection) -> None:
@@ -73,12 +104,7 @@ def require_whole_pages(db: sqlite3.Connection) -> None:
     [(verdict,)] = db.execute("PRAGMA integrity_check(1)")
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict.splitlines()[-1])
-    sums = (
-        f"(SELECT coalesce(sum({term.format(row=table)}), 0) FROM {table})"
-        for table, term in _checksum_terms(db).items()
-    )
-    if db.execute(f"SELECT total = {' + '.join(sums)} FROM checksum").fetchall() != [(True,)]:
-        raise sqlite3.DatabaseError("its rows are not those that were written")
+    require_whole(db, *_parts(db))
 
 
 def with_checksum(values: Sequence[object]) -> list[object]:
@@ -107,15 +133,20 @@ def damage_explained(path: Path) -> Iterator[None]:
         ) from None
 
 
-def _checksum_terms(db: sqlite3.Connection) -> dict[str, str]:
-    """By table: the SQL for the checksum of a `{row}`. As bytes, since damaged text need not be UTF-8."""
-    db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
-    terms = {}
-    summed = "type = 'table' AND name != 'checksum' AND name NOT GLOB 'sqlite_*'"  # ANALYZE adds such tables
-    for (table,) in db.execute(f"SELECT name FROM sqlite_master WHERE {summed}"):
-        columns = db.execute("SELECT name FROM pragma_table_info(?) ORDER BY cid", [table])
-        terms[table] = f"crc({', '.join(f'CAST({{row}}.{name} AS BLOB)' for (name,) in columns)})"
-    return terms
+def _parts(db: sqlite3.Connection) -> list[str]:
+    summed = "type = 'table' AND name != 'checksums' AND name NOT GLOB 'sqlite_*'"  # ANALYZE adds such tables
+    tables = [table for (table,) in db.execute(f"SELECT name FROM sqlite_master WHERE {summed}")]
+    return [*tables, *_TIME_INDEXES, _QUESTION_RECORDS]
+
+
+def _summed(db: sqlite3.Connection, part: str) -> tuple[str, str]:
+    """Its table, and the SQL for the checksum of a `{row}`. As bytes, as damaged text need not be UTF-8."""
+    if part in _TIME_INDEXES:
+        return part.removesuffix("_by_time"), _SPAN_CHECKSUM
+    table, columns = "questions", ["id", "unfinished", "record"]
+    if part != _QUESTION_RECORDS:
+        table, columns = part, [name for _, name, *_ in db.execute(f"PRAGMA table_info('{part}')")]
+    return table, f"crc({', '.join(f'CAST({{row}}.{name} AS BLOB)' for name in columns)})"
 
 
 def _counts_in(log_path: Path) -> Iterator[int]:

@@ -35,8 +35,8 @@ class Backups:
         self._generation_ms = self._copied_bytes = 0
         self._last_piece = b""
 
-    def update(self, now_ms: int) -> None:
-        """Record whatever has been committed since the last call."""
+    def update(self, now_ms: int) -> bool:
+        """Record whatever has been committed since the last call. Returns whether there was anything."""
         with self._open_log() as log:
             identity = log.read(LOG_HEADER.size) or self._stamp_of_store()
             if identity != self._identity or self._is_written_over(log):
@@ -48,6 +48,7 @@ class Backups:
                 disk.append(self._path(self._generation_ms, "log"), stamped, self._durably)
                 self._copied_bytes += len(piece)
                 self._last_piece = piece
+            return bool(piece)
 
     def wipe(self, now_ms: int) -> None:
         self._go_back(-1, now_ms)

@@ -6,6 +6,7 @@ copy, however that was lost, and then the orders.
 """
 
 import sqlite3
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import dropwhile
 
@@ -37,11 +38,15 @@ class BaseMote(Mote):
         batteries: Batteries,
         folder: RunFolder,
         scenario: Scenario,
+        note_outage: Callable[[Fault], None],
     ) -> None:
         super().__init__(station, None, agenda, medium, batteries, [])
         self.orders: list[Order] = []
         """Those that no store has been seen to hold."""
         self.confirmed = Confirmed()
+        self.stored_ms = 0
+        """The latest time that the store has been seen to hold, since a fault last spoilt it."""
+        self._note_outage = note_outage
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
         self._backups = Backups(folder.store_path, scenario.longest_back_ms, durably=folder.can_be_resumed)
@@ -81,6 +86,7 @@ class BaseMote(Mote):
         if fault.kind == "wipe":
             with suppress(sqlite3.OperationalError):
                 self._ask_the_readers(fault.start_ms - IN_TRANSIT_MS)
+        self.stored_ms = 0
         self._folder.write_ahead()
         self._folder.insist(self._backups.update, fault.start_ms)
         if fault.kind == "wipe":
@@ -101,7 +107,15 @@ class BaseMote(Mote):
         last_words = archive.last_words(by_ms - self._logged_ms) if cursors != (None, {}) else ()
         self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), filter(is_unsettled, last_words))
 
+    def _note_loss_by_hand(self) -> None:
+        """A store that has gone back of itself was deleted, or replaced by a backup. That is a rollback."""
+        with suppress(sqlite3.OperationalError):
+            if (written_ms := self._folder.archive().written_ms()) < self.stored_ms:
+                at_ms, self.stored_ms = self._agenda.now_ms - 2, written_ms  # over, so it never strikes
+                self._note_outage(Fault(at_ms, at_ms + 1, "rollback", (self.node,), at_ms - written_ms))
+
     def _boot(self) -> None:
+        self._note_loss_by_hand()
         lacking = self.confirmed.lacking_in(self.note_changes())
         self._ungiven = list(self.orders)
         super()._boot()
@@ -119,7 +133,9 @@ class BaseMote(Mote):
 
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
-            self._folder.insist(self._backups.update, self._agenda.now_ms)
+            if self._folder.insist(self._backups.update, self._agenda.now_ms):
+                with suppress(sqlite3.OperationalError):
+                    self.stored_ms = max(self.stored_ms, self._folder.archive().written_ms())
             if self.running and self.orders:
                 self.note_changes()
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)

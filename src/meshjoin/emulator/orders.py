@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
-from meshjoin.base.store import CatalogCopy, QueryRecord, Report, Row
+from meshjoin.base.store_tables import CatalogCopy, QueryRecord, Report, Row
 
 
 class Order(NamedTuple):

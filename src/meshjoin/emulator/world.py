@@ -50,15 +50,17 @@ class World:
             self.settings.radio, links_of(scenario), self.agenda, rng, folder.frames.rows, scenario.air
         )
         self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
+        self._faults = list(scenario.faults)  # outages follow; a fault's place here is its number
         stations, surroundings = scenario.deployment.stations, (self.agenda, self.medium, self.batteries)
-        self.base = BaseMote(stations[scenario.deployment.index_of[BASE]], *surroundings, folder, scenario)
+        self.base = BaseMote(
+            stations[scenario.deployment.index_of[BASE]], *surroundings, folder, scenario, self._faults.append
+        )
         self.motes = {
             s.node: self.base
             if s.node == BASE
             else Mote(s, self._sensor_of(s), *surroundings, folder.saved.rows)
             for s in stations
         }
-        self._faults = list(scenario.faults)  # outages follow; a fault's place here is its number
         self.until_healed: list[int] = []
         """The outages that an operator has injected with no end."""
         self.storms: list[Storm] = []

@@ -27,6 +27,7 @@ from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
+from meshjoin.serve.unconfirmed import Unconfirmed
 
 T = TypeVar("T")
 Texts = Callable[[Base, int], Planning]
@@ -72,6 +73,7 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment)
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
+        self.unconfirmed = Unconfirmed()
         self.cursors = ClientCursors(host.store_path.parent)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
@@ -163,6 +165,7 @@ class Backend:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             base.orders.carry_out(now_ms)
+            self.unconfirmed.begin(in_its_turn, base)
             base.store.refusal = refusal
             try:
                 return function(base, now_ms)
@@ -170,12 +173,13 @@ class Backend:
                 base.store.refusal = None
 
         try:
-            if not texts:
-                return self.host.call(in_its_turn)
-            outcome = self.judge(texts, in_its_turn)
-            self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
+            outcome = self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
+            if texts:
+                self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
+            self.unconfirmed.end(in_its_turn, is_safe=True)
             return outcome
         finally:
+            self.unconfirmed.end(in_its_turn, is_safe=False)
             self._queries.forget()
 
     def queries(self) -> list[schemas.Query]:
@@ -187,7 +191,7 @@ class Backend:
         return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
 
     def _read_queries(self) -> list[schemas.Query]:
-        records = self.archive.queries()
+        records = self.unconfirmed.queries(self.archive.queries())
         latest = {record.name.lower(): record for record in records}
         latest |= {record.name.lower(): record for record in records if record.admitted}
         return [self._describe(record) for record in latest.values()]

@@ -114,12 +114,13 @@ def test_orders_with_bands_of_many_columns_are_spread_over_dispatches_that_fit_a
     assert longest_bytes <= MAX_FRAMES * (CROWD.settings.radio.payload_bytes - 1)
 
 
-def expired_s(stations, frames_until_s):
+def expired_s(stations, frames_until_s, wave_until_s=0):
     """When the first of these requests is given up, while their branch delivers other frames until then."""
     size, downlink = len(CROWD.stations), Downlink(CROWD)
     short = Order(request=Request(0, 300_000, NOTHING))
     downlink.send(0, dict.fromkeys(stations, short), Monitor(Topology(CROWD), size).reach, np.ones(size), 0)
     for now_s in range(120):
+        downlink.is_narrow = now_s < wave_until_s
         if now_s < frames_until_s:
             downlink.note_frame(1000 * now_s, 1)
         if downlink.expire(1000 * now_s):
@@ -130,6 +131,10 @@ def expired_s(stations, frames_until_s):
 def test_a_crowd_is_not_asked_again_while_its_branch_still_delivers_but_is_not_awaited_for_ever():
     crowd = range(2, 42)
     assert expired_s(crowd, 0) < 15 and 30 < expired_s(crowd, 30) < 40 < expired_s(crowd, 120) < 50
+
+
+def test_nor_while_a_wave_has_the_air():
+    assert expired_s(range(2, 42), 0, wave_until_s=25) == 25
 
 
 def test_a_few_are_asked_again_as_soon_as_ever():

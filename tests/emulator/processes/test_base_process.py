@@ -11,7 +11,6 @@ from meshjoin.emulator.board import MESHJOIN, Firmware
 from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from tests.base.disk import Disk
-from tests.known_issues import known_issue, promised
 from tests.serve.meshes import eventually
 from tests.stories.mesh import FLASH_FLOOD, deployment_of
 
@@ -60,18 +59,3 @@ def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):
         [(ticket, what, _)] = requests
         handle.emulator.resolve(ticket, None, None)
         assert what == "note_changes" and answer.result().admitted
-
-
-@known_issue("a change can be seen before it is safe")
-def test_nor_is_it_shown_to_a_reader_before_then(tmp_path):
-    handle = BaseHandle(DEPLOYMENT, tmp_path / "base.sqlite", tmp_path)
-    with base_at(handle.store_path) as base, ThreadPoolExecutor() as service:
-        service.submit(handle.call, lambda base, now_ms: base.desk.submit(now_ms, FLASH_FLOOD))
-        requests = eventually(lambda: handle.run_calls(base) or handle.emulator.take_requests())
-        seen = service.submit(handle.look, lambda base, _: len(base.catalog.running))
-        try:
-            eventually(lambda: handle.run_calls(base) or seen.done())
-        finally:
-            for ticket, _, _ in requests:
-                handle.emulator.resolve(ticket, None, None)
-    promised(seen.result() == 0, "the reader saw a query that a wipe would have lost")

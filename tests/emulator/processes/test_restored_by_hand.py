@@ -11,11 +11,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.meshes import line
-from tests.emulator.processes.test_driver import eventually, pid_of, status_of
+from tests.emulator.meshes import line, table
+from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
 
 
 def wet(mm):
@@ -80,3 +81,23 @@ def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_rest
     texts = json.loads((tmp_path / "queries.json").read_text())
     assert [(text["sql"], text["dropped_ms"]) for text in texts] == [(wet(500), 150_000), (wet(-1), None)]
     assert all(r["query_id"] == texts[r["window_start"] >= 150_000]["id"] for r in reports)
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
+def test_what_the_store_lost_while_the_run_was_stopped_is_recorded_as_a_rollback(tmp_path, is_restored):
+    scenario, backup = line(1, 400, queries=SCENARIO.queries), tmp_path / "backup.sqlite"
+    live = LiveRun(scenario, run := tmp_path / "run", Options(100))
+
+    def back_up():
+        with closing(sqlite3.connect(run / "base.sqlite")) as store:
+            store.execute("VACUUM INTO ?", [str(backup)])
+
+    script(live, (230, back_up), (350, live.stop))
+    for part in run.glob("base.sqlite*"):
+        part.unlink()
+    if is_restored:
+        backup.rename(run / "base.sqlite")
+    kept_ms = Archive(run / "base.sqlite", scenario.deployment).written_ms()
+    LiveRun(scenario, run, Options(100, resume=True)).run()
+    [loss] = [outage for outage in table(run / "outages.csv") if outage["kind"] == "rollback"]
+    assert (loss["nodes"], round(1000 * (float(loss["start_s"]) - float(loss["back_s"])))) == ("0", kept_ms)

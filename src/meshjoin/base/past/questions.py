@@ -123,7 +123,7 @@ class Questions:
         promised_j = sum(question.cost.hottest_j for question in self._unfinished)
         objections += size_objections(cost)
         objections += energy_objections(entry.deployment, self._batteries, joules, promised_j, now_ms)
-        if len(self._unfinished) >= MOST_UNFINISHED:
+        if sum(not question.is_repeated for question in self._unfinished) >= MOST_UNFINISHED:
             return Decision(
                 NAME, False, f"{MOST_UNFINISHED} questions are waiting: cancel one, or wait"
             ), cost

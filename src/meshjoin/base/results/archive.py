@@ -23,7 +23,8 @@ import pyarrow.parquet as pq
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
-from meshjoin.base.store import (
+from meshjoin.base.store_file import connect, damage_explained, require_own_log, require_whole_pages
+from meshjoin.base.store_tables import (
     CatalogCopy,
     Notice,
     QueryRecord,
@@ -37,7 +38,6 @@ from meshjoin.base.store import (
     table_versions,
     unpack_readings,
 )
-from meshjoin.base.store_file import damage_explained, require_own_log, require_whole_pages
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
@@ -131,9 +131,13 @@ class Archive:
 
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
-        return self._reports(
+        page = self._reports(
             f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
         )
+        for report in page:
+            self._require((report.follows if query is None else report.follows_in_query) <= after, "a report")
+            after = report.report
+        return page
 
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """The most recent ones, oldest first."""
@@ -202,6 +206,11 @@ class Archive:
     def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
         """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
         adds to its window, or else all that the window had by then."""
+        rows = self._rows(report, whole_window)
+        self._require(len(rows) >= (report.total_rows if whole_window else report.rows), "a row of a report")
+        return rows
+
+    def _rows(self, report: Report, whole_window: bool) -> pa.Table:
         answerer = self.answerer(report.query_id)
         if answerer.pair_listing:
             report = report._replace(after_chunk=0) if whole_window else report
@@ -209,7 +218,7 @@ class Archive:
         if not (report.total_rows if whole_window else report.rows):
             flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
             return pa.schema([*answerer.schema, *flags]).empty_table()
-        [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report])
+        [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report]) or [(None,)]
         with damage_explained(self._path):
             rows = unpacked(stored)
         if answerer.query.is_summary:
@@ -275,14 +284,20 @@ class Archive:
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
 
     def _load_chunk(self, number: int) -> np.ndarray:
-        [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number])
+        [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number]) or [(b"",)]
         with damage_explained(self._path):
             return unpack_readings(data, self._deployment.width)
 
     def _load_answerer(self, query_id: int) -> Answerer:
-        [(sql, version)] = self._select("SELECT sql, tables_version FROM queries WHERE id = ?", [query_id])
-        deployment = with_tables(self._deployment, self.table_versions(), version)
-        return Answerer(plan_query(sql, deployment), deployment)
+        record = self.query(query_id)
+        deployment = with_tables(self._deployment, self.table_versions(), record.tables_version)
+        return Answerer(plan_query(record.sql, deployment), deployment)
+
+    def _require(self, is_found: bool, what: str) -> None:
+        """Damage to an index hides a row, so no checksum of the row's own can show it."""
+        with damage_explained(self._path):
+            if not is_found:
+                raise sqlite3.DatabaseError(f"{what} cannot be found")
 
     def _reports(self, where: str, parameters: Sequence[object]) -> list[Report]:
         sql = f"SELECT * FROM reports WHERE {where}"
@@ -302,7 +317,7 @@ class Archive:
             yield None
             return
         uri = f"{self._path.resolve().as_uri()}?mode=ro"
-        with damage_explained(self._path), closing(sqlite3.connect(uri, uri=True)) as db:
+        with damage_explained(self._path), closing(connect(uri, uri=True)) as db:
             db.execute("BEGIN")
             yield db if has_schema(db, self._path) else None
 
@@ -315,7 +330,7 @@ class Archive:
         except FileNotFoundError:
             return None
         if getattr(self._local, "inode", None) != inode:
-            db = sqlite3.connect(self._path, isolation_level=None)
+            db = connect(self._path, isolation_level=None)
             db.execute("PRAGMA query_only = true")
             if not has_schema(db, self._path):
                 return None

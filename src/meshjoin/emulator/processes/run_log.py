@@ -39,7 +39,13 @@ ACCOUNTS_EVERY_MS = 10_000  # they are long. The energy of later frames is worke
 _HEAD = struct.Struct("<II")  # an entry's length and checksum
 _MARK = struct.Struct("<Q")
 _CHECKSUM_SEED = 1  # so that a run of zeros is no entry
-_ROUTINE = {"now_ms", "frames", "saved", "accounts"}  # changes that can wait for the second's sync
+_ROUTINE = {
+    "now_ms",
+    "frames",
+    "saved",
+    "accounts",
+    "stored_ms",
+}  # changes that can wait for the second's sync
 _CLOCK_WOULD_GO_BACK = "Resuming would set the mesh's clock back, so put back a whole copy of the stopped run"
 
 
@@ -88,6 +94,7 @@ class RunLog:
         for frame in uncharged:
             world.medium.charge_again(frame)
         world.base.orders = [Order(*order) for order in state.get("orders", ())]
+        world.base.stored_ms = state.get("stored_ms", 0)
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]
         world.resume(state.get("now_ms", 0), outages, [Storm(*storm) for storm in state.get("storms", ())])
@@ -114,6 +121,7 @@ class RunLog:
                 entry[name] = [astuple(item) if isinstance(item, Fault) else tuple(item) for item in items]
         now_ms = world.agenda.now_ms
         state = {"now_ms": now_ms, "until_healed": list(world.until_healed), "meter": world.batteries.meter}
+        state["stored_ms"] = world.base.stored_ms
         changes: dict[str, Any] = entry | {k: v for k, v in state.items() if v != self._written.get(k)}
         self._written |= state
         if frames := folder.frames.after(self._frames):

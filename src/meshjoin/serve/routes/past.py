@@ -20,8 +20,9 @@ UNKNOWN = problems(http_404="No question has this id.")
 
 
 def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
-    if question := backend.host.look(lambda base, _: base.past.get(number)):
-        return _described(question)
+    stored = backend.host.look(lambda base, _: base.past.get(number))
+    if shown := backend.unconfirmed.questions([stored] if stored else []):
+        return _described(shown[0])
     raise HTTPException(404, f"there is no question {number}")
 
 
@@ -55,7 +56,8 @@ def ask_question(request: Request, backend: Served, body: Asking) -> Question:
 @router.get("/questions")
 def list_questions(backend: Served) -> list[Question]:
     """The unfinished ones and the latest hundred others, oldest first."""
-    return [_described(question) for question in backend.host.look(lambda base, _: base.past.recent())]
+    stored = backend.host.look(lambda base, _: base.past.recent())
+    return [_described(question) for question in backend.unconfirmed.questions(stored)]
 
 
 @router.get("/questions/{number}", responses=UNKNOWN)

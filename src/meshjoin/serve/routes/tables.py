@@ -33,7 +33,7 @@ def list_tables(backend: Served) -> Response:
 
 
 def _newest(backend: Backend) -> list[LookupTable]:
-    versions = backend.archive.table_versions()
+    versions = backend.unconfirmed.tables(backend.archive.table_versions())
     newest = {loaded.name: loaded for loaded in versions}
     lookups = with_tables(backend.host.deployment, versions, versions[-1].version if versions else 0).lookups
     return [
