@@ -12,6 +12,7 @@ from meshjoin.wire.band import read_band, write_band
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 from meshjoin.wire.messages import (
+    STAMP_STEP_MS,
     Alive,
     Battery,
     Bounded,
@@ -23,6 +24,7 @@ from meshjoin.wire.messages import (
     Hole,
     Logged,
     Packed,
+    Placed,
     Spell,
     Status,
     Unplaced,
@@ -51,9 +53,10 @@ _KINDS = (
     Alive,
     Status,
     Spell,
+    Placed,
 )
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
-_TIMED = _KINDS.index(Packed) + 1  # the kinds before this have times
+_TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed)}
 
 
 def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:
@@ -62,7 +65,7 @@ def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:
     for heading, alike in groupby(ordered, _heading):
         group, at = list(alike), 0
         out.put(1 << 4 | heading[0], 5)
-        if heading[0] < _TIMED:
+        if heading[0] in _TIMED:
             if not has_reference:
                 out.put(now_ms // 1000 % (1 << SECONDS_BITS), SECONDS_BITS)
                 has_reference = True
@@ -84,7 +87,7 @@ def read_facts(source: BitReader, now_ms: int, shape: Shape) -> list[Fact]:
         if number >= len(_KINDS):
             raise Malformed("no such kind of fact")
         heading: tuple = ()
-        if number < _TIMED:
+        if number in _TIMED:
             if reference_ms is None:
                 latest_s = (now_ms + CLOCK_SKEW_MS) // 1000
                 reference_ms = 1000 * unwrap(source.take(SECONDS_BITS), SECONDS_BITS, latest_s)
@@ -106,7 +109,7 @@ def size_bytes(fact: Fact) -> int:
             return 4 + len(fact.data)
         case Hello():
             return 3 + 3 * len(fact.heard) // 2
-        case Alive() | Unplaced() | Spell() | Bounded():
+        case Alive() | Unplaced() | Spell() | Bounded() | Placed():
             return 2
     return 5
 
@@ -114,7 +117,7 @@ def size_bytes(fact: Fact) -> int:
 def held_bytes(fact: Fact) -> int:
     """What it takes of a node's RAM while it waits: it shares no heading there, and has an expiry."""
     columns = len(getattr(fact, "band", None) or getattr(fact, "values", None) or ())
-    return size_bytes(fact) + 5 + 8 * (_NUMBERS[type(fact)] < _TIMED) + 5 * columns
+    return size_bytes(fact) + 5 + 8 * (_NUMBERS[type(fact)] in _TIMED) + 5 * columns
 
 
 def write_span(out: BitWriter, start_ms: int, end_ms: int, reference_ms: int) -> None:
@@ -160,7 +163,7 @@ def _heading(fact: Fact) -> tuple:
     number = _NUMBERS[type(fact)]
     return (
         (number,)
-        if number >= _TIMED
+        if number not in _TIMED
         else (number, *fact[1:4])
         if type(fact) is Bounded
         else (number, *fact[1:3])
@@ -172,6 +175,9 @@ def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
         out.signed((reference_ms - fact.end_ms) // 1000, 4)
         out.put(fact.checksum, 32)
         return
+    if isinstance(fact, Placed):
+        out.signed((reference_ms - fact.issued_ms) // STAMP_STEP_MS, 9)
+        return
     write_span(out, fact[1], fact[2], reference_ms)  # type: ignore[arg-type, misc]
     if isinstance(fact, Bounded):
         write_band(out, fact.band)
@@ -180,6 +186,8 @@ def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
 def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
     if kind is Packed:
         return reference_ms - _read_seconds_ms(source, 4), source.take(32)
+    if kind is Placed:
+        return (reference_ms - STAMP_STEP_MS * source.within(9, -MOST_SECONDS, MOST_SECONDS),)
     span = read_span(source, reference_ms, kind is Confirm)  # a band may come just after its first round ends
     return (*span, read_band(source)) if kind is Bounded else span
 
