@@ -113,6 +113,17 @@ def test_so_do_most_requests_when_there_are_many(base):
     assert 2 * during < len(base.run_to(END_S + WAVE_S + 0.2).requests())
 
 
+def test_a_roll_call_that_goes_on_and_on_does_not_keep_requests_to_a_trickle(tmp_path):
+    def asked(called_s):
+        (folder := tmp_path / str(called_s)).mkdir()
+        base = Station(folder).run_to(END_S + 10)
+        base.lack(GAUGES, span_s=290)
+        base.scheduler.step(base.now_ms, base.lacking, dict, called_s and 1000 * called_s)
+        return len(base.requests())
+
+    assert 2 * asked(END_S + 5) < asked(END_S - 40) == asked(None)
+
+
 def test_a_few_requests_do_not_wait_for_the_wave(base):
     base.lack(FEW, END_S - ROUND_S)
     assert sorted(base.run_to(END_S + 1).requests()) == [(END_S, gauge) for gauge in FEW]
@@ -235,3 +246,11 @@ def test_the_backlog_gives_way_to_live_windows_but_has_its_turn_in_every_round(b
 def test_a_source_that_a_report_may_rightly_name_is_asked_with_the_backlog(base):
     base.lacking = NOTHING_LACKING._replace(excused=needs(FEW, *OLD))
     assert {at_s for at_s, _ in base.run_to(END_S + WAVE_S + 1).requests()} == {END_S + WAVE_S}
+
+
+@pytest.mark.parametrize(("spoke_s", "until_s"), [(30, END_S), (END_S - 2 * ROUND_S, END_S - ROUND_S)])
+def test_a_few_sources_that_send_no_batches_are_asked_for_the_latest_round_too(base, spoke_s, until_s):
+    base.controller.statistics.spoke_ms[FEW] = 1000 * spoke_s
+    base.lack(FEW, end_s=END_S - ROUND_S, deadline_s=END_S + 30)
+    base.run_to(END_S + 10)
+    assert {order.request.end_ms for *_, order in base.radio.orders if order.request} == {1000 * until_s}
