@@ -42,6 +42,11 @@ class Logger:
         self.wait(PERIOD_MS)
         self.log.append(self.now_ms, None)
 
+    def vouch(self, after_ms):
+        self.wait(after_ms)
+        self.log.vouch(0, self.now_ms, self.now_ms)
+        return self
+
     def tear(self, random):
         self.chip.fail_during_next_sync(random)
         with suppress(PowerCut):
@@ -116,6 +121,7 @@ HARMS = {
         random.randint(1, 30), random.choice([500, 9_999, PERIOD_MS])
     ),
     "skip": lambda logger, random: logger.skip(),
+    "vouch": lambda logger, random: logger.vouch(random.randint(1, 12_000)),
     "pause": lambda logger, random: logger.wait(random.randint(1, 30_000)),
     "reboot": lambda logger, random: logger.boot(random.randint(1, 30_000)),
     "wipe": lambda logger, random: logger.lose(logger.chip.wipe),
@@ -251,3 +257,33 @@ def test_no_flipped_bit_in_the_newest_record_misleads_a_boot_about_the_lap():
         logger.chip.write(offset, bytes([logger.chip.read(offset, 1)[0] ^ 1 << bit % 8]))
         logger.boot()
         assert logger.covered() == [(40_001, 90_002), (100_002, 100_003)]
+
+
+@pytest.mark.parametrize("is_crash", [True, False])
+def test_a_span_that_was_vouched_for_stays_covered_after_a_crash_or_a_pause(is_crash):
+    logger = Logger().sample(3).vouch(2_000).vouch(4_000)
+    logger.boot(after_ms=1_000) if is_crash else logger.wait(1_000)
+    assert logger.sample(2).covered()[0] == (1, 36_001)
+    assert logger.log.hole_at(36_001, logger.now_ms)[::2] == (36_001, is_crash)
+
+
+def test_vouching_takes_no_room_in_the_ring():
+    logger = Logger(records=20)
+    for _ in range(73):
+        logger.vouch(3_000).vouch(3_000).sample(gap_ms=4_000)
+    assert logger.covered() == [(540_001, 730_002)]
+
+
+def test_vouching_does_not_hide_a_tick_that_a_short_pause_skipped():
+    logger = Logger().sample(3).vouch(9_000).vouch(3_000)
+    assert logger.covered() == [(1, 30_002)]
+    assert logger.sample(gap_ms=1_000).covered() == [(1, 30_002), (43_001, 43_002)]
+
+
+def test_a_mark_that_a_lost_write_has_left_in_place_does_not_hide_the_reading():
+    logger = Logger().sample(3).vouch(9_000)
+    at = plan_area_bytes(logger.flash_bytes) + 4 * record_bytes(TABLE)
+    mark = logger.chip.read(at, record_bytes(TABLE))
+    logger.sample(3, gap_ms=1_000).chip.write(at, mark)
+    assert logger.covered() == [(1, 39_001), (41_001, 42_002)]
+    assert logger.log.hole_at(40_001, logger.now_ms) == (39_001, 41_001, True)

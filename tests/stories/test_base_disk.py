@@ -5,7 +5,7 @@ import pytest
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.verdict import verify
 from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query
+from tests.stories.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query, summary
 
 FIELD = "base", "relay relay relay", "rain soil soil rain", "soil rain soil soil", "rain soil rain soil"
 
@@ -159,6 +159,19 @@ def test_a_complete_window_that_a_rollback_took_is_complete_again_once_its_sourc
 def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it():
     story = rolled_back_while("wipe").story_of(300)
     promised(story == [complete(rows=9)], story)
+
+
+def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_store_is_put_back():
+    """Each gauge's next sample is still to come, so the gap in its log would begin inside the window."""
+    total = summary("total", "SELECT count(*) AS n FROM rain")
+    mesh = line_of("base", "relay", "relay", "relay", "relay", "rain", "rain", seconds=900).running(total)
+    mesh.run_to(329).run_until(lambda: mesh.reports(300), within_s=60)
+    before = mesh.answers(300)
+    mesh.fault("crash", 5, 6, for_s=10)
+    mesh.fault("rollback", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert mesh.answers(300)[-1] == before[-1] == ([(6,)], ())
+    assert mesh.reports(300)[-1].status == "complete"
 
 
 def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():

@@ -99,7 +99,7 @@ class Source:
         plan, number = self._plan, self._number
         assert plan
         start_ms, from_ms = end_ms - plan.round_ms, max(0, plan.log_start_ms(number, end_ms))
-        stretches = self.log.read(from_ms, end_ms, now_ms)
+        stretches = self.log.vouch(from_ms, end_ms, now_ms)
         readings = tuple(reading for stretch in stretches for reading in stretch.readings)
         latest = [values for ts, values in readings if ts >= start_ms]
         notes = self._news_of_followers(plan, latest)
@@ -152,7 +152,7 @@ class Source:
 
     def _all_evidence(self, now_ms: int, request: Request) -> Iterator[Fact]:
         until_ms = min(request.end_ms, now_ms)
-        stretches = self.log.read(request.start_ms, until_ms, now_ms)
+        stretches = self.log.vouch(request.start_ms, until_ms, now_ms)
         has_hole = [stretch[:2] for stretch in stretches] != [(request.start_ms, until_ms)]
         if has_hole and until_ms - request.start_ms <= SHORT_SPAN_MS:  # then no band would satisfy the base
             request = request._replace(band=band.NOTHING)
