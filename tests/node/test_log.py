@@ -267,11 +267,19 @@ def test_a_span_that_was_vouched_for_stays_covered_after_a_crash_or_a_pause(is_c
     assert logger.log.hole_at(36_001, logger.now_ms)[::2] == (36_001, is_crash)
 
 
-def test_vouching_takes_no_room_in_the_ring():
+@pytest.mark.parametrize("written", range(5, 16))  # so that the ring's end falls among them
+def test_it_does_though_the_crash_tears_the_next_write(written):
+    logger = Logger(records=7).sample(written).vouch(6_000)
+    vouched_ms = logger.now_ms
+    logger.tear(Random(written))
+    assert logger.covered(vouched_ms - 20_000, vouched_ms) == [(vouched_ms - 20_000, vouched_ms)]
+
+
+def test_vouching_takes_only_one_place_in_the_ring():
     logger = Logger(records=20)
     for _ in range(73):
         logger.vouch(3_000).vouch(3_000).sample(gap_ms=4_000)
-    assert logger.covered() == [(540_001, 730_002)]
+    assert logger.covered() == [(550_001, 730_002)]
 
 
 def test_vouching_does_not_hide_a_tick_that_a_short_pause_skipped():
@@ -282,8 +290,8 @@ def test_vouching_does_not_hide_a_tick_that_a_short_pause_skipped():
 
 def test_a_mark_that_a_lost_write_has_left_in_place_does_not_hide_the_reading():
     logger = Logger().sample(3).vouch(9_000)
-    at = plan_area_bytes(logger.flash_bytes) + 4 * record_bytes(TABLE)
+    at = plan_area_bytes(logger.flash_bytes) + 5 * record_bytes(TABLE)
     mark = logger.chip.read(at, record_bytes(TABLE))
     logger.sample(3, gap_ms=1_000).chip.write(at, mark)
-    assert logger.covered() == [(1, 39_001), (41_001, 42_002)]
-    assert logger.log.hole_at(40_001, logger.now_ms) == (39_001, 41_001, True)
+    assert logger.covered() == [(1, 40_002), (42_001, 42_002)]
+    assert logger.log.hole_at(41_001, logger.now_ms) == (40_002, 42_001, True)

@@ -170,7 +170,7 @@ def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_stor
     mesh.fault("crash", 5, 6, for_s=10)
     mesh.fault("rollback", 0, for_s=10)
     mesh.keeps_every_promise()
-    assert mesh.answers(300)[-1] == before[-1] == ([(6,)], ())
+    assert mesh.answers(300)[-1] == before[-1] == ([(6, False)], ())
     assert mesh.reports(300)[-1].status == "complete"
 
 

@@ -6,8 +6,9 @@ are further apart than that, or have a boot or a damaged record between them, ma
 a pause, a wipe, a rollback and an overwritten past all look the same, and none can pass for a span
 in which the sensor measured nothing.
 
-A node that vouches for a span beyond its last tick first writes a *mark*, so that no later crash can take
-the word back. The next tick overwrites the mark, which therefore takes no room unless a hole follows it.
+A node that vouches for a span beyond its last tick first leaves a *mark*, so that no later crash can take the
+word back. It lies one place beyond the next tick's, whose write may be torn. Ticks overwrite it, so it takes
+no room. Only a boot or a pause that comes first makes a record of it.
 
 A write that got lost leaves an intact record of an earlier lap of the ring. So each checksum also
 tells its record's lap, and a record of the wrong lap counts as damaged.
@@ -16,7 +17,6 @@ tells its record's lap, and a record of the wrong lap counts as damaged.
 import struct
 import zlib
 from collections.abc import Iterator
-from itertools import islice
 from typing import NamedTuple
 
 from meshjoin.deployment import Table, Values
@@ -97,19 +97,21 @@ class Log:
         self._no_values = (0,) * len(table.columns)
         newest, position = max(self._ring.intact(), default=(None, -1))
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
-        self._marked_ms: int | None = None  # while the newest record is a mark of this life
+        if newest and newest.kind == _MARK:
+            self._written -= 2
+            self._append(newest.ts, _BLANK, self._no_values)
         self._append(now_ms, _BOOT, self._no_values)
 
     def append(self, now_ms: int, values: Values | None) -> None:
-        if self._marked_ms is not None and now_ms - self._marked_ms > self._period_ms:  # a pause
-            self._append(self._marked_ms, _BLANK, self._no_values)
+        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
+            self._append(self._newest.ts, _BLANK, self._no_values)
         self._append(now_ms, _READING if values else _BLANK, values or self._no_values)
 
     def vouch(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
         """As `read`, and the log will cover as much after a crash."""
         stretches = self.read(start_ms, end_ms, now_ms)
-        if stretches and (last_ms := stretches[-1].end_ms - 1) > self._newest_ms:
-            self._append(last_ms, _MARK, self._no_values)
+        if stretches and (last_ms := stretches[-1].end_ms - 1) > self._newest.ts:
+            self._write(self._written + 1, last_ms, _MARK, self._no_values)
         return stretches
 
     def read(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
@@ -129,7 +131,7 @@ class Log:
             if record is None or record.ts > from_ms:
                 joined = False
                 continue
-            if not joined or record.kind == _MARK or from_ms - record.ts > self._period_ms:
+            if not joined or from_ms - record.ts > self._period_ms:
                 finish()
                 until_ms = record.ts + 1
             from_ms, joined = record.ts, record.kind != _BOOT
@@ -144,39 +146,37 @@ class Log:
         """The whole of the hole that includes this moment, and whether flash may have been lost in it.
 
         It is a mere pause only if it lies between two intact neighbours, of which the later is no boot,
-        and is too short for the earlier to be left over from the last lap that had the same number.
-        Nor may the earlier be a mark, which only a boot or a lost write leaves in place."""
+        and is too short for the earlier to be left over from the last lap that had the same number."""
         until_ms, may_have_lost = now_ms, False
         for record in self._newest_first():
             if record is None or record.ts > until_ms:
                 may_have_lost = True
             elif record.ts < time_ms:
-                may_have_lost |= record.kind == _MARK or until_ms - record.ts > self._longest_pause_ms
-                return record.ts + 1, until_ms, may_have_lost
+                return record.ts + 1, until_ms, may_have_lost or until_ms - record.ts > self._longest_pause_ms
             else:
                 until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
-        self._written += self._marked_ms is None
-        lap, position = divmod(self._written - 1, self._ring.capacity)
-        self._ring.write(position, _Record(now_ms, kind, values, lap % _LAPS))
-        self._newest_ms, self._marked_ms = now_ms, now_ms if kind == _MARK else None
+        self._write(self._written, now_ms, kind, values)
+        self._written += 1
+
+    def _write(self, number: int, ts: int, kind: int, values: Values) -> None:
+        lap, position = divmod(number, self._ring.capacity)
+        self._newest = _Record(ts, kind, values, lap % _LAPS)
+        self._ring.write(position, self._newest)
 
     def _newest_first(self) -> Iterator[_Record | None]:
-        """But for a mark that the next tick will overwrite: it is no tick, so it must not hide a pause."""
-        return islice(self._all_newest_first(), self._marked_ms is not None, None)
-
-    def _all_newest_first(self) -> Iterator[_Record | None]:
-        """A lost write leaves a record of another lap, or one older than the next to be overwritten."""
+        """A lost write leaves a record of another lap, a mark, or one older than the next to be overwritten."""
         newest_lap, head = divmod(self._written, self._ring.capacity)
         oldest, _ = next(self._ring.read_back(head, head + 1))
-        oldest_ms = oldest.ts if oldest else 0
+        oldest_ms = oldest.ts if oldest and oldest.kind != _MARK else 0
         for stop, floor, lap in ((head, 0, newest_lap), (self._ring.capacity, head, newest_lap - 1)):
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
                 for record, _ in self._ring.read_back(first, stop):
-                    yield record if record and record.lap == lap % _LAPS and record.ts >= oldest_ms else None
+                    is_in_place = record and record.kind != _MARK and record.lap == lap % _LAPS
+                    yield record if record and is_in_place and record.ts >= oldest_ms else None
                 stop = first
 
 

@@ -96,7 +96,8 @@ def _log(workload: Workload, query: Query) -> Objection | None:
             table, flash_bytes = settings.tables[name], settings.hardware.flash_bytes
             rate = most_records_per_period(table)
             # The record before the window must be there too, to show that the window begins with no hole.
-            besides_ms = settings.deadline_ms + table.period_ms
+            # And a mark takes the place of the oldest two.
+            besides_ms = settings.deadline_ms + 2 * table.period_ms
             kept_ms = horizon_ms(table, flash_bytes) // rate - besides_ms
             if len(members) and query.size_ms > kept_ms:
                 records = math.ceil((query.size_ms + besides_ms) * rate / table.period_ms)
