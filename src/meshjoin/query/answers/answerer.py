@@ -4,13 +4,11 @@ The answer is the query's own SQL over the readings, or its rewriting over the p
 keeps anything of a window, so any thread may ask, and asking twice gives the same rows.
 """
 
-import re
 from collections.abc import Collection
 from dataclasses import replace
 from functools import cached_property
 
 import pyarrow as pa
-from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.influence import Influence
@@ -18,11 +16,12 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
-from meshjoin.query.model import QueryError, fold_case
+from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
+from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import read_statement
 
@@ -64,13 +63,13 @@ class Answerer:
         return [bool(excluded)] * len(answer)
 
     def columns_showing(self, name: str) -> list[str]:
-        """The columns of the answer that are some table's `node`, or its `ts`."""
-        items = [item.unalias() for item in getattr(self.tree, "selects", [])]
-        if any(item.is_star for item in items) or len(items) != len(self.schema):
-            shown = [bool(re.fullmatch(rf"{name}(_\d+)?", column)) for column in self.schema.names]
-        else:
-            shown = [isinstance(item, exp.Column) and fold_case(item.name) == name for item in items]
-        return [f.name for f, shows in zip(self.schema, shown, strict=True) if shows and f.type == pa.int64()]
+        """The columns of the answer that are some table's `node`, or a reading's `ts`."""
+        origins = zip(self.schema, self._origins, strict=True)
+        return [field.name for field, origin in origins if origin == name and field.type == pa.int64()]
+
+    @cached_property
+    def _origins(self) -> list[str | None]:
+        return origins_of(self.tree, self.sandbox.columns_of(self.tables), len(self.schema))
 
     @cached_property
     def _influence(self) -> Influence:

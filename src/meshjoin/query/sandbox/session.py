@@ -93,6 +93,14 @@ class Sandbox:
         answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
 
+    def columns_of(self, tables: Iterable[str]) -> dict[str, list[tuple[str, str | None]]]:
+        """In their order, each with what it is, if it is a `node` or a reading's `ts`."""
+        found = {}
+        for name, table in self._tables(tables, self.no_readings, None).items():
+            known = ("node", "ts") if name in self._sensors else ("node",)
+            found[name] = [(c, c if c in known else None) for c in map(fold_case, table.column_names)]
+        return found
+
     def check_spellings(self, listing: Prepared, statement: str) -> None:
         """Of a DISTINCT listing. Raises QueryError."""
         try:

@@ -1,0 +1,175 @@
+"""Which column of a table each column of an answer comes from, through stars, subqueries and unions.
+
+Times and places are added to rows on this evidence, so a column that cannot be followed has no origin.
+Names are kept in lower case.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from sqlglot import exp
+
+from meshjoin.query.model import fold_case
+
+Columns = list[tuple[str, str | None]]  # the name and the origin of each
+Tables = Mapping[str, Columns]
+
+GAP = "", None  # any number of columns of which nothing is known, as COLUMNS(...) or a PIVOT gives
+NULL = "NULL"  # the origin of a literal NULL, which agrees with any other
+
+# Each gives one of the values of its first argument.
+_CHOICES = (
+    *(exp.Min, exp.Max, exp.AnyValue, exp.ArgMin, exp.ArgMax, exp.First, exp.Last, exp.FirstValue),
+    *(exp.LastValue, exp.Window, exp.Filter, exp.Order, exp.IgnoreNulls, exp.Paren, exp.Alias),
+)
+
+
+def origins_of(tree: exp.Expr, tables: Tables, width: int) -> list[str | None]:
+    """For each of the answer's columns. One that the outermost SELECT computes has none."""
+    columns = _of_query(tree, tables, _From(), is_outermost=True)
+    if GAP in columns:
+        head, tail = columns[: columns.index(GAP)], columns[len(columns) - columns[::-1].index(GAP) :]
+        columns = [*head, *[GAP] * (width - len(head) - len(tail)), *tail]
+    return [origin for _, origin in columns] if len(columns) == width else [None] * width
+
+
+class _From:
+    """The columns of a FROM clause: as a star gives them, and by the alias of each table."""
+
+    def __init__(self, outer: "_From | None" = None) -> None:
+        self.outer, self.star, self.by_alias = (
+            outer,
+            list[tuple[str, str, str | None]](),
+            dict[str, Columns](),
+        )
+
+    def origin(self, alias: str, name: str) -> str | None:
+        columns = self.by_alias.get(alias, []) if alias else [each[1:] for each in self.star]
+        if name in dict(columns) or GAP in columns or not self.outer:
+            return dict(reversed(columns)).get(name)
+        return self.outer.origin(alias, name)
+
+    def add(self, item: exp.Expr, tables: Tables, join: exp.Join | None = None) -> None:
+        added = _From(self)
+        if isinstance(item, exp.Subquery) and isinstance(item.this, exp.Table) and not item.alias:
+            added.add(item.this, tables)  # a join in parentheses
+        else:
+            alias, columns = fold_case(item.alias_or_name), _of_table(item, tables, self)
+            added.star, added.by_alias = [(alias, *each) for each in columns], {alias: columns}
+        if item.args.get("pivots") or (join and join.args.get("pivots")):
+            self.star, self.by_alias = [("", *GAP)], {}
+        elif not join or join.kind not in ("SEMI", "ANTI"):
+            self._join(added, join)
+        for following in item.args.get("joins") or []:
+            self.add(following.this, tables, following)
+
+    def _join(self, added: "_From", join: exp.Join | None) -> None:
+        right = {name: origin for _, name, origin in added.star if name}
+        merged = {fold_case(each.name) for each in (join and join.args.get("using")) or []}
+        if join and join.method == "NATURAL":
+            merged = right.keys() & {name for _, name, _ in self.star}
+        if join and join.side in ("RIGHT", "FULL"):
+            self.star = [(a, n, _agreed([o, right.get(n)]) if n in merged else o) for a, n, o in self.star]
+        self.star += [each for each in added.star if each[1] not in merged]
+        self.by_alias |= added.by_alias
+
+
+def _of_table(item: exp.Expr, tables: Tables, beside: _From) -> Columns:
+    if isinstance(item, exp.Table):
+        return _renamed(tables.get(fold_case(item.name), [GAP]), item)
+    if isinstance(item, exp.Subquery | exp.Lateral):
+        return _renamed(_of_query(item.this, tables, beside), item)
+    return [GAP]
+
+
+def _renamed(columns: Columns, item: exp.Expr) -> Columns:
+    """By a list of names after its alias, and as DuckDB does where a name comes twice."""
+    given = [fold_case(name) for name in item.alias_column_names]
+    if GAP in columns[: len(given)]:
+        return [GAP]
+    renamed: Columns = []
+    repeats: dict[str, int] = {}
+    for position, (name, origin) in enumerate(columns):
+        stem = unique = given[position] if position < len(given) else name
+        while unique and unique in repeats:
+            repeats[stem] += 1
+            unique = f"{stem}_{repeats[stem]}"
+        repeats[unique] = 0
+        renamed.append((unique, origin))
+    return renamed
+
+
+def _of_query(query: exp.Expr, tables: Tables, outer: _From, is_outermost: bool = False) -> Columns:
+    for common in query.ctes if isinstance(query, exp.Query) else ():
+        name = fold_case(common.alias)
+        visible = {**tables, name: [GAP]} if query.args["with_"].recursive else tables
+        tables = {**tables, name: _renamed(_of_query(common.this, visible, outer), common)}
+    if isinstance(query, exp.Subquery) and not query.args.get("pivots"):
+        return _of_query(query.this, tables, outer, is_outermost)
+    if isinstance(query, exp.SetOperation):
+        left, right = (_of_query(side, tables, outer, is_outermost) for side in (query.left, query.right))
+        return _united(left, right, bool(query.args.get("by_name"))) if isinstance(query, exp.Union) else left
+    if not isinstance(query, exp.Select):
+        return [GAP]
+    source = _From(outer)
+    if first := query.args.get("from_"):
+        source.add(first.this, tables)
+    for join in query.args.get("joins") or []:
+        source.add(join.this, tables, join)
+    return [each for item in query.expressions for each in _of_item(item, source, is_outermost)]
+
+
+def _united(left: Columns, right: Columns, by_name: bool) -> Columns:
+    if GAP in left or GAP in right:
+        return [GAP]
+    if by_name:
+        sides = dict(left), dict(right)
+        return [(name, _agreed([side.get(name, NULL) for side in sides])) for name in sides[0] | sides[1]]
+    return [(name, _agreed([one, other])) for (name, one), (_, other) in zip(left, right, strict=False)]
+
+
+def _of_item(item: exp.Expr, source: _From, is_outermost: bool) -> Columns:
+    if isinstance(item, exp.Star):
+        return _starred(item, source.star, source)
+    if isinstance(item, exp.Column) and isinstance(item.this, exp.Star):
+        alias = fold_case(item.table)
+        return _starred(item.this, [(alias, *each) for each in source.by_alias.get(alias, [GAP])], source)
+    value = item.unalias()
+    if value.find(exp.Columns, exp.Explode) or (
+        isinstance(value.this, exp.Star) and not isinstance(value, exp.Func)
+    ):
+        return [GAP]
+    is_computed = is_outermost and not isinstance(value, exp.Column | exp.Null)
+    name = fold_case(item.alias or (value.name if isinstance(value, exp.Column) else "?"))
+    return [(name, None if is_computed else _origin(value, source))]
+
+
+def _starred(star: exp.Star, columns: Sequence[tuple[str, str, str | None]], source: _From) -> Columns:
+    def key(column: exp.Expr) -> tuple[str, str]:
+        return fold_case(column.text("table")), fold_case(column.name)
+
+    excluded = {key(each) for each in star.args.get("except_") or []}
+    names = {key(each.this): fold_case(each.alias) for each in star.args.get("rename") or []}
+    replaced = {fold_case(each.alias): _origin(each, source) for each in star.args.get("replace") or []}
+    if star.args.get("ilike"):
+        return [GAP]
+    return [
+        (names.get((alias, name)) or names.get(("", name), name), replaced.get(name, origin))
+        for alias, name, origin in columns
+        if excluded.isdisjoint([(alias, name), ("", name)])
+    ]
+
+
+def _origin(value: exp.Expr, source: _From) -> str | None:
+    if isinstance(value, exp.Column):
+        return None if value.db else source.origin(fold_case(value.table), fold_case(value.name))
+    if isinstance(value, exp.Coalesce):
+        return _agreed([_origin(each, source) for each in (value.this, *value.expressions)])
+    is_neighbour = isinstance(value, exp.Lag | exp.Lead) and not value.args.get("default")
+    if is_neighbour or isinstance(value, _CHOICES):
+        return _origin(value.this, source)
+    return NULL if isinstance(value, exp.Null) else None
+
+
+def _agreed(origins: Sequence[str | None]) -> str | None:
+    first, *others = set(origins) - {NULL} or {NULL}
+    return None if others else first

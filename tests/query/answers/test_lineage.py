@@ -1,0 +1,37 @@
+"""Which columns of an answer are given a place or a time."""
+
+import pytest
+
+from meshjoin.base.catalog.queries import plan_and_price
+from tests.stories.mesh import deployment_of
+
+PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 100)"
+CASES = {  # the SELECT: its nodes, and its times
+    f"SELECT r.node AS gauge, r.ts AS rain_ts, s.* {PAIRS}": ("gauge node", "rain_ts ts"),
+    f"SELECT * {PAIRS}": ("node node_1", "ts ts_1"),
+    f"SELECT * EXCLUDE (r.ts) {PAIRS}": ("node node_1", "ts"),
+    f"SELECT node_1 AS probe, ts FROM (SELECT * {PAIRS})": ("probe", "ts"),
+    "SELECT r.node, s.ts FROM (rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 100))": ("node", "ts"),
+    "SELECT * REPLACE (ts // 1000 AS ts) FROM rain": ("node", ""),
+    "SELECT * RENAME (ts AS taken) FROM rain": ("node", "taken"),
+    "SELECT *, ts // 1000 AS ts_7 FROM rain JOIN nodes USING (node)": ("node", "ts"),
+    "FROM rain NATURAL JOIN (SELECT node FROM nodes)": ("node", "ts"),
+    "SELECT * FROM rain SEMI JOIN nodes USING (node)": ("node", "ts"),
+    "SELECT node, COLUMNS('^[xy]$'), ts FROM rain": ("node", "ts"),
+    "SELECT node, count(*) AS n, max(ts) AS last FROM rain GROUP BY node": ("node", ""),
+    "WITH m AS (SELECT node, ts // 60000 AS ts FROM rain) SELECT node, ts FROM m": ("node", ""),
+    "WITH m AS (SELECT node, max(ts) AS ts FROM rain GROUP BY node) SELECT * FROM m": ("node", "ts"),
+    "WITH m(ts, node) AS (SELECT node, ts FROM rain) SELECT * FROM m": ("ts", "node"),
+    "SELECT node FROM (SELECT count(*) AS node FROM rain)": ("", ""),
+    "SELECT node, t FROM rain r, LATERAL (SELECT r.ts AS t)": ("node", "t"),
+    "SELECT node, ts FROM rain UNION ALL SELECT node, ts // 1000 FROM soil": ("node", ""),
+    "SELECT node, ts FROM rain UNION ALL SELECT NULL, ts FROM soil": ("node", "ts"),
+    "SELECT node, ts FROM rain UNION ALL BY NAME SELECT ts, node AS probe FROM soil": ("node probe", "ts"),
+}
+
+
+@pytest.mark.parametrize("select", CASES)
+def test_a_column_is_known_by_where_it_comes_from_and_not_by_its_name(select):
+    sql = f"CREATE QUERY q AS {select} WINDOW TUMBLING (SIZE 1 MINUTE)"
+    answerer, _ = plan_and_price(sql, deployment_of("base", "rain", "soil")).outcome
+    assert tuple(" ".join(answerer.columns_showing(name)) for name in ("node", "ts")) == CASES[select]
