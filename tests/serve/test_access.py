@@ -1,6 +1,7 @@
 """Who can have the API's port."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -102,8 +103,8 @@ def resume_service(mesh, folder):
 
 def test_a_console_keeps_no_token_that_was_typed_into_it_and_asks_again_after_a_resumption(mesh, tmp_path):
     with browsing(mesh) as page:
-        page.goto(mesh.access.url)
         for _ in range(2):
+            page.goto(mesh.access.url)
             page.locator("#token").fill(mesh.access.viewer_token, timeout=PATIENCE_S * 1000)
             page.keyboard.press("Enter")
             page.locator("button.query").wait_for()
@@ -111,7 +112,24 @@ def test_a_console_keeps_no_token_that_was_typed_into_it_and_asks_again_after_a_
             assert kept == [mesh.access.temporary_viewer_token, ""]
             assert mesh.http("DELETE", "/api/v1/queries/flood", kept[0]).status_code == 403
             resume_service(mesh, tmp_path)
-            expect(page.locator("#sign-in-problem")).to_contain_text("again", timeout=PATIENCE_S * 1000)
+            expect(page.locator("#banner")).to_contain_text("again", timeout=PATIENCE_S * 1000)
+
+
+def test_whoever_takes_the_port_gets_no_page_loaded_and_no_token_asked_for(mesh, tmp_path):
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        page.locator("button.query").wait_for()
+        page.route("**/", lambda route: route.fulfill(content_type="text/html", body="<p role=alert>Token?"))
+        page.route("**/api/**", lambda route: route.fulfill(status=401, json={"reason": "sign in"}))
+        expect(page.locator("[role=alert]:visible")).to_contain_text(re.compile("Token|No contact"))
+        assert "another program has its port" in page.inner_text("body")
+        assert not page.locator("#token").is_visible()
+
+        resume_service(mesh, tmp_path)
+        page.unroute_all()
+        page.goto(mesh.access.console_url)
+        expect(page.locator("button.query")).to_be_visible()
+        expect(page.get_by_text("No contact")).to_have_count(0)
 
 
 def test_a_client_of_the_folder_sends_only_tokens_that_end_with_the_run_and_carries_on(mesh, tmp_path):

@@ -169,3 +169,22 @@ def test_a_dropped_text_does_not_speak_for_the_next_of_its_name(flooded, client,
         page.goto(flooded.access.console_url)
         expect(page.locator("button.query", has_text="flood")).to_contain_text("rows")
         assert "No data yet" in page.locator("button.query", has_text="tonight").inner_text()
+
+
+@pytest.mark.parametrize(("tab", "asked"), [("Windows", "**/rows?*"), ("Plan", "**/plan")])
+def test_a_base_that_freezes_over_the_details_of_a_query_is_missed(mesh, tab, asked):
+    mesh.advance(WARMUP_S + 170)
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        expect(tile(page, "Matches")).to_have_text("None")
+        held = []
+        page.route(asked, lambda route: held.append(route))
+        page.locator("button.query").click()
+        press(page, tab)
+        page.wait_for_timeout(3_000)  # for the page to ask again by itself
+        assert held
+        page.route("**/status", lambda route: held.append(route))
+        expect(page.get_by_text("No contact with the base station")).to_be_visible(timeout=60_000)
+        expect(tile(page, "Matches")).to_have_text("Unknown")
+        for route in held:
+            route.abort()

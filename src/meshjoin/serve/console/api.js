@@ -2,6 +2,7 @@
 
 const ROOT = "/api/v1";
 const SILENT_STREAM_MS = 20_000; // several keep-alives
+const ANSWER_MS = 120_000; // the base may be planning
 
 export class ApiError extends Error {
   constructor(status, reason) {
@@ -32,7 +33,7 @@ function exactly(source) {
   return isChanged ? `{"":"${source}"}` : source;
 }
 
-export const get = async (path, signal) =>
+export const get = async (path, signal = AbortSignal.timeout(ANSWER_MS)) =>
   JSON.parse((await (await request("GET", path, { signal })).text()).replace(TEXT_OR_LONG_NUMBER, exactly));
 export const send = async (method, path, body) => (await request(method, path, { body })).json();
 
@@ -48,11 +49,14 @@ export async function download(report, format) {
 // EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
 export async function* reportsAfter(number) {
   const silence = new AbortController();
-  const response = await request("GET", `/stream?after=${number}`, { signal: silence.signal });
+  const unlessSilent = (promise) => {
+    const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
+    return promise.finally(() => clearTimeout(alarm));
+  };
+  const response = await unlessSilent(request("GET", `/stream?after=${number}`, { signal: silence.signal }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unread = ""; ;) {
-    const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
-    const { value, done } = await reader.read().finally(() => clearTimeout(alarm));
+    const { value, done } = await unlessSilent(reader.read());
     if (done) return;
     const lines = (unread + value).split("\n");
     unread = lines.pop();

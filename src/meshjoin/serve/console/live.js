@@ -1,5 +1,6 @@
 // Keeps the state in step with the base: reports by stream, and the rest by asking once a second.
-// Both carry on by themselves after the base has been away.
+// Each carries on by itself after the base has been away. The poll is what notices that, so it waits for
+// nothing but its own requests.
 
 import { get, reportsAfter, token } from "./api.js";
 import { followSelection } from "./selection.js";
@@ -20,6 +21,7 @@ export async function connect() {
   const histories = state.queries.map(({ name }) => get(`/latest?query=${name}&limit=${KEPT_WINDOWS}`));
   for (const report of (await Promise.all(histories)).flat()) remember(report);
   keepPolling();
+  keepFollowing();
   keepStreaming(last?.report ?? 0);
 }
 
@@ -30,15 +32,22 @@ export async function refresh() {
   );
   for (const { latest } of queries) if (latest) remember(latest, true);
   const nodes = new Map(status.nodes.map((node) => [node.node, node]));
-  update({ status, nodes, queries, matches, emulated, connected: true });
-  await followSelection();
+  update({ status, nodes, queries, matches, emulated, connected: true, isSignedOut: false });
 }
 
 async function keepPolling() {
   for (;;) {
     await rest();
-    // A run that has been resumed wants a new token, and a fresh page asks for one.
-    await refresh().catch(({ status }) => (status === 401 ? location.reload() : update({ connected: false })));
+    // A 401 may come from whoever took the port after the run. It must get no page loaded, and no token typed.
+    await refresh().catch(({ status }) => update({ connected: false, isSignedOut: status === 401 }));
+  }
+}
+
+async function keepFollowing() {
+  for (;;) {
+    await rest();
+    // An older window must not stay on show as the newest.
+    if (state.connected) await followSelection().catch(() => state.pinned || update({ opened: null }));
   }
 }
 

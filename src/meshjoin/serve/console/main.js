@@ -54,6 +54,9 @@ byId("sign-in").onsubmit = (event) => {
   start();
 };
 
+// The address that a resumed run prints differs only in its token, so the browser would load nothing.
+addEventListener("hashchange", () => location.hash.startsWith("#token=") && location.reload());
+
 const given = new URLSearchParams(location.hash.slice(1)).get("token");
 if (given) {
   token.set(given);

@@ -12,6 +12,7 @@ export const state = {
   matches: [],
   emulated: null,
   connected: true,
+  isSignedOut: false,
 
   // As the operator has chosen.
   layer: "matches",

@@ -31,8 +31,11 @@ export function header() {
 
 export function banner() {
   const away = `No contact with the base station since ${clock(state.status.now_ms)}.`;
+  const remedy = state.isSignedOut
+    ? "If the run has been resumed, sign in again at the address that it printed. If not, another program has its port."
+    : "Reconnecting…";
   return [
-    !state.connected && h(".alarm", h("b", away), " What you see is old. Reconnecting…"),
+    !state.connected && h(".alarm", h("b", away), ` What you see is old. ${remedy}`),
     state.status.now_ms >= state.deployment.finish_ms &&
       h(".warning", "The run has ended. These are its last results, and nothing can be changed."),
     state.problem &&
