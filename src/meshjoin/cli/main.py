@@ -26,11 +26,12 @@ from meshjoin.cli import (
 )
 from meshjoin.lab.spread import keep_working_folder_off_import_path, use_one_thread_for_arrays
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.serve.errors import ApiError, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, Refused, Unreachable
 
 EXIT_CODES: dict[type[Exception], int] = {
     Refused: 1,
     Unreachable: 3,
+    Failed: 3,
     ApiError: 2,
     ScenarioError: 2,
     OSError: 2,

@@ -7,6 +7,7 @@ import sys
 import time
 from contextlib import suppress
 from datetime import datetime, timedelta
+from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -14,14 +15,14 @@ from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, listed, print_json, print_rows
-from meshjoin.serve.errors import ApiError, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Refused
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
     from meshjoin.serve.questions import Question, QuestionCost
+    from meshjoin.serve.schemas import Value
 
 POLL_S = 0.5
-BASE_AWAY_S = 120.0
 UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 TIMES = "now, a time ago (-90s, -30m, -2h, -1d), the run's clock (1:30:00, or seconds), or an ISO time"
 
@@ -62,12 +63,11 @@ def once(
             raise Refused(f"{preview.reason}{'. --override-energy overrides this' * preview.can_override}")
         if dry_run:
             return
-        question = _follow(mesh, mesh.ask(asking))
+        question, rows = _answered(mesh, mesh.ask(asking))
         if question.rows is None:
             lacked = listed([each.node for each in question.missing])
             why = f"failed{f' without nodes {lacked}' * bool(question.missing)}: {question.failure}"
             raise Refused(f"the question {why if question.failure else 'was cancelled'}")
-        rows = list(mesh.answer(question.id))
     if as_json:
         print_json(question.model_dump() | {"data": rows})
     elif rows:
@@ -96,19 +96,33 @@ def time_ms(text: str, now_ms: int, began: datetime | None) -> int:
     return since_ms
 
 
+def _answered(mesh: Client, question: Question) -> tuple[Question, list[dict[str, Value]]]:
+    """An answer that is lost with the store is fetched again, and may differ. So its verdict is read anew."""
+    while (question := _follow(mesh, question)).rows is not None:
+        rows = None
+        with suppress(Refused):
+            rows = list(mesh.answer(question.id))
+        before, question = question, _read_again(mesh, question)
+        if rows is not None and question.ended_ms == before.ended_ms:
+            return question, rows
+    return question, []
+
+
+def _read_again(mesh: Client, question: Question) -> Question:
+    from meshjoin.serve.client import patiently
+
+    return patiently(partial(mesh.question, question.id))
+
+
 def _follow(mesh: Client, question: Question) -> Question:
     """Until it ends, through restarts of the base. Ctrl-C cancels it, so that it stops costing energy."""
-    shown, heard_s = "", time.monotonic()
+    shown = ""
     try:
         while question.ended_ms is None:
             if (progress := _progress(question)) != shown:
                 _say(shown := progress)
             time.sleep(POLL_S)
-            try:
-                question, heard_s = mesh.question(question.id), time.monotonic()
-            except Unreachable:
-                if time.monotonic() - heard_s > BASE_AWAY_S:
-                    raise
+            question = _read_again(mesh, question)
     except KeyboardInterrupt:
         with suppress(ApiError):
             mesh.cancel(question.id)

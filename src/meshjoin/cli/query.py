@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -16,11 +16,11 @@ from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements
 from meshjoin.scenario.rows import read_text
-from meshjoin.serve.errors import ApiError, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
-    from meshjoin.serve.schemas import Decision, Query, Report
+    from meshjoin.serve.schemas import Decision, Query, Report, Value
 
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
 app.command()(once)
@@ -105,12 +105,7 @@ def watch(
         query = mesh.query(name).name if name else ""
         if after is None:
             after = max((report.report for report in mesh.latest()), default=0)
-        for report in islice(mesh.watch(query, after, WATCH_PATIENCE_S), count):
-            follows = report.follows_in_query if query else report.follows
-            if follows < after and not _is_kept(mesh, after):
-                print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
-            after = report.report
-            added = list(mesh.rows(report.report, "report")) if rows and report.rows else []
+        for report, added in islice(_watched(mesh, query, after, rows), count):
             if as_json:
                 print_json(report.model_dump() | ({"data": added} if rows else {}))
                 continue
@@ -144,7 +139,7 @@ def _decide_each(source: str, override: bool, decide: Callable[[Statement], Deci
     for statement in statements:
         try:
             decision = decide(statement)
-        except Unreachable:
+        except (Unreachable, Failed):
             raise
         except ApiError as refusal:
             if statement is statements[0] and not isinstance(refusal, Refused):
@@ -157,9 +152,28 @@ def _decide_each(source: str, override: bool, decide: Callable[[Statement], Deci
     raise typer.Exit(0 if all_admitted else 1)
 
 
+def _watched(
+    mesh: Client, query: str, after: int, rows: bool
+) -> Iterator[tuple[Report, list[dict[str, Value]]]]:
+    """Each report, with the rows that it adds if they are wanted. Says so if the base has lost any."""
+    for report in mesh.watch(query, after, WATCH_PATIENCE_S):
+        follows = report.follows_in_query if query else report.follows
+        if follows < after and not _is_kept(mesh, after):
+            print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
+        after = report.report
+        try:
+            yield report, list(mesh.rows(report.report, "report")) if rows and report.rows else []
+        except NotFound:
+            lost = f"{report.query}  {_describe(report)}"
+            print(f"The base lost #{report.report} before its rows were read: {lost}", file=sys.stderr)
+
+
 def _is_kept(mesh: Client, number: int) -> bool:
     """The number that a watch starts after may be of another query."""
-    return any(report.report == number for report in islice(mesh.reports(after=number - 1), 1))
+    from meshjoin.serve.client import patiently
+
+    first = patiently(lambda: next(mesh.reports(after=number - 1), None), WATCH_PATIENCE_S)
+    return first is not None and first.report == number
 
 
 def _caveat(decision: Decision) -> str:
@@ -172,7 +186,9 @@ def _state(query: Query) -> str:
 
 
 def _newest(query: Query) -> str:
-    return query.reason or (_describe(query.latest) if query.latest else "no data yet")
+    if query.reason or not query.latest:
+        return query.reason or "no data yet"
+    return _describe(query.latest) + "  (of the text before)" * (query.latest.query_id != query.query_id)
 
 
 def _confirm(answer: object, text: str, as_json: bool) -> None:

@@ -8,8 +8,9 @@ with Client.for_run("runs/tonight") as mesh:
 
 import json
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -19,7 +20,7 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access
-from meshjoin.serve.errors import ApiError, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.values import from_json
 
@@ -29,7 +30,7 @@ ANSWER_S = 120.0  # the base may be planning
 SILENT_STREAM_S = 20.0  # several keep-alives
 RECONNECT_S = 0.25
 PATIENCE_S = 120.0
-REFUSALS = (httpx.codes.CONFLICT, httpx.codes.INSUFFICIENT_STORAGE)
+ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 507: Refused}
 
 
 class Client:
@@ -132,7 +133,7 @@ class Client:
                         yield report
                         after = report.report
                     heard_s = time.monotonic()
-            except httpx.TransportError:
+            except (httpx.TransportError, Unreachable):
                 time.sleep(RECONNECT_S)
         raise Unreachable(self._url)
 
@@ -140,9 +141,11 @@ class Client:
         return self._get(list[schemas.Matches], "/matches")
 
     def rows(self, report: int, scope: schemas.Scope = "window") -> Iterator[dict[str, schemas.Value]]:
+        """Rides out a restart of the base. Raises `NotFound` if the report was lost with its store."""
         offset: int | None = 0
         while offset is not None:
-            page = self._get(schemas.Rows, f"/reports/{report}/rows", scope=scope, offset=offset)
+            path = f"/reports/{report}/rows"
+            page = patiently(partial(self._get, schemas.Rows, path, scope=scope, offset=offset))
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
@@ -168,9 +171,15 @@ class Client:
         return self._send(Question, "POST", f"/questions/{question_id}/cancel")
 
     def answer(self, question_id: int) -> Iterator[dict[str, schemas.Value]]:
+        """Rides out a restart of the base. Raises `Refused` if the answer was lost with its store."""
         offset: int | None = 0
+        ends_ms = set[int | None]()
         while offset is not None:
-            page = self._get(Answer, f"/questions/{question_id}/rows", offset=offset, limit=10_000)
+            path = f"/questions/{question_id}/rows"
+            page = patiently(partial(self._get, Answer, path, offset=offset, limit=10_000))
+            ends_ms.add(page.question.ended_ms)
+            if len(ends_ms) > 1:
+                raise Refused(f"question {question_id} was answered afresh while its rows were being read")
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
@@ -212,14 +221,40 @@ class Client:
 
     def _request(self, method: str, path: str, **options: Any) -> bytes:
         try:
-            return _checked(self._http.request(method, path, **options)).content
+            return self._checked(self._http.request(method, path, **options)).content
         except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
             raise Unreachable(self._url) from error
 
     def _stream(self, query: str, after: int) -> Iterator[str]:
         parameters: dict[str, Any] = {"query": query, "after": after}
         with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
-            yield from _checked(response).iter_lines()
+            unended = ""  # behind a proxy, a stream may end in the middle of a line with no error
+            for text in self._checked(response).iter_text():
+                *lines, unended = (unended + text).split("\n")
+                yield from lines
+
+    def _checked(self, response: httpx.Response) -> httpx.Response:
+        if response.is_success:
+            return response
+        try:
+            reason = schemas.Problem.model_validate_json(response.read()).reason
+        except ValueError:
+            if response.is_server_error:  # a proxy's, since the base always gives a reason
+                raise Unreachable(self._url) from None
+            raise ApiError(
+                f"{response.url} answered {response.status_code} {response.reason_phrase}"
+            ) from None
+        raise ERRORS.get(response.status_code, ApiError)(reason)
+
+
+def patiently(read: Callable[[], T], patience_s: float = PATIENCE_S) -> T:
+    """Tries again while the base is away."""
+    until_s = time.monotonic() + patience_s
+    while time.monotonic() < until_s:
+        with suppress(Unreachable):
+            return read()
+        time.sleep(RECONNECT_S)
+    return read()
 
 
 def _override(is_asked: bool) -> dict[str, bool]:
@@ -236,13 +271,3 @@ def _named(name: str) -> str:
     if not NAME.fullmatch(name):
         raise ApiError(f"{name!r} is not a name: it may hold only letters, digits and underscores")
     return name
-
-
-def _checked(response: httpx.Response) -> httpx.Response:
-    if response.is_success:
-        return response
-    try:
-        reason = schemas.Problem.model_validate_json(response.read()).reason
-    except ValueError:
-        reason = f"{response.url} answered {response.status_code} {response.reason_phrase}"
-    raise (Refused if response.status_code in REFUSALS else ApiError)(reason)

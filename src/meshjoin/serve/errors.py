@@ -9,6 +9,14 @@ class Refused(ApiError):
     """The base understood, said no, and changed nothing."""
 
 
+class NotFound(ApiError):
+    """The base has no such thing. If it once had, that was lost with its store."""
+
+
+class Failed(ApiError):
+    """The service broke down over the request, so a change may or may not have been made."""
+
+
 class Unreachable(ApiError):
     """No answer came, so a change may or may not have been made. Changes to queries are safe to repeat."""
 

@@ -1,0 +1,87 @@
+"""The client and the commands while the base is away, or has lost what they were reading."""
+
+import json
+from itertools import islice
+
+import httpx
+import pytest
+import typer
+
+from meshjoin.cli import once, query
+from meshjoin.cli.main import EXIT_CODES
+from meshjoin.serve.questions import Asking
+from tests.serve.meshes import flood
+
+BAD_GATEWAY = httpx.Response(502, text="<h1>Bad Gateway</h1>")
+
+
+def meddle(client, monkeypatch, path, *answers):
+    """The next requests for such a path get these answers, as from a proxy. None lets one through."""
+    send, waiting = client._http.send, list(answers)
+
+    def sent(request, **options):
+        answer = waiting.pop(0) if waiting and request.url.path.endswith(path) else None
+        if isinstance(answer, Exception):
+            raise answer
+        if callable(answer):
+            answer = answer(request)
+        if answer is None:
+            return send(request, **options)
+        answer.request = request
+        return answer
+
+    monkeypatch.setattr(client._http, "send", sent)
+    for command in (query, once):
+        monkeypatch.setattr(command, "connect", lambda _: client)
+
+
+@pytest.mark.parametrize(
+    "answer", [BAD_GATEWAY, httpx.Response(200, text='id: 1\ndata: {"id": "6d')], ids=["502", "half a line"]
+)
+def test_a_watch_rides_out_what_a_proxy_says_for_a_base_that_is_away(flooded, client, monkeypatch, answer):
+    meddle(client, monkeypatch, "/stream", answer)
+    assert list(islice(client.watch(), 2)) == list(client.reports())[:2]
+
+
+@pytest.mark.parametrize("answer", [BAD_GATEWAY, httpx.Response(500, json={"reason": "it failed"})])
+def test_a_query_that_may_have_been_admitted_is_not_said_to_be_refused(client, monkeypatch, capsys, answer):
+    meddle(client, monkeypatch, "/queries", None, answer)
+    with pytest.raises((typer.Exit, *EXIT_CODES)) as ended:
+        query.add(f"{flood('a')};{flood('b')}")
+    assert (EXIT_CODES.get(ended.type), capsys.readouterr().out) == (3, "Admitted a.\n")
+
+
+def test_a_watch_with_rows_rides_out_a_restart(flooded, client, monkeypatch, capsys):
+    rows = [list(client.rows(number)) for number in (1, 2)]
+    meddle(client, monkeypatch, "/rows", httpx.ConnectError("refused"), None, BAD_GATEWAY)
+    query.watch(after=0, count=2, rows=True, as_json=True)
+    assert [json.loads(line)["data"] for line in capsys.readouterr().out.splitlines()] == rows
+
+
+def test_a_watch_tells_of_a_report_that_was_lost_before_its_rows_and_goes_on(
+    flooded, client, monkeypatch, capsys
+):
+    def wipe(_):
+        flooded.strike_base("wipe", 10)
+        flooded.advance(400)
+
+    had = client.latest()[0].report
+    meddle(client, monkeypatch, "/rows", wipe)
+    query.watch(after=had - 1, count=1, rows=True, as_json=True)
+    out, err = capsys.readouterr()
+    assert f"lost #{had} before its rows" in err
+    assert json.loads(out)["report"] > had and json.loads(out)["data"]
+
+
+def test_a_question_rides_out_a_restart_and_never_mixes_two_answers(flooded, client, monkeypatch, capsys):
+    sql = "SELECT node, ts FROM rain"
+    question = client.ask(Asking(sql=sql, from_ms=240_000, to_ms=270_000))
+    flooded.advance(300)
+    rows = list(client.answer(question.id))
+    page = flooded.http("GET", f"/api/v1/questions/{question.id}/rows").json()
+    lost = page | {"question": page["question"] | {"ended_ms": 1}, "rows": [[-1, -1]], "next_offset": 1}
+    monkeypatch.setattr(client, "ask", lambda _: client.question(question.id))
+    meddle(client, monkeypatch, "/rows", httpx.Response(200, json=lost), httpx.ConnectError("refused"))
+    with pytest.raises(typer.Exit):
+        once.once(sql, "240", "270", as_json=True)
+    assert json.loads(capsys.readouterr().out)["data"] == rows
