@@ -17,7 +17,7 @@ from fastapi import HTTPException
 from meshjoin.base.desk import Planning, Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Notice, QueryRecord
+from meshjoin.base.store import Notice, QueryRecord, Report
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
@@ -183,6 +183,7 @@ class Backend:
         finally:
             self.unconfirmed.end(in_its_turn, is_safe=False)
             self._queries.forget()
+            self._matches.forget()
 
     def queries(self) -> list[schemas.Query]:
         """One for each name: the last that was admitted under it, or else the last that was refused."""
@@ -192,15 +193,31 @@ class Backend:
         newest = [query.latest for query in self.queries() if query.state == "running" and query.latest]
         return self._matches.get(None, lambda: [self.results.matches(report.report) for report in newest])
 
-    def _read_queries(self) -> list[schemas.Query]:
+    def newest_windows(self) -> list[tuple[QueryRecord, Report | None]]:
+        """The same queries as of now, each with the last word on its newest window.
+
+        That may be of a text that it took over from, but not of one that was dropped or paused before it."""
         records = self.unconfirmed.queries(self.archive.queries())
         latest = {record.name.lower(): record for record in records}
-        latest |= {record.name.lower(): record for record in records if record.admitted}
-        return [self._describe(record) for record in latest.values()]
+        unbroken: dict[str, list[QueryRecord]] = {}
+        for record in (record for record in records if record.admitted):
+            texts = unbroken.setdefault(record.name.lower(), [])
+            if texts and (texts[-1].dropped_ms or 0) <= record.submitted_ms:
+                texts.clear()
+            texts.append(record)
+            latest[record.name.lower()] = record
 
-    def _describe(self, record: QueryRecord) -> schemas.Query:
+        def newest(name: str) -> Report | None:
+            report = self.tally.newest(latest[name].name)
+            return report if report and any(report.query_id == t.id for t in unbroken.get(name, ())) else None
+
+        return [(record, newest(name)) for name, record in latest.items()]
+
+    def _read_queries(self) -> list[schemas.Query]:
+        return [self._describe(record, newest) for record, newest in self.newest_windows()]
+
+    def _describe(self, record: QueryRecord, newest: Report | None) -> schemas.Query:
         parsed = self.archive.answerer(record.id).query if record.admitted else None
-        newest = self.tally.newest(record.name)
         return schemas.Query.model_validate(
             record._asdict()
             | {

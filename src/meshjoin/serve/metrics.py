@@ -72,10 +72,9 @@ class Metrics(Collector):
             yield _family(GaugeMetricFamily, "report_delay_seconds", meaning, ["quantile"], delays_s)
 
     def _of_results(self) -> Iterator[Metric]:
-        tally, queries = self._backend.tally, self._backend.queries()
-        running = (query.name for query in queries if query.state == "running")
-        newest = {name: report for name in running if (report := tally.newest(name))}
-        states = Counter(query.state for query in queries)
+        tally, queries = self._backend.tally, self._backend.newest_windows()
+        newest = {query.name: report for query, report in queries if report and query.state == "running"}
+        states = Counter(query.state for query, _ in queries)
         yield _family(GaugeMetricFamily, "queries", "Queries.", ["state"], states)
         labels = ["query", "status", "revision"]
         yield _family(CounterMetricFamily, "reports", "Reports published.", labels, tally.reports())

@@ -217,7 +217,9 @@ class Query(BaseModel):
     dropped_ms: int | None
     size_ms: int | None
     advance_ms: int | None
-    latest: Report | None = Field(description="The last word on its newest window.")
+    latest: Report | None = Field(
+        description="The last word on its newest window, perhaps of a text that it replaces."
+    )
 
 
 class TableFile(_Request):

@@ -3,7 +3,8 @@
 import pytest
 
 from meshjoin.serve.errors import ApiError, Refused
-from tests.serve.meshes import WARMUP_S, flood
+from tests.serve.meshes import WARMUP_S, eventually, flood
+from tests.serve.test_metrics import scrape
 
 
 def test_a_paused_query_reports_nothing_until_it_is_resumed(flooded, client):
@@ -56,3 +57,28 @@ def test_a_preview_gives_the_plan_or_the_place_of_the_error_and_changes_nothing(
 def test_a_running_query_is_explained_with_what_was_measured(flooded, client):
     plan = client.explain("flood").plan
     assert plan.measured.operands[0].matching > plan.operands[0].matching
+
+
+def test_a_submission_does_not_overwrite_the_text_of_a_paused_query(client):
+    client.pause("flood")
+    with pytest.raises(Refused, match="is paused"):
+        client.submit(flood(mm=1))
+    assert [(query.state, query.sql) for query in client.queries()] == [("paused", flood())]
+    assert client.submit(flood()).admitted
+
+
+@pytest.mark.parametrize("is_dropped", [True, False])
+def test_an_earlier_text_gives_the_newest_window_only_if_it_ran_on(flooded, client, is_dropped):
+    eventually(client.matches)
+    if is_dropped:
+        client.drop("flood")
+    for mm in (30, 40):
+        client.replace("flood", flood(mm=mm))
+
+    def shown():
+        has_rows = ("window_rows", "flood") in scrape(flooded)
+        return {bool(client.query("flood").latest), bool(client.matches()), has_rows}
+
+    assert shown() == {not is_dropped}
+    flooded.advance(300)
+    eventually(lambda: shown() == {True})

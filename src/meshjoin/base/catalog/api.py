@@ -45,7 +45,7 @@ class CatalogApi:
         record = self.record_of(sql, now_ms if submitted_ms is None else submitted_ms)
         known = self.catalog.latest(record.name)
         if known and known.state == "running":
-            if known.sql.strip(AROUND_A_STATEMENT) == sql.strip(AROUND_A_STATEMENT):
+            if is_same_text(known.sql, sql):
                 return decision_on(known)
             if not replace:
                 reason = f"a query named {known.name} is already running: drop or replace it"
@@ -218,6 +218,10 @@ class CatalogApi:
         if (record := self.admitted(name)).state == "dropped":
             raise NoSuchQuery(f"{name} was dropped, not paused")
         return record
+
+
+def is_same_text(one: str, other: str) -> bool:
+    return one.strip(AROUND_A_STATEMENT) == other.strip(AROUND_A_STATEMENT)
 
 
 def _decided(record: QueryRecord, decision: Decision) -> QueryRecord:

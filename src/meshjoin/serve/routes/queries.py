@@ -5,6 +5,8 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, HTTPException, Path, Request
 
 from meshjoin.base import catalog
+from meshjoin.base.catalog.api import is_same_text
+from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name
 from meshjoin.serve.backend import text
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
@@ -35,13 +37,16 @@ def list_queries(backend: Served) -> list[Query]:
 
 @router.post("/queries", status_code=201, dependencies=[OPERATOR], responses=REFUSED)
 def submit_query(request: Request, backend: Served, body: Submission) -> Decision:
-    """Safe to repeat: submitting the text of a running query changes nothing."""
+    """Safe to repeat: the text of a running query changes nothing, and that of a paused one resumes it."""
     sql, override = body.sql, body.override_energy
-    decision = backend.change(
-        lambda base, now_ms: base.desk.submit(now_ms, sql, override_energy=override),
-        text(sql, is_to_run=True),
-    )
-    return _admitted(request, decision)
+
+    def submit(base: Base, now_ms: int) -> catalog.Decision:
+        known = base.catalog.latest(statement_name(sql) or "")
+        if known and known.state == "paused" and not is_same_text(known.sql, sql):
+            raise HTTPException(409, f"a query named {known.name} is paused: resume, drop or replace it")
+        return base.desk.submit(now_ms, sql, override_energy=override)
+
+    return _admitted(request, backend.change(submit, text(sql, is_to_run=True)))
 
 
 @router.post("/preview", dependencies=[OPERATOR])
