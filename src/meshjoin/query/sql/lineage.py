@@ -101,7 +101,8 @@ def _renamed(columns: Columns, item: exp.Expr) -> Columns:
 def _of_query(query: exp.Expr, tables: Tables, outer: _From, is_outermost: bool = False) -> Columns:
     for common in query.ctes if isinstance(query, exp.Query) else ():
         name = fold_case(common.alias)
-        visible = {**tables, name: [GAP]} if query.args["with_"].recursive else tables
+        itself: Columns = [GAP]
+        visible = {**tables, name: itself} if query.args["with_"].recursive else tables
         tables = {**tables, name: _renamed(_of_query(common.this, visible, outer), common)}
     if isinstance(query, exp.Subquery) and not query.args.get("pivots"):
         return _of_query(query.this, tables, outer, is_outermost)
