@@ -107,7 +107,7 @@ def test_the_summaries_that_are_admitted_on_a_long_road_leave_the_flood_warning_
 def test_a_burst_off_the_grid_that_is_admitted_is_on_time():
     mesh = mesh_of("base", *["relay"] * 4, "soil", "rain " * 12, burst=45, seconds=120)
     mesh.bursting(250, 340).sampling_late(25)
-    admitted_of(mesh, summary("gauges", "SELECT node, ts, mm FROM rain WHERE mm > 8"))
+    assert admitted_of(mesh, summary("gauges", "SELECT node, ts, mm FROM rain WHERE mm > 8"))
     late = [report for report in mesh.run_to(430).reports() if report.revision == 0 and report.missing]
     promised(not late, late)
 
@@ -117,7 +117,8 @@ def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs
     mesh.sampling_every(400, "soil").sampling_every(400, "rain").sampling_late(100)
     window = "HOPPING (SIZE 5 MINUTES, ADVANCE BY 1 MINUTE)"
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1", window))
-    mesh.base.desk.replace(240_000, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1"))
+    gauges = summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
+    assert mesh.base.desk.replace(240_000, gauges).admitted
     promised(not (late := late_windows(mesh)), late)
 
 
