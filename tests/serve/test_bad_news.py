@@ -9,7 +9,7 @@ from playwright.sync_api import expect
 
 from meshjoin.scenario.model import Trace
 from meshjoin.serve.errors import Refused
-from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit
+from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit, log, log_to
 from tests.base.disk import Disk, files_limited_to
 from tests.cli.test_scenario import meshjoin
 from tests.known_issues import promised
@@ -215,6 +215,22 @@ def test_the_audit_log_keeps_no_half_of_a_line(tmp_path):
         assert [audit.record(event) for event in ("first", "x" * 100)] == [True, False]
     assert audit.record("third")
     assert [line["event"] for line in lines_of(tmp_path / AUDIT_NAME)] == ["first", "third"]
+
+
+def test_a_line_that_a_power_cut_has_torn_does_not_spoil_the_next(tmp_path):
+    (tmp_path / AUDIT_NAME).write_text('{"time": "20')
+    assert Audit(tmp_path).record("next")
+    torn, whole = (tmp_path / AUDIT_NAME).read_text().splitlines()
+    assert (torn, json.loads(whole)["event"]) == ('{"time": "20', "next")
+
+
+def test_a_log_that_has_no_room_prints_no_tracebacks(tmp_path, capsys):
+    (tmp_path / LOG_NAME).symlink_to("/dev/full")
+    log_to(tmp_path)
+    log("request")
+    (tmp_path / LOG_NAME).unlink()
+    log_to(tmp_path)
+    assert capsys.readouterr().err == ""
 
 
 def test_a_repeat_that_the_audit_log_has_no_room_for_does_not_deny_the_first_try(mesh, client):

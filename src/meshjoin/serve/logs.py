@@ -3,6 +3,7 @@
 import json
 import logging
 import os
+import sys
 import threading
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -25,7 +26,7 @@ def log(event: str, level: int = logging.INFO, **fields: object) -> None:
 
 def log_to(run_folder: Path) -> None:
     """Takes the web server's own complaints too, which would otherwise land among the results on screen."""
-    handler = RotatingFileHandler(run_folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
+    handler = _LogFile(run_folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
     handler.setFormatter(_JsonLines())
     for logger, level in ((_logger, logging.INFO), (logging.getLogger("uvicorn"), logging.WARNING)):
         logger.handlers, logger.propagate = [handler], False
@@ -42,8 +43,10 @@ class Audit:
     def record(self, event: str, **fields: object) -> bool:
         """False if there was no room, and then no part of the line is left."""
         line = f"{_line(event=event, **fields)}\n".encode()
-        with self._lock, suppress(OSError), self._path.open("ab", buffering=0) as file:
+        with self._lock, suppress(OSError), self._path.open("a+b", buffering=0) as file:
             size_bytes = file.tell()
+            if size_bytes and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n":  # torn by a power cut
+                line = b"\n" + line
             if file.write(line) == len(line):
                 os.fsync(file.fileno())
                 if size_bytes == 0:
@@ -51,6 +54,13 @@ class Audit:
                 return True
             file.truncate(size_bytes)
         return False
+
+
+class _LogFile(RotatingFileHandler):
+    def handleError(self, record: logging.LogRecord) -> None:
+        """The run says once that its disk is full. A traceback for each line would bury that."""
+        if not ((error := sys.exception()) and disk.lacks_room(error)):
+            super().handleError(record)
 
 
 class _JsonLines(logging.Formatter):

@@ -2,14 +2,18 @@
 
 import shutil
 from dataclasses import replace
+from functools import partial
 
 import pytest
+from ray.exceptions import ActorUnavailableError, GetTimeoutError, RayError
 
 from meshjoin.emulator.cluster.fleet import Fleet
+from meshjoin.emulator.cluster.host import RayHost
 from meshjoin.emulator.processes.driver import LiveRun
+from meshjoin.emulator.processes.host import Spoil, Start
 from tests.base.disk import files_limited_to
 from tests.emulator.cluster.stand_in import StandIn
-from tests.emulator.meshes import line, saved_s, table
+from tests.emulator.meshes import fault, line, saved_s, table
 from tests.emulator.processes.test_driver import FAST, script
 from tests.emulator.processes.test_run_log import RESUME
 from tests.emulator.programs import RECORD
@@ -123,6 +127,52 @@ def test_a_machine_that_has_come_back_at_a_new_address_is_waited_for_there(clust
     )
     assert outages(run) == [("crash", "2")] * 2
     assert logged_s(run, 2) == [2, 12, 32, 42, 62, 72, 82, 92]
+
+
+@pytest.mark.parametrize("second_s", [25, 45], ids=["together", "one by one"])
+@pytest.mark.parametrize("addresses", ["ba", "cd", "dc", "bc"])
+def test_machines_that_return_at_other_addresses_keep_their_logs(cluster, live, run, addresses, second_s):
+    def cut_off():
+        for machine in "ab":
+            cluster.cut_power(machine)
+            cluster.disk(machine).rename(cluster.disk(f"old {machine}"))
+
+    def bring_back(machine, address):
+        cluster.disk(f"old {machine}").rename(cluster.disk(address))
+        cluster.up.add(address)
+
+    first, second = (partial(bring_back, *each) for each in zip("ab", addresses, strict=True))
+    back = [(25, lambda: (first(), second()))] if second_s == 25 else [(25, first), (second_s, second)]
+    script(live, *((at_s, then_heard(live, step)) for at_s, step in [(15, cut_off), *back]))
+    assert sorted(outages(run)) == [("crash", "1"), ("crash", "2")]
+    assert (logged_s(run, 1), logged_s(run, 2)) == (saved_s(run, 1), saved_s(run, 2))
+    assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
+
+
+def test_a_wipe_whose_confirmation_is_lost_does_not_take_the_next_lifes_readings(cluster, run, monkeypatch):
+    """The wipe and the boot wait for one call. The reply to the call that boots the node never comes."""
+    live = LiveRun(line(faults=[fault("wipe", 15, 16, 2)]), run, replace(FAST, machines=Fleet()))
+    call, held = cluster.call, []
+
+    def lose_the_reply(handle, method, *args):
+        if method != "exchange" or handle.machine != "b":
+            return call(handle, method, *args)
+        if any(isinstance(command, Spoil) for command in args[1]) and live.world.agenda.now_ms < 16_000:
+            return [ActorUnavailableError("not now", None)]
+        outcome = call(handle, method, *args)
+        if Start(2, 2) in args[1] and not held:
+            held.append(outcome := [GetTimeoutError()])
+        return outcome
+
+    def lose_the_actor():
+        cluster.cut_power("b")
+        held[0][0] = RayError()
+        cluster.up.add("b")
+
+    monkeypatch.setattr(cluster, "call", lose_the_reply)
+    monkeypatch.setattr(RayHost, "_note_silence", lambda _: None)
+    script(live, (35, then_heard(live, lose_the_actor)))
+    assert logged_s(run, 2)[:2] == [22, 32]
 
 
 def break_disk(cluster, machine):

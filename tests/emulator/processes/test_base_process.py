@@ -1,5 +1,6 @@
 """The base's process, given its events by hand: when its service may answer, and when it may confirm."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -46,6 +47,19 @@ def test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lo
         process.respond("poll", 30_000)
         process.respond("close", 30_000)
     assert shown == [copy]
+
+
+def test_a_base_whose_disk_fills_as_it_starts_waits_for_room(tmp_path, monkeypatch):
+    firmware, path = Firmware(MESHJOIN, DEPLOYMENT.settings, KEY, 1, 0), tmp_path / "base.sqlite"
+    process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, None, None))
+    with Disk().mounted() as disk:
+        disk.fill()
+        monkeypatch.setattr(time, "sleep", lambda _: disk.refusals > 2 and disk.make_room())
+        process.respond("boot", 10_000)
+        monkeypatch.undo()
+        process.respond("close", 10_000)
+    assert disk.refusals > 2
+    Archive(path, DEPLOYMENT).require_sound()
 
 
 def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):

@@ -119,6 +119,10 @@ def restore(run, backup):
 
 def assert_ends_with_every_window(scenario, run):
     LiveRun(scenario, run, Options(200, resume=True)).run()
+    assert_has_every_window(scenario, run)
+
+
+def assert_has_every_window(scenario, run):
     reports = pq.read_table(run / "reports.parquet").to_pylist()
     for name in ("wet", "late"):
         starts_s = {report["window_start"] // 1000 for report in reports if report["query"] == name}
@@ -154,6 +158,21 @@ def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
     assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+
+
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["old store", "no store"])
+def test_a_store_that_is_deleted_under_the_running_base_is_made_good(tmp_path, is_replaced):
+    def delete():
+        for part in run.glob("base.sqlite*"):
+            part.unlink()
+        if is_replaced:
+            run.with_suffix(".sqlite").rename(run / "base.sqlite")
+
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(200))
+    script(live, (160, lambda: back_up(run)), (200, delete))
+    assert live.failures == 0
+    assert_has_every_window(scenario, run)
 
 
 def test_the_backup_of_another_run_is_refused_and_nothing_is_changed(tmp_path):

@@ -8,6 +8,7 @@ import os
 import secrets
 import shutil
 import stat
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -27,16 +28,21 @@ class HostActor:
         self._obeyed = self._confirmed = 0
         self._unconfirmed: list[Notice] = []
 
-    def open(self, share: Share, mark: str | None) -> str:
+    def open(self, share: Share, mark: str | None, others: Sequence[str] = (), may_begin: bool = True) -> str:
         """Returns the mark of the disk: `mark` itself, or a new one if that is not the disk we have.
 
         Logs without the expected mark were left here before another machine took the share over.
-        The nodes have lived on since, so those logs are set aside.
+        The nodes have lived on since, so those logs are set aside. No new logs are begun unless `may_begin`, nor
+        on a disk with one of the `others`' marks: that is their machine, whatever its address.
         """
         state = _private(Path(os.environ.get(STATE_VARIABLE, DEFAULT_STATE)))
         disk.require_room(state)
         self._folder = folder = state / share.node_folder
         if mark is None or not (folder / mark).exists():
+            if not may_begin or any(any(state.glob(f"*/{other}")) for other in others):
+                raise FileNotFoundError(
+                    "its disk lacks their logs, and it is no replacement for their machine"
+                )
             mark = f"{secrets.token_hex(8)}.disk"
             if folder.exists():
                 folder.rename(f"{folder}.before-{mark}")

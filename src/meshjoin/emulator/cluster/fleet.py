@@ -3,6 +3,7 @@
 Nodes are dealt out like cards, so that a storm in one valley loads every machine alike. A share
 belongs to its machine's address, because its logs are on that disk: it waits for the machine to
 return, and moves only to one that has joined, at a new address, since its own last answered.
+But a machine may return at any address, even another's. So a share looks for its logs on all that are free.
 """
 
 import secrets
@@ -52,9 +53,15 @@ class Fleet:
 
     def places_for(self, host: RayHost) -> list[Place]:
         places, others = _places(), [other for other in self._hosts if other is not host]
-        barred = host.bystanders.union(*((other.home, other.address) for other in others))
-        newcomers = [address for address in places if address not in barred]
-        return [places[address] for address in (host.home, *newcomers) if address in places]
+        barred = host.bystanders.union(*(other.claimed for other in others))
+        in_use = {other.address for other in others if not other.is_lost}
+        free = [place for address, place in places.items() if address not in in_use]
+        own = [place for place in free if place.address == host.home or place.address not in barred]
+        own.sort(key=lambda place: place.address != host.home)
+        return own + [place._replace(may_begin=False) for place in free if place not in own]
+
+    def marks_beside(self, host: RayHost) -> list[str]:
+        return [other.mark for other in self._hosts if other is not host and other.mark]
 
 
 def _places() -> dict[str, Place]:

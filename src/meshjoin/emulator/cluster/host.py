@@ -23,7 +23,17 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from meshjoin import disk
 from meshjoin.emulator.cluster.actor import STATE_VARIABLE, HostActor
 from meshjoin.emulator.cluster.session import ClusterError
-from meshjoin.emulator.processes.host import Audit, Command, Health, Notice, Saved, Share, Trouble
+from meshjoin.emulator.processes.host import (
+    Audit,
+    Command,
+    Health,
+    Notice,
+    Saved,
+    Share,
+    Spoil,
+    Start,
+    Trouble,
+)
 from meshjoin.emulator.processes.whereabouts import SUFFIX, note_away
 
 HEARTBEAT_S = 0.2
@@ -40,6 +50,7 @@ class Place(NamedTuple):
 
     address: str
     ray_node: str
+    may_begin: bool = True  # or else a share goes there only if it finds its own logs
 
 
 class Cluster(Protocol):
@@ -48,6 +59,9 @@ class Cluster(Protocol):
 
     def places_for(self, host: "RayHost") -> list[Place]:
         """Where a share that has lost its machine may go now, the best first."""
+
+    def marks_beside(self, host: "RayHost") -> list[str]:
+        """Of the disks of the other shares."""
 
 
 class RayHost:
@@ -71,7 +85,8 @@ class RayHost:
         """The machines that were there before its own last answered, and so are no replacements for it."""
         self._note = share.node_folder / f"{folder}{SUFFIX}"
         self._failures = Counter[str]()  # by address, since the share last had a working machine
-        self._disk: str | None = None
+        self.mark: str | None = None
+        """Of the disk that has its logs."""
         self._trouble: Trouble | None = None
         self._unconfirmed: list[Command] = []
         self._audits: list[Audit] = []  # confirmed, but not answered
@@ -81,11 +96,20 @@ class RayHost:
 
     def await_start(self) -> None:
         try:
-            self._disk = ray.get(self._call, timeout=START_WITHIN_S)
+            self.mark = ray.get(self._call, timeout=START_WITHIN_S)
         except RayError as error:
             raise ClusterError(f"machine {self.address} cannot host nodes: {_reason(error)}") from None
         self._note_whereabouts()
         self._call, self._heard_s = None, time.monotonic()
+
+    @property
+    def claimed(self) -> set[str]:
+        """The addresses at which no other share may begin new logs."""
+        return {self.home, self.address} if self._may_begin else {self.home}
+
+    @property
+    def is_lost(self) -> bool:
+        return self._trouble is Trouble.LOST
 
     def post(self, *commands: Command) -> None:
         self._unconfirmed += commands
@@ -130,10 +154,12 @@ class RayHost:
         disk.sync(self._share.node_folder)
 
     def _open(self, place: Place) -> None:
-        self.address = place.address
+        self.address, self._may_begin = place.address, place.may_begin
         there = NodeAffinitySchedulingStrategy(place.ray_node, soft=False)
         self._actor = _RemoteActor.options(scheduling_strategy=there).remote()
-        self._call = self._actor.open.remote(replace(self._share, node_folder=self._folder), self._disk)
+        share = replace(self._share, node_folder=self._folder)
+        others = self._cluster.marks_beside(self) if self.mark else []
+        self._call = self._actor.open.remote(share, self.mark, others, place.may_begin)
         self._confirmed = self._in_call = self._notices_seen = 0
         self._heard_s = time.monotonic()
 
@@ -158,10 +184,10 @@ class RayHost:
 
     def _take(self, reply: str | list[Notice]) -> None:
         if isinstance(reply, str):
-            if reply != self._disk:
+            if reply != self.mark:
                 self._report(Trouble.EMPTY_DISK)
-            if (reply, self.address) != (self._disk, self.home):  # a disk may come back at a new address
-                self._disk, self.home = reply, self.address
+            if (reply, self.address) != (self.mark, self.home):  # a disk may come back at a new address
+                self.mark, self.home = reply, self.address
                 disk.if_there_is_room(self._note_whereabouts)
         else:
             self.bystanders = self._seen_before_call
@@ -195,17 +221,29 @@ class RayHost:
         elif self._trouble is Trouble.LOST:  # the call that should have opened this actor broke off
             self._lose()
         elif now_s >= self._next_call_s or (self._unconfirmed and self._trouble is None):
-            self._next_call_s, self._in_call = now_s + HEARTBEAT_S, len(self._unconfirmed)
+            self._next_call_s, self._in_call = now_s + HEARTBEAT_S, _safe_to_repeat(self._unconfirmed)
             self._seen_before_call = self._cluster.addresses()
-            self._call = self._actor.exchange.remote(*self._numbered_commands())
+            self._call = self._actor.exchange.remote(*self._numbered_commands(self._in_call))
 
-    def _numbered_commands(self) -> tuple[int, list[Command], int]:
-        return self._confirmed, self._unconfirmed, self._notices_seen
+    def _numbered_commands(self, most: int | None = None) -> tuple[int, list[Command], int]:
+        return self._confirmed, self._unconfirmed[:most], self._notices_seen
 
     def _report(self, trouble: Trouble | None) -> None:
         if trouble != self._trouble:
             self._trouble = trouble
             self._notices.append(Health(self.address, trouble))
+
+
+def _safe_to_repeat(commands: list[Command]) -> int:
+    """How many may share a call. A node starts only once the spoiling of its flash is confirmed,
+    or the next actor might repeat that, and take the readings of the new life too."""
+    spoilt = set()
+    for count, command in enumerate(commands):
+        if isinstance(command, Spoil):
+            spoilt.add(command.node)
+        elif isinstance(command, Start) and command.node in spoilt:
+            return count
+    return len(commands)
 
 
 def _reason(error: RayError) -> str:

@@ -4,16 +4,24 @@ It is a fresh interpreter, not a fork, because it needs the heavy libraries that
 carry. It is started anew after every crash, on the same store, and so is its service.
 """
 
+import logging
+import os
+import signal
+import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any
 
+from meshjoin import disk
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.processes.children import attach
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -34,10 +42,12 @@ class BaseProcess:
         self._setup = setup
         self._handle = BaseHandle(setup.deployment, setup.store_path, setup.scenario_folder)
         self._unstarted = setup.service
+        self._store_files: set[tuple[str, int]] = set()
 
     def respond(self, method: str, now_ms: int, *args: Any) -> Answer:
         """The result of a poll is the service's requests to the emulator."""
         self._handle.now_ms, requests = now_ms, None
+        self._die_if_the_store_is_gone(now_ms)
         if method == "boot":
             self._boot(now_ms)
         elif method == "poll":
@@ -48,6 +58,7 @@ class BaseProcess:
             self._handle.emulator.resolve(*args)
         elif method == "close":
             self._base.close()
+            self._store_files.clear()
         else:
             deliver(self._base, method, now_ms, args)
         return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], requests)
@@ -55,9 +66,22 @@ class BaseProcess:
     def _boot(self, now_ms: int) -> None:
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
-        self._base = make(setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed)
+
+        def start() -> Any:
+            disk.prove_room(setup.store_path.parent)
+            return make(setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed)
+
+        self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
+        self._store_files = _files_of(setup.store_path)
         if now_ms == 0:
             self._start_service()
+
+    def _die_if_the_store_is_gone(self, now_ms: int) -> None:
+        """SQLite would go on committing to a file that nobody else can find. To the emulator this is a crash,
+        after which it makes good the loss. Each confirmation takes an event, so none gets past."""
+        if not self._store_files <= _files_of(self._setup.store_path):
+            log.warning("At %.0f s, the base's store was moved or deleted. The base restarts.", now_ms / 1000)
+            os.kill(os.getpid(), signal.SIGKILL)
 
     def _start_service(self) -> None:
         """After a restart it waits for the first poll, which follows the changes that the store has lost,
@@ -65,6 +89,15 @@ class BaseProcess:
         if self._unstarted and self._base.catalog_version is not None:
             self._handle.start(self._unstarted)
             self._unstarted = None
+
+
+def _files_of(store_path: Path) -> set[tuple[str, int]]:
+    """The inodes of the store and its log. While they are open, no other file can have them."""
+    files = set()
+    for path in (str(store_path), f"{store_path}-wal"):
+        with suppress(FileNotFoundError):
+            files.add((path, os.stat(path).st_ino))
+    return files
 
 
 if __name__ == "__main__":

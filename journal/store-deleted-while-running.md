@@ -1,0 +1,16 @@
+# A store that is deleted under the running base takes the whole run with it
+
+**How it showed.** `base.sqlite` and its log were deleted during a run. A new query was still confirmed, and the run ended with exit code 0, no store and no window at all.
+
+**Found by.** An independent tester of the operator's tools, by reading the code.
+
+**Cause.** SQLite went on committing to the files that it had open. The emulator's copy of the catalog, the backups and the export all read the path, and found nothing.
+
+**Fix.** Before each event the base's process checks that the path still leads to its files. If not, it says so and dies. The emulator takes that for a crash, notices the loss as it would a restore by hand, and gives the new base the catalog.
+A confirmation takes an event after the copy has been made, so none gets past.
+
+**Test.** `tests/emulator/processes/test_restored_by_hand.py::test_a_store_that_is_deleted_under_the_running_base_is_made_good`
+
+**Cost.** Two `stat` calls for each event of the base.
+
+**Tried and failed.** Nothing.
