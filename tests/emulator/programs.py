@@ -110,7 +110,7 @@ class Sink:
     wake_at_ms = NEVER
     catalog_version = 0
 
-    def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True):
+    def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True, given_out=0):
         self.outbox = []
         self.store = sqlite3.connect(store_path, isolation_level=None)
         self.store.executescript(

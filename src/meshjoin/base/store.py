@@ -61,10 +61,11 @@ RECENT_QUESTIONS = 100
 
 
 class Store:
-    def __init__(self, path: Path, durable: bool, now_ms: int, key: bytes = b"") -> None:
+    def __init__(self, path: Path, durable: bool, now_ms: int, key: bytes = b"", given_out: int = 0) -> None:
         """Raises UnreadableStore, or StoreError if there is no room even to open it.
 
-        A new store is marked as that of the mesh which has this key."""
+        A new store is marked as that of the mesh which has this key. `given_out` is the highest number
+        that may have been used although the mesh's clock does not show it, since that has been set back."""
         try:
             self._db = db = connect(path, isolation_level=None)
             is_new = not has_schema(db, path)
@@ -87,7 +88,7 @@ class Store:
         """While it is set, every write fails for that reason."""
         self.failure: str | None = None
         """Why the latest write failed, if it did."""
-        self.first_number = now_ms * NUMBERS_PER_MS + 1
+        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out) + 1
         """Every number below this may have been given out before this start, and then lost."""
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []

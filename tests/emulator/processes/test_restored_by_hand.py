@@ -3,8 +3,10 @@
 import json
 import multiprocessing
 import os
+import shutil
 import signal
 import sqlite3
+import time
 from contextlib import closing
 from dataclasses import replace
 
@@ -161,3 +163,26 @@ def test_the_backup_of_another_run_is_refused_and_nothing_is_changed(tmp_path):
     kill(other := tmp_path / "other")
     restore(run, other / "backup.sqlite")
     assert_is_refused(run, "another run")
+
+
+def numbers_until(at_s, run, is_resumed=True):
+    """Of the reports, once the run has been stopped then."""
+    live = LiveRun(scenario := with_a_late_query(), run, Options(200, resume=is_resumed))
+    script(live, (at_s, live.stop))
+    return [report.report for report in Archive(run / "base.sqlite", scenario.deployment).reports()]
+
+
+def test_no_number_is_used_again_after_a_whole_copy_of_the_run_is_put_back(tmp_path):
+    kept = numbers_until(200, run := tmp_path / "run", is_resumed=False)
+    copy = shutil.copytree(run, tmp_path / "copy")
+    lost, fresh = (numbers_until(300, folder)[len(kept) :] for folder in (run, copy))
+    assert max(kept) < min(lost) and max(lost) < min(fresh) and max(fresh) < 2**53
+
+
+def test_nor_after_a_restore_on_a_machine_whose_clock_has_been_set_back(tmp_path, monkeypatch):
+    kept = numbers_until(200, run := tmp_path / "run", is_resumed=False)
+    back_up(run)
+    lost = numbers_until(300, run)[len(kept) :]
+    restore(run, run.with_suffix(".sqlite"))
+    monkeypatch.setattr(time, "time_ns", lambda: 0)
+    assert max(lost) < min(numbers_until(400, run)[len(kept) :])

@@ -12,6 +12,7 @@ from typing import Any
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.processes.children import attach
+from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
 
@@ -25,6 +26,7 @@ class BaseSetup:
     scenario_folder: Path
     service: Service | None
     medium: Rendezvous
+    numbers: NumberClock | None = None  # in a run that has been resumed
 
 
 class BaseProcess:
@@ -55,7 +57,8 @@ class BaseProcess:
     def _boot(self, now_ms: int) -> None:
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
-        self._base = make(setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed)
+        arguments = setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed
+        self._base = make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0)
         if now_ms == 0:
             self._start_service()
 

@@ -229,6 +229,7 @@ class LiveRun:
             scenario.folder,
             options.service,
             share.medium,
+            self._log.numbers,
         )
         host = BaseHost(setup, share.node_folder / f"{BASE}.pid")
         patience_s = options.patience_s * BASE_PATIENCE_FACTOR

@@ -30,6 +30,7 @@ from meshjoin.emulator.board import Usage
 from meshjoin.emulator.losses import Losses
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
+from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
 from meshjoin.emulator.world import RESUME_AFTER_MS, Storm, World
 from meshjoin.scenario.fingerprint import fingerprint, require_scenario
@@ -63,6 +64,7 @@ class RunLog:
         self._written: dict[str, Any] = {}  # the last value of each part of the state
         self._frames = self._saved = self._confirmed = 0
         self._accounts_due_ms = 0
+        self.numbers: NumberClock | None = None
         self._claim(scenario, written_ms)
 
     def restore(self, world: World) -> Past:
@@ -92,6 +94,7 @@ class RunLog:
         world.base.orders = [Order(*order) for order in state.get("orders", ())]
         spoilt, restored_ms = (list(state.get(name, ())) for name in ("spoilt", "restored_ms"))
         world.base.losses = Losses(state.get("seen", (0, 0)), spoilt, restored_ms)
+        self.numbers = NumberClock.after(state.get("number", 0))
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]
         world.resume(state.get("now_ms", 0), outages, [Storm(*storm) for storm in state.get("storms", ())])
@@ -132,7 +135,7 @@ class RunLog:
             usage = {node: tuple(mote.device.usage()) for node, mote in world.motes.items()}
             changes["accounts"] = world.batteries.spent_mj(), usage, self._count_failures()
         if changes:
-            self._add(changes)
+            self._add(changes | ({"number": self.numbers.now()} if self.numbers else {}))
         if with_accounts or changes.keys() - _ROUTINE or any(map(_tells_the_base, frames)):
             self._synced_tick = None
         self._spool.flush()
