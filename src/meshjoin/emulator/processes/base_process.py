@@ -18,6 +18,7 @@ from meshjoin import disk
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.processes.children import attach
+from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
 
@@ -33,6 +34,7 @@ class BaseSetup:
     scenario_folder: Path
     service: Service | None
     medium: Rendezvous
+    numbers: NumberClock | None = None  # in a run that has been resumed
 
 
 class BaseProcess:
@@ -66,10 +68,11 @@ class BaseProcess:
     def _boot(self, now_ms: int) -> None:
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
+        arguments = setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed
 
         def start() -> Any:
             disk.prove_room(setup.store_path.parent)
-            return make(setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed)
+            return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0)
 
         self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
         self._store_files = _files_of(setup.store_path)
