@@ -5,7 +5,7 @@
 **Cause.** The base gave up its only neighbour after seven lost tries, and heard it again a moment later. Every node
 behind it was remembered as having been out of reach.
 
-**Fix.** That is remembered only if it has lasted for longer than it takes to give a neighbour up.
+**Fix.** That counts only once it has lasted for longer than it takes to give a neighbour up.
 
 **Test.** `tests/stories/test_faults.py::test_a_storm_too_large_for_the_air_is_reported_on_time_as_late_and_completed_afterwards`,
 which met that chance once [late waves](late-wave-is-lost.md) were mended.

@@ -17,3 +17,7 @@ Meshes of 100, 150 and 200 such nodes settled by their fourth call, though not e
 own air. One of 200, and one of 70 at 5,000 bit/s, stayed late for as long as they ran, and 100 nodes that rebooted together took five minutes to
 settle. To count stale frames as busy air cut the 200's calls from 44 to 11, but left it late, and was not kept. This is the known
 issue `crowd-jams-its-own-air`: `tests/stories/test_still_late.py::test_a_crowd_that_is_admitted_on_a_slow_radio_settles`.
+
+**Tried and failed.** In such a crowd the survey overruns its time, and the first roll call stands behind it. With a survey that sent one frame at a time,
+and a call that waited for it, 70 nodes at 5,000 bit/s had a tree and a plan after 105 s. But they stayed late, as did 80, and two crowds of 60. So it was
+not kept. What fills the air from then on is the round itself: a level's time assumes that its nodes do not share the air, so there are as many NACKs as waves, and many batches go on late.

@@ -108,7 +108,7 @@ class Offline:
     def standing(self, cut_off=()) -> Standing:
         is_cut_off = np.isin(np.arange(len(self.deployment.stations)), list(cut_off))
         since_ms = np.where(is_cut_off, self.now_ms, -1)
-        return Standing(~is_cut_off, is_cut_off, since_ms, since_ms, since_ms, ~is_cut_off)
+        return Standing(~is_cut_off, is_cut_off, since_ms, since_ms, since_ms, is_cut_off, ~is_cut_off)
 
     def step(self, cut_off=(), after_ms=200, end_ms=END_MS) -> dict:
         """Publishes and revises what it can. Returns what it lacks, for first reports and revisions alike."""

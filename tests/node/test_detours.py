@@ -2,6 +2,7 @@
 
 from meshjoin.node.detours import MOST_SETBACKS, TURN_BACK
 from meshjoin.wire import messages as m
+from meshjoin.wire.sets import members
 from tests.net.air import Air
 from tests.node.basin import ROUND_MS, compiled
 
@@ -66,3 +67,19 @@ def test_a_fact_that_is_about_to_be_dropped_takes_no_other_with_it():
     air.programs[4].wake_at_ms = air.now_ms
     sent = [(s.message.setbacks, s.message.facts) for s in air.run_for(2_000).said(m.Detour, src=4)]
     assert sent == [(MOST_SETBACKS, [m.Broken(4, 8)]), (0, [m.Broken(4, 10)])]
+
+
+def test_the_answers_to_a_brief_roll_call_are_merged_into_sets():
+    air = without_parents((0, 2, 4, 6), (4, 8), (4, 10)).flood(roll_call=6, is_brief=True).run_for(8_000)
+    sets = [members(fact.sources) for fact in air.root.facts if isinstance(fact, m.Present)]
+    assert sorted(air.root.plan.nodes[number] for each in sets for number in each) == [2, 4, 6, 8, 10]
+    assert len(sets) <= 2
+
+
+def test_such_a_set_does_not_wait_behind_evidence():
+    air = without_parents((0, 2))
+    evidence = [m.Hole(2, 1_000 * n, 1_000 * n + 500, False) for n in range(100)]
+    air.programs[2]._detours.post(air.now_ms, [*evidence, m.Present(2, 1)])
+    air.programs[2].wake_at_ms = air.now_ms
+    first, *_, last = air.run_for(9_000).said(m.Detour)
+    assert m.Present(2, 1) in first.message.facts and m.Present(2, 1) not in last.message.facts

@@ -58,6 +58,7 @@ notes = st.one_of(
     st.builds(m.Degraded, nodes, nodes, qualities),
     st.builds(m.Battery, nodes, st.integers(0, 10**8).map(lambda steps: steps * BATTERY_STEP_MJ)),
     st.builds(m.Alive, nodes),
+    st.builds(m.Present, nodes, st.integers(0, 2**40)),
     st.builds(m.Spell, nodes),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
@@ -100,7 +101,7 @@ MESSAGES = {
     m.Beacon: st.builds(
         m.Beacon,
         small,
-        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small),
+        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small, st.booleans()),
         versions,
         st.binary(max_size=30),
     ),

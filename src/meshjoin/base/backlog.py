@@ -47,6 +47,9 @@ class Backlog:
         is_due[BASE] = False
         if (is_sought := is_due & is_owing & reach.edge & reach.cut_off).any():  # though it was written off
             is_sought &= ~controller.is_sure_to_speak(detector.suspected_ms)
+        # Silence may be only a queue. One try at each way in tells whether the area is really cut off.
+        is_untried = self.monitor.is_untried & self.monitor.topology.is_known
+        is_sought |= is_owing & reach.edge & ~reach.severed & is_untried
         is_due &= ~reach.cut_off
         pinged = np.flatnonzero(is_sought | (is_due & (reach.reachable | reach.border))).tolist()
         strangers = set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}

@@ -25,6 +25,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.plan import Mode
+from meshjoin.wire.sets import members
 
 MOST_EARLY = 1_000
 FAILURE_MJ = 5.0  # that it takes to give a neighbour up
@@ -33,6 +34,7 @@ FAILURE_MJ = 5.0  # that it takes to give a neighbour up
 @dataclass
 class Inbox:
     deployment: Deployment
+    station_of: np.ndarray  # by number in the directory
     intake: Intake
     subscriptions: Subscriptions
     past: Questions
@@ -66,8 +68,10 @@ class Inbox:
                 heard.update(self._open(now_ms, batch))
             except Malformed:
                 self.malformed += 1
+        heard.update(*(self._present(fact) for _, fact in facts if isinstance(fact, m.Present)))
         if arrival.is_detour:
-            if any(isinstance(fact, m.Status | m.Hello | m.Alive) for _, fact in facts):
+            self.roll_call.crowded_out_ms = now_ms
+            if any(isinstance(fact, m.Status | m.Hello | m.Alive | m.Present) for _, fact in facts):
                 self.roll_call.answered_ms = now_ms
             self.round.note_unrouted(
                 now_ms, sum(isinstance(f, m.Logged | m.Bounded | m.Alive) for _, f in facts)
@@ -114,6 +118,9 @@ class Inbox:
                 self._take_failure(now_ms, station, index_of[node], probed)
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Status | m.Hello | m.Alive):
             self.downlink.answered(now_ms, station, fact)
+
+    def _present(self, fact: m.Present) -> list[int]:
+        return self.station_of[members(fact.sources % (1 << len(self.station_of)))].tolist()
 
     def _open(self, now_ms: int, batch: Batch | m.Packed | None) -> list[int]:
         """Returns the stations that it shows to be alive."""

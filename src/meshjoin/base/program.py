@@ -111,8 +111,8 @@ class Base:
         self._roll_call = RollCall(deployment, self.monitor, max(now_ms, self._timing.surveyed_ms))
         rechecks = Rechecks(size, now_ms)
         self._inbox = Inbox(
-            deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
-            self._round, self.batteries, self._downlink, rechecks,
+            deployment, workload.station_of, intake, subscriptions, self.past, self.controller, self.monitor,
+            self._roll_call, self._round, self.batteries, self._downlink, rechecks,
         )  # fmt: skip
         self._scheduler = Scheduler(
             workload, self._round, self.controller, self.monitor, self.batteries, self._downlink,
@@ -268,6 +268,7 @@ class Base:
             if radio.heard_flood.is_harsh:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
+        roll_call.crowded_out_ms = max(roll_call.crowded_out_ms, radio.batch_frame_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
             self._flooded.note_call(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
@@ -342,20 +343,19 @@ class Base:
         )
 
     def _standing(self, now_ms: int) -> Standing:
-        due, known = self._round.due, (self._given_up_ms, self._away_ms)
+        due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)
         if len(self.topology.hellos) <= 1:
-            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, self._failed_ms, due)
+            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, np.zeros_like(due), due)
         reach = self.monitor.reach
-        self._reached_ms[reach.reachable] = now_ms
-        # Links fail by chance too. A node that is heard again at once was never out of reach.
-        self._failed_ms[now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)] = now_ms
-        failed_ms = np.where(reach.reachable, self._failed_ms, now_ms)
+        self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
         self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
         # A node whose links are unknown is given a round, in which it would have made itself known.
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
         is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
-        return Standing(reach.reachable, reach.cut_off, *known, failed_ms, due)
+        # Links fail by chance too. A node that is heard again at once was never out of reach.
+        has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)
+        return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due)
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""

@@ -13,6 +13,7 @@ HARSH_MS = 1_200_000
 CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
 """How long a working link may stay silent. The base tells which holds, from what nodes have measured."""
 PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
+DETOUR_REST_MS = 5_000  # when every neighbour has failed
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
 CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
@@ -44,6 +45,10 @@ class Timing(NamedTuple):
         """About how long it takes to give a neighbour up."""
         spell_ms = HARSH_SPELL_MS if is_harsh else CALM_SPELL_MS
         return spell_ms + 8 * self.try_ms + (PROBE_MS + 20 * self.try_ms) * is_probe
+
+    def pause_ms(self, is_harsh: bool) -> int:
+        """About the longest that a node sends nothing, although it has a queue and a link that works."""
+        return self.give_up_ms(is_harsh) + DETOUR_REST_MS
 
     def turn_ms(self, farther_etx: int) -> int:
         """From hearing a roll call to answering it, if the mesh reaches so much farther."""

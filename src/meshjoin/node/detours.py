@@ -13,17 +13,18 @@ from typing import NamedTuple
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import PACKET_LIFE_MS
+from meshjoin.net.timing import DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Status
+from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Present, Status
 
 MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
-REST_MS = 5_000  # when every neighbour has failed
+_Answer = Present | Alive | Status | Hello | Logged | Bounded
+_News = Present | Alive | Status | Hello | Battery
 
 
 class _Waiting(NamedTuple):
@@ -53,11 +54,12 @@ class Detours:
         if not (self._evidence or self._news):
             self._company_ms = ready_ms
         for fact in facts:
-            is_answer = isinstance(fact, Alive | Status | Hello | Logged | Bounded)
+            fact = self._with_those_waiting(fact) if isinstance(fact, Present) else fact
+            is_answer = isinstance(fact, _Answer)
             if setbacks <= (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS) and self._pool.take(
-                held_bytes(fact)
+                held_bytes(fact), may_borrow=isinstance(fact, Present)
             ):
-                queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
+                queue = self._news if isinstance(fact, _News) else self._evidence
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
@@ -94,7 +96,7 @@ class Detours:
         if next_hop is None:
             if was_rested:
                 self._discovery.solicit(now_ms)
-            self._is_rested, self.wake_at_ms = True, now_ms + REST_MS
+            self._is_rested, self.wake_at_ms = True, now_ms + DETOUR_REST_MS
             return
         packet, packet_bytes = self._next_packet()
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
@@ -113,6 +115,17 @@ class Detours:
             self._send(now_ms, next_hop, detour._replace(facts=detour.facts[half:]))
         else:
             self.post(now_ms, detour.facts, detour.setbacks + 1)
+
+    def _with_those_waiting(self, present: Present) -> Present:
+        """It takes their place in the queue, so long as one packet holds them all."""
+        for each in list(self._news):
+            if isinstance(each.fact, Present):
+                merged = present._replace(sources=present.sources | each.fact.sources)
+                if size_bytes(merged) <= self._packet_bytes:
+                    self._news.remove(each)
+                    self._pool.give_back(held_bytes(each.fact))
+                    present = merged
+        return present
 
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""
@@ -134,12 +147,14 @@ class Detours:
         """A fact that is about to be dropped travels apart, so that it takes no others with it."""
         packet: list[_Waiting] = []
         packet_bytes, turns = 0, (self._evidence or self._news)[0].setbacks // TURN_BACK
+        # Those who are present go along in any case, as the base takes silence for failure.
+        rider = next((each for each in self._news if isinstance(each.fact, Present)), None)
         for queue in (self._evidence, self._news):
             for _ in range(len(queue)):
                 each = queue.popleft()
                 fits = not packet or packet_bytes + size_bytes(each.fact) <= self._packet_bytes
-                if fits and each.setbacks // TURN_BACK == turns:
-                    packet.append(each)
+                if (fits and each.setbacks // TURN_BACK == turns) or each is rider:
+                    packet.append(each._replace(setbacks=min(each.setbacks, (turns + 1) * TURN_BACK - 1)))
                     packet_bytes += size_bytes(each.fact)
                     self._pool.give_back(held_bytes(each.fact))
                 else:

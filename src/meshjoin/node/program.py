@@ -74,7 +74,7 @@ class Node:
         )
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
-        self._answer_at_ms = NEVER
+        self._answer_at_ms, self._is_call_brief = NEVER, False
         self._owes_hello, self._compare_at_ms = False, now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
@@ -137,8 +137,8 @@ class Node:
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
         if self._answer_at_ms <= now_ms:
-            self._answer_at_ms, wants_hello, self._owes_hello = NEVER, self._owes_hello, False
-            self._detours.post(now_ms, [self._discovery.hello() if wants_hello else self._health(now_ms)])
+            self._detours.post(now_ms, [self._answer(now_ms)])
+            self._answer_at_ms, self._owes_hello = NEVER, False
         if self._alerts.wake_at_ms <= now_ms:
             self._alerts.on_timer(now_ms)
         if self.collection.health_at_ms <= now_ms:
@@ -268,12 +268,17 @@ class Node:
         wait_ms = transport.timing.turn_ms(
             flood.roll_call - transport.neighbours.best(now_ms)[0] // m.COST_STEPS
         )
-        self._detours.news_held_until_ms = now_ms + wait_ms
+        self._detours.news_held_until_ms, self._is_call_brief = now_ms + wait_ms, flood.is_brief
         self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
         self._owes_hello |= flood.hellos_over_s > 0 or (
             self._discovery.owes_survey and collection.parent is None
         )
         collection.check_parent(now_ms)
+
+    def _answer(self, now_ms: int) -> m.Fact:
+        if self._owes_hello:
+            return self._discovery.hello()
+        return (self._source and self._is_call_brief and self._source.presence()) or self._health(now_ms)
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_heard(now_ms, src, page.cost, page.flood):

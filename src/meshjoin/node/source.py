@@ -20,7 +20,18 @@ from meshjoin.node.log import Log, Stretch
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.messages import Bounded, Confirm, Fact, FloodedRequest, Hole, Logged, Request, Status, Wake
+from meshjoin.wire.messages import (
+    Bounded,
+    Confirm,
+    Fact,
+    FloodedRequest,
+    Hole,
+    Logged,
+    Present,
+    Request,
+    Status,
+    Wake,
+)
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
 
@@ -118,6 +129,9 @@ class Source:
                 return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
         return None, notes + self.answer(now_ms, request)
+
+    def presence(self) -> Present | None:
+        return Present(self._node, 1 << self._number) if self._plan else None
 
     def status(self, now_ms: int) -> Status | None:
         """If there is more to say than that it is alive: it needs followers, or has read nothing lately."""

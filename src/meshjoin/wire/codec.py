@@ -102,7 +102,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
     return out.to_bytes()
 
 
-_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 12, 10)
+_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 0, 12, 10)
 
 
 def decode(data: bytes, sealed_ms: int, shape: Shape) -> m.Message:
@@ -153,11 +153,11 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, plan_s, size_bytes = (
+            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, is_brief, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
             flood, checksum = (
-                m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s),
+                m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(is_brief)),
                 source.take(32),
             )
             tail = data[len(data) - source.left // 8 :]
@@ -188,6 +188,7 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     if out.flag(page.flood.roll_call > 0):
         out.golomb(page.flood.roll_call, 4)
         out.golomb(page.flood.hellos_over_s, 0)
+        out.flag(page.flood.is_brief)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
@@ -203,7 +204,9 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     flood = m.Flood(stamp_s, source.flag(), source.flag())
     if source.flag():
         flood = flood._replace(
-            roll_call=source.count(4, MOST_COUNTED), hellos_over_s=source.count(0, MOST_COUNTED)
+            roll_call=source.count(4, MOST_COUNTED),
+            hellos_over_s=source.count(0, MOST_COUNTED),
+            is_brief=source.flag(),
         )
     number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))

@@ -25,12 +25,13 @@ from meshjoin.wire.messages import (
     Logged,
     Packed,
     Placed,
+    Present,
     Spell,
     Status,
     Unplaced,
 )
 from meshjoin.wire.series import MAX_COLUMNS, Shape
-from meshjoin.wire.sets import gap_order
+from meshjoin.wire.sets import gap_order, read_runs, write_runs
 
 NODE_ORDER = 10
 BATTERY_STEP_MJ = 2
@@ -54,6 +55,7 @@ _KINDS = (
     Status,
     Spell,
     Placed,
+    Present,
 )
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed)}
@@ -109,6 +111,8 @@ def size_bytes(fact: Fact) -> int:
             return 4 + len(fact.data)
         case Hello():
             return 3 + 3 * len(fact.heard) // 2
+        case Present():
+            return 4 + (fact.sources & ~(fact.sources << 1)).bit_count()
         case Alive() | Unplaced() | Spell() | Bounded() | Placed():
             return 2
     return 5
@@ -211,6 +215,8 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.put(fact.quality - 1, 4)
         case Battery():
             out.golomb(min(fact.level_mj // BATTERY_STEP_MJ, MOST_BATTERY_STEPS), 24)
+        case Present():
+            write_runs(out, fact.sources, MAX_NODE_ID + 1)
         case Status():
             out.golomb(len(fact.values or ()), 1)
             for value in fact.values or ():
@@ -233,6 +239,8 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
         body = read_node(source), source.take(4) + 1
     elif kind is Battery:
         body = (source.count(24, MOST_BATTERY_STEPS) * BATTERY_STEP_MJ,)
+    elif kind is Present:
+        body = (read_runs(source, MAX_NODE_ID + 1),)
     elif kind is Status:
         columns = source.count(1, MAX_COLUMNS)
         body = (tuple(source.within(8, VALUE_MIN, VALUE_MAX) for _ in range(columns)) or None,)

@@ -95,6 +95,13 @@ class Battery(NamedTuple):
     level_mj: int
 
 
+class Present(NamedTuple):
+    """These sources, by their numbers in the directory, answer a brief roll call. The node is any of them."""
+
+    node: int
+    sources: int
+
+
 class Alive(NamedTuple):
     """It is running, and so is its sensor, if it has one. It needs no follower."""
 
@@ -134,6 +141,7 @@ Fact = (
     | Broken
     | Degraded
     | Battery
+    | Present
     | Alive
     | Status
     | Spell
@@ -229,6 +237,7 @@ class Flood(NamedTuple):
     is_thorough: bool = True  # or a node that has heard it from enough neighbours keeps quiet
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
     hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
+    is_brief: bool = False  # a source says only that it is there, and not what it measures
 
 
 class Beacon(NamedTuple):

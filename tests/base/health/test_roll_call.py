@@ -1,5 +1,7 @@
 """When the roll is called, for how long the base listens, and what it makes of silence."""
 
+from itertools import count
+
 import numpy as np
 
 from meshjoin.base.health.detector import ALIVE
@@ -132,3 +134,36 @@ def test_where_each_call_fills_the_air_and_its_echo_is_late_the_base_waits_longe
         if roll_call.is_due(now_ms, is_air_free=True):
             stamps_s.append(roll_call.begin(now_ms, Flood(now_ms // 1000)).stamp_s)
     assert len(stamps_s) == 3
+
+
+def call_while_detours_come(for_ms):
+    """Few answer, as the others' answers give way to evidence."""
+    caller = Caller()
+    roll_call, flood = caller.roll_call, caller.roll_call.begin(START_MS, Flood(START_MS // 1000))
+    caller.monitor.heard(START_MS, EVERYONE[:10])
+    for now_ms in count(START_MS, 200):
+        roll_call.crowded_out_ms = min(now_ms, START_MS + for_ms)
+        if roll_call.end(now_ms, roll_call.crowded_out_ms, flood.stamp_s):
+            return now_ms - START_MS, (caller.monitor.detector.state != ALIVE).sum()
+
+
+def test_nobody_is_suspected_while_many_are_silent_and_detours_keep_coming():
+    usual_ms, suspects = call_while_detours_come(0)
+    assert suspects == len(EVERYONE) - 10
+    took_ms, suspects = call_while_detours_come(usual_ms + 10_000)
+    assert took_ms > usual_ms + 10_000 and suspects == len(EVERYONE) - 10
+    took_ms, suspects = call_while_detours_come(3_600_000)
+    assert took_ms <= usual_ms + 31_000 and not suspects
+
+
+def test_only_a_call_for_damage_is_brief():
+    (caller := Caller()).lose(*GAUGES[:3])
+    caller.call(EVERYONE)
+    assert not caller.flood.is_brief, "a base that has just started must learn what the sources measure"
+    caller.now_ms += 600_000
+    caller.call(EVERYONE)
+    assert not caller.flood.is_brief
+    caller.now_ms += 600_000
+    caller.lose(*GAUGES[:3])
+    caller.call(EVERYONE)
+    assert caller.flood.is_brief

@@ -35,6 +35,7 @@ class Reach(NamedTuple):
     area: np.ndarray  # a label that unreachable nodes share if one may lead to the other
     edge: np.ndarray  # like the border, but in any state
     beyond: np.ndarray  # like the area, but through any node, should it return
+    severed: np.ndarray  # every fair way to it leads through a node that acknowledged nothing when last tried
 
 
 class Presence(NamedTuple):
@@ -53,6 +54,7 @@ class Monitor:
         self._cohorts: list[tuple[int, np.ndarray]] = []  # the many that missed one roll call, and when
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
+        self._missed_ms = np.full(stations, -1)  # when a neighbour last gave it up
         self._version = 0
         self._counted: tuple[tuple, int] = (), 0
         self._reach: tuple[tuple, Reach] | None = None
@@ -61,7 +63,19 @@ class Monitor:
         detector, reach = self.detector, self.reach
         has_failed = detector.found_down_since()
         is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
-        return Presence(detector.heard_ms.copy(), ~reach.reachable & is_behind, ~reach.reachable)
+        return Presence(detector.heard_ms.copy(), is_behind & reach.severed, ~reach.reachable)
+
+    @property
+    def is_untried(self) -> np.ndarray:
+        """A mask: no neighbour has given it up since it was last heard. It may be silent only for a queue."""
+        return self._missed_ms <= self.detector.heard_ms
+
+    def note_isolation(self, now_ms: int) -> None:
+        """Not one frame has come from any neighbour of the base, through several calls."""
+        mesh = self.topology.mesh
+        self._missed_ms[neighbours := mesh.dst[mesh.src == BASE]] = now_ms
+        self._version += 1
+        self.end_roll_call(now_ms, neighbours)
 
     @property
     def new_failures(self) -> int:
@@ -98,6 +112,7 @@ class Monitor:
         quality = self.topology.mesh.quality
         is_trusted = quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
         if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
+            self._missed_ms[neighbour] = now_ms
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
 
     def wide_damage(self, now_ms: int) -> np.ndarray:
@@ -167,8 +182,8 @@ class Monitor:
                     )
         is_usable = np.isfinite(etx)
 
-        def areas(among: np.ndarray) -> np.ndarray:
-            kept = is_usable & among[mesh.src] & among[mesh.dst]
+        def areas(among: np.ndarray, links: np.ndarray = is_usable) -> np.ndarray:
+            kept = links & among[mesh.src] & among[mesh.dst]
             graph = csr_matrix(
                 (np.ones(kept.sum()), (mesh.src[kept], mesh.dst[kept])), shape=(mesh.size, mesh.size)
             )
@@ -176,6 +191,11 @@ class Monitor:
 
         is_hopeful = (state != DOWN) & (state != GONE)
         alive, hopeful = areas(state == ALIVE), areas(is_hopeful)
+        is_known = self.topology.is_known
+        acknowledging = areas(
+            (state == ALIVE) | self.is_untried,
+            (mesh.tries <= TRUSTED_ETX) | ~is_known[mesh.src] | ~is_known[mesh.dst],
+        )
         reachable, border = alive == alive[BASE], np.zeros(mesh.size, bool)
         border[mesh.dst[is_usable & reachable[mesh.src]]] = True
         return Reach(
@@ -187,4 +207,5 @@ class Monitor:
             areas(is_hopeful & ~reachable),
             border & ~reachable,
             areas(~reachable),
+            ~reachable & (acknowledging != acknowledging[BASE]),
         )

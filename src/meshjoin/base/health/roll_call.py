@@ -14,10 +14,10 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.detector import ALIVE
-from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.monitor import WIDE_NODES, Monitor
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import Timing
+from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.mesh import Mesh
 from meshjoin.wire.messages import Flood
 
@@ -30,6 +30,7 @@ MOST_PATIENCE = 16  # times as long, in air so full that each call would bury th
 REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS, LONGEST_REST_MS = 15_000, 120_000  # after a call, doubling while calls follow each other closely
 ISOLATED_REST_MS = 6_000  # the mesh may hear a base that does not hear it
+MANY_SHARE = 0.2  # of a small mesh
 FEWEST_CHANGES, NODES_PER_CHANGE = 3, 150  # that make damage, or its end, wide
 
 
@@ -44,7 +45,9 @@ class RollCall:
         self.called_ms: int | None = None
         """While the base is listening for the answers."""
         self.has_ended_once = False
-        self.answered_ms = self._stamp_s = 0
+        self.answered_ms = self.crowded_out_ms = 0
+        """When an answer last came, and when anything did that answers queue behind: a detour, or a wave."""
+        self._stamp_s = 0
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
@@ -85,7 +88,9 @@ class RollCall:
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
-        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
+        # After damage the air is short, and the base still knows what the sources measure.
+        is_brief = self._ended_ms > 0 and 2 * self._monitor.recent_failures(now_ms) >= self._wide
+        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s, is_brief=is_brief)
 
     def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
         """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
@@ -105,14 +110,22 @@ class RollCall:
             self.called_ms, self.has_ended_once = None, True
             self._next_at_ms = self._rested_ms = now_ms + ISOLATED_REST_MS * is_isolated
             if is_isolated:
-                monitor.end_roll_call(now_ms, monitor.topology.mesh.dst[monitor.topology.mesh.src == BASE])
+                monitor.note_isolation(now_ms)
             return Outcome(called_ms, nobody, is_isolated)
         silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
-        is_flowing = now_ms - self.answered_ms < FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
+        flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
+        is_flowing = now_ms - self.answered_ms < flowing_ms
         has_everyone = not len(silent) and len(monitor.topology.hellos) == stations
         # If many more are silent than were known to be, their answers may be taking a long way round.
-        is_surprising = 4 * monitor.reach.reachable[silent].sum() > stations
-        end_ms = self._latest_end_ms if is_surprising or is_flowing else self._earliest_end_ms
+        unexplained = monitor.reach.reachable[silent].sum()
+        end_ms = self._latest_end_ms if 4 * unexplained > stations or is_flowing else self._earliest_end_ms
+        is_queued = (
+            unexplained >= min(WIDE_NODES, MANY_SHARE * stations)
+            and now_ms - last_heard_ms < flowing_ms
+            and now_ms - self.crowded_out_ms < self._timing.pause_ms(monitor.air.is_harsh)
+        )
+        if is_queued:  # behind evidence, or before a poor link. So their silence is no sign of failure
+            end_ms, silent = self._latest_end_ms + PACKET_LIFE_MS, nobody
         if now_ms < end_ms and not has_everyone:
             return None
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS

@@ -124,7 +124,7 @@ class Inquiry:
             named = named | chosen
         for join in joins:
             was_down |= missed_by_being_down(join, view)
-        causes = np.where(named & view.askable, np.where(standing.reachable, "late", "unreachable"), "hole")
+        causes = np.where(named & view.askable, np.where(standing.severed, "unreachable", "late"), "hole")
         excluded = named & self._entry.query.is_summary
         nodes = np.array([station.node for station in self._entry.deployment.stations])
         return Finding(

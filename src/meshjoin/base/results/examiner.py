@@ -39,6 +39,7 @@ class Standing(NamedTuple):
         np.ndarray
     )  # a moment at which it was most likely cut off, as it was long silent before and after
     failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
+    severed: np.ndarray  # on evidence that a full queue cannot produce
     is_due: np.ndarray  # it should have spoken unasked
 
 
@@ -126,9 +127,7 @@ class Examiner:
                 named |= chosen
         named = without_stand_ins([gaps for gaps in window.gaps if gaps], named)
         excluded = np.flatnonzero(named).tolist() if query.is_summary else []
-        causes = np.where(
-            is_lost | ~named, "hole", np.where(standing.failed_ms >= window.start_ms, "unreachable", "late")
-        )
+        causes = np.where(is_lost | ~named, "hole", np.where(standing.severed, "unreachable", "late"))
         return Statement(
             window.entry,
             window.start_ms,
