@@ -1,5 +1,7 @@
 """Whoever a window waits for is found within ten minutes of its return, even if it says nothing."""
 
+import pytest
+
 from tests.known_issues import promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, line_of, query, summary
 
@@ -56,3 +58,27 @@ def test_a_try_that_meets_another_dead_node_on_its_way_does_not_count():
     assert mesh.run_to(8_790).reports(3_600)[-1].excluded == (17,)
     mesh.fault("crash", *(mesh.parent_of(relay) for relay in range(4, 17, 3)))
     assert not mesh.run_to(8_800 + CATCH_UP_S).reports(3_600)[-1].missing
+
+
+def named_after(mesh, back_s):
+    reports = mesh.run_to(back_s + 300).reports()
+    assert any(report.window_start > 1000 * back_s and report.rows for report in reports)
+    return [report.window_start for report in reports if report.window_end > 1000 * back_s and report.missing]
+
+
+@pytest.mark.parametrize("asleep_s", [600, 3_605], ids=["dormant", "just after its total"])
+def test_a_follower_with_an_hourly_total_is_not_named_once_it_is_back(asleep_s):
+    hourly = summary("hourly", "SELECT sum(saturation) AS total FROM soil", "TUMBLING (SIZE 1 HOUR)")
+    mesh = columns_of("base", "relay", "rain soil soil", seconds=7_200).running(FLASH_FLOOD, hourly)
+    mesh.measure(soil=97.0)
+    mesh.run_to(asleep_s).fault("sleep", 4, for_s=1_700)
+    mesh.measure(rain=9.0)
+    assert not named_after(mesh, asleep_s + 1_700)
+
+
+def test_a_probe_that_was_dormant_when_it_was_lost_is_not_named_by_a_later_query_once_it_is_back():
+    wet = summary("wet", "SELECT count(*) AS n, sum(saturation) AS total FROM soil")
+    mesh = columns_of("base", "relay", "rain soil soil", seconds=3_000).running(FLASH_FLOOD)
+    mesh.run_to(400).fault("sleep", 4, for_s=1_900)
+    assert mesh.run_to(500).base.desk.submit(mesh.simulation.now_ms, wet).admitted
+    assert not named_after(mesh, 2_300)

@@ -298,7 +298,8 @@ class Base:
         spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
         round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
-        self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
+        speaks = controller.speaks_unasked(self.monitor.detector.suspected_ms)
+        self.monitor.begin_round(now_ms, speaks | (controller.leads & ~self.topology.is_known))
         self._downlink.begin_round()
         if controller.plan and not controller.is_silent(round_.end_ms):
             self.batteries.charge(now_ms, controller.plan.energy_mj)

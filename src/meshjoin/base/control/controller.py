@@ -49,6 +49,8 @@ class Controller:
     ) -> None:
         self.strategy = strategy
         self.statistics = Statistics(workload)
+        # It is to speak in every round, and has spoken since that is so. Of an earlier life, that is assumed.
+        self._has_led = np.ones(len(workload.deployment.stations), bool)
         self.reconciler = Reconciler(workload.deployment, subscriptions, store.state("parents"))
         self.plan: Plan | None = None
         self.log: bytes = store.state("query plan") or b""
@@ -105,17 +107,21 @@ class Controller:
         return is_due
 
     def speaks_unasked(self, suspected_ms: np.ndarray) -> np.ndarray:
-        return self.leads | self._was_speaking(suspected_ms)
+        """In every round, by the plan that it holds."""
+        return (self._has_led & self.leads) | (self._was_speaking(suspected_ms) & self.statistics.is_steady)
 
     def is_sure_to_speak(self, suspected_ms: np.ndarray) -> np.ndarray:
         """In the round after its return: it spoke in every round, and no plan has come out since."""
         is_sure = self._was_speaking(suspected_ms) & (self.statistics.spoke_ms > self._released_ms)
-        if self.edition:
-            plan, stations = self.edition.plan, self._workload.station_of
-            is_sure[stations] &= [
-                min(plan.periods_ms(n), default=0) <= plan.round_ms for n in range(plan.size)
-            ]
-        return is_sure
+        return is_sure & (self._shortest_periods_ms() <= self.round_ms)
+
+    def _shortest_periods_ms(self) -> np.ndarray:
+        """At which each station speaks without being woken, or 0 if it never does."""
+        periods_ms = np.zeros(len(self._has_led), int)
+        if plan := self.edition and self.edition.plan:
+            own_ms = [min(plan.periods_ms(number), default=0) for number in range(plan.size)]
+            periods_ms[self._workload.station_of] = own_ms
+        return periods_ms
 
     def _was_speaking(self, suspected_ms: np.ndarray) -> np.ndarray:
         """Until it was suspected, and without being told to sleep."""
@@ -133,6 +139,7 @@ class Controller:
             bool(leads.any()) and spoke[leads].mean() >= NEARLY_ALL * is_alive[leads].mean() > 0
         )
         if edition and self.plan:
+            self._has_led = (self._has_led | spoke) & (self._shortest_periods_ms() == self.round_ms)
             plan, followers, stations = edition.plan, 0, self._workload.deployment.stations
             for station in np.flatnonzero(leads & is_alive).tolist():
                 for values in statistics.latest.get(station, ()):

@@ -30,7 +30,8 @@ class Statistics:
         season, size = workload.season, len(workload.deployment.stations)
         self.outlook = Outlook(season.typical, season.has_typical)
         self.spoke_ms = np.full(size, -1)  # the end of the latest round that it was covered in
-        self.sent_ms = np.full(size, -1)  # and of the latest whose readings reached the base
+        self.is_steady = np.zeros(size, bool)  # it was covered in the round before that too
+        self.sent_ms = np.full(size, -1)  # the end of the latest whose readings reached the base
         self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
         self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
         self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
@@ -47,6 +48,8 @@ class Statistics:
             taken.coverage.end_ms,
             list(taken.coverage.covered),
         )
+        before_ms = self.spoke_ms[covered]
+        self.is_steady[covered] = np.where(before_ms < end_ms, before_ms >= start_ms, self.is_steady[covered])
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
         self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.blank_ms[taken.blank] = end_ms

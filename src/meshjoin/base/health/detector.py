@@ -2,7 +2,7 @@
 
 A neighbour that gives a node up makes it SUSPECT, and the base then routes round it. It is DOWN only once a
 probe, from another neighbour if there is one, has failed as well. A verdict lasts for one round, because a
-report may name only a source that was cut off in its own time. A node that should speak by itself, and has
+report may name only a source that was cut off in its own time. A node that speaks in every round, and has
 been silent for so long that it must have noticed, is GONE: it will most likely announce its own return,
 so no first report waits for it. Unless that is sure, the backlog still tries it while it is waited for.
 """
