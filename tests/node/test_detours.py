@@ -83,3 +83,49 @@ def test_such_a_set_does_not_wait_behind_evidence():
     air.programs[2].wake_at_ms = air.now_ms
     first, *_, last = air.run_for(9_000).said(m.Detour)
     assert m.Present(2, 1) in first.message.facts and m.Present(2, 1) not in last.message.facts
+
+
+def test_a_batch_whose_only_way_was_in_a_bad_spell_comes_when_that_ends():
+    air = without_parents((0, 2, 4, 6, 5, 8))
+    air.lose = lambda sent: {sent.frame.src, sent.frame.dst} == {4, 6} and sent.at_ms < END_MS + 5_000
+    assert covered(air.run_to(END_MS + 10_000)) == [5]
+
+
+def test_a_batch_that_has_found_no_way_comes_after_the_next_flood():
+    air = without_parents((0, 2, 4, 5), (4, 6, 5))
+    air.lose = lambda sent: 2 in sent.frame[:2] and sent.at_ms < END_MS + 40_000
+    assert covered(air.run_to(END_MS + 45_000)) == []
+    assert set(covered(air.flood(is_thorough=True).run_for(5_000))) == {5}
+
+
+def test_batches_go_before_answers_and_the_oldest_first():
+    air = without_parents((0, 2, 4))
+    answers = [m.Hole(4, ms, ms + 1, False) for ms in range(100)]
+    newer, older = (m.Packed(0, END_MS - n * ROUND_MS, 1, bytes(200)) for n in (1, 2))
+    air.programs[4]._detours.post(air.now_ms, [*answers, newer, older])
+    air.programs[4].wake_at_ms = air.now_ms
+    first, second, *_ = (sent.message.facts for sent in air.run_for(5_000).said(m.Detour, src=4))
+    assert older in first and newer in second
+
+
+def test_on_a_link_too_a_batch_overtakes_the_answers_that_wait():
+    air = without_parents((0, 2, 4))
+    transport, holes = air.programs[4]._transport, [m.Hole(4, ms, ms + 1, False) for ms in range(20)]
+    for _ in range(10):
+        transport.deliver(air.now_ms, 2, m.Reply(air.now_ms, False, holes))
+    transport.deliver(air.now_ms, 2, m.Upward(0, [m.Packed(0, END_MS - ROUND_MS, 1, bytes(20))]))
+    kinds = [type(sent.message) for sent in air.run_for(9_000).said(m.Reply | m.Upward, src=4)]
+    assert kinds.index(m.Upward) == 1 and len(kinds) == 11
+
+
+def test_the_only_way_is_still_tried_after_a_spell_that_has_outlasted_many_tries():
+    air = without_parents((0, 2, 4, 6, 5, 8))
+    air.lose = lambda sent: {sent.frame.src, sent.frame.dst} == {4, 6} and sent.at_ms < END_MS + 20_000
+    assert covered(air.run_to(END_MS + 40_000)) == [5]
+
+
+def test_setbacks_from_before_a_flood_do_not_strand_a_batch_that_was_on_its_way_as_it_passed():
+    air = without_parents((0, 2, 4)).flood(is_thorough=True).run_for(1_000)
+    air.programs[4]._detours.post(air.now_ms, [m.Packed(0, ROUND_MS, 1, bytes(20))], MOST_SETBACKS + 1)
+    air.programs[4].wake_at_ms = air.now_ms
+    assert way(air.run_for(2_000)) == [(4, 2), (2, 0)]

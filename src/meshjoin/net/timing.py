@@ -16,6 +16,7 @@ PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
 DETOUR_REST_MS = 5_000  # when every neighbour has failed
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
 CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
+TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
 
 
