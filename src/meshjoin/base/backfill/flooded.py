@@ -23,7 +23,7 @@ from meshjoin.wire.sets import members
 HOP_TRIES, PAGE_TRIES = 4, 30  # for a flood to cross the mesh and its answers to come back
 LEAST_HOPS = 12
 ANSWERING_TRIES = 60
-INSISTENT_FLOODS = 3
+DEAF_FLOODS, INSISTENT_FLOODS = 2, 3
 MOST_PAGES = 1 << codec.PAGE_BITS
 LONGEST_SPAN_MS = 90_000
 SOURCES_PER_PAGE = 100  # whose probes cost as much as one more page
@@ -87,8 +87,11 @@ class FloodedRequests:
         for the rest. If the pages cannot name everyone, those that were called longest ago come first."""
         workload = self._workload
         span_ms = LONGEST_SPAN_MS * (4 if len(needs) <= MANY_SOURCES else 1)
-        start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - span_ms)
-        end_ms = min(max(need.end_ms for need in needs.values()), first_end_ms + LONGEST_SPAN_MS)
+        # All answer for the whole span. So those that have ignored floods may not lengthen it for a crowd.
+        hopeful = [need for station, need in needs.items() if self._calls[station] < DEAF_FLOODS]
+        starts_ms = [need.start_ms for need in (hopeful if len(hopeful) > FEW_SOURCES else needs.values())]
+        start_ms = max(min(starts_ms), first_end_ms - span_ms)
+        end_ms = min(max(need.end_ms for need in needs.values()), max(start_ms, first_end_ms) + LONGEST_SPAN_MS)
         bands: list[band.Band | None] = []
         for table in workload.directory:
             own = [workload.failing_bands(needs[s].joins)[s] for s in table if s in needs and needs[s].joins]
