@@ -13,7 +13,7 @@ While many are silent and detours or large batches keep coming, the call goes on
 brief calls and queued answers in `tests/base/health/test_roll_call.py` and `tests/node/test_detours.py`.
 
 **Cost.** Protocol: a new fact, and one more bit in a roll call. Such a call does not refresh what the base knows of the weather. In busy air, the verdict on a district
-that is really cut off comes up to 30 s later.
+that is really cut off comes up to 30 s later. The first battery lasts 536 days on `tarrow`, 299 on `gusty` and 175 on `scatter`. Without this, `gusty` had 297 and `scatter` 176.
 
 **Tried and failed.** The longer wait alone: with seed 2, that story still had 46 living nodes suspected and two late windows, and with the sets it has none.
 A call can still end while the only link is silent. The reports then say [`late`](reachable-called-unreachable.md).

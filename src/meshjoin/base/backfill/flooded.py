@@ -91,7 +91,8 @@ class FloodedRequests:
         hopeful = [need for station, need in needs.items() if self._calls[station] < DEAF_FLOODS]
         starts_ms = [need.start_ms for need in (hopeful if len(hopeful) > FEW_SOURCES else needs.values())]
         start_ms = max(min(starts_ms), first_end_ms - span_ms)
-        end_ms = min(max(need.end_ms for need in needs.values()), max(start_ms, first_end_ms) + LONGEST_SPAN_MS)
+        latest_ms = max(start_ms, first_end_ms) + LONGEST_SPAN_MS
+        end_ms = min(max(need.end_ms for need in needs.values()), latest_ms)
         bands: list[band.Band | None] = []
         for table in workload.directory:
             own = [workload.failing_bands(needs[s].joins)[s] for s in table if s in needs and needs[s].joins]
