@@ -9,11 +9,11 @@
 **Fix.** In a call for damage, a source says only `Present`. Relays merge those into one set, which goes with the next detour whatever else is queued.
 While many are silent and detours or large batches keep coming, the call goes on for up to 30 s more, and then suspects nobody.
 
-**Test.** `tests/stories/test_causes.py::test_a_roll_call_through_one_poor_link_suspects_only_the_dead_and_makes_no_window_late`, and those of
+**Test.** `tests/stories/test_causes.py::test_a_roll_call_through_one_poor_link_makes_no_window_late`, and those of
 brief calls and queued answers in `tests/base/health/test_roll_call.py` and `tests/node/test_detours.py`.
 
 **Cost.** Protocol: a new fact, and one more bit in a roll call. Such a call does not refresh what the base knows of the weather. In busy air, the verdict on a district
 that is really cut off comes up to 30 s later. The first battery lasts 536 days on `tarrow`, 299 on `gusty` and 175 on `scatter`. Without this, `gusty` had 297 and `scatter` 176.
 
 **Tried and failed.** The longer wait alone: with seed 2, that story still had 46 living nodes suspected and two late windows, and with the sets it has none.
-A call can still end while the only link is silent. The reports then say [`late`](reachable-called-unreachable.md).
+A call can still end while the only link is silent for seconds: in that story it then suspects up to 138 nodes, though no window is late. Reports then say [`late`](reachable-called-unreachable.md).
