@@ -68,3 +68,13 @@ def test_a_question_with_two_blocks_names_a_hole_as_soon():
     number = past.ask(mesh.simulation.now_ms, Asked(select, 300_000, 500_000)).id
     mesh.run_to(760)
     assert (past.get(number).missing, past.get(number).rows) == ([(1, "hole")], 20)
+
+
+def test_a_base_that_has_never_heard_anyone_ends_a_question_and_calls_its_sources_unreachable():
+    mesh = line_of("base", "soil rain", seconds=600).switched_on_late(1, 2, at_s=10_000)
+    past = mesh.running(FLASH_FLOOD).run_to(500).base.past
+    asked = Asked("SELECT count(*) AS n FROM soil", 300_000, 400_000, patience_ms=60_000)
+    number = past.ask(mesh.simulation.now_ms, asked).id
+    assert mesh.run_to(565) and past.get(number).missing == [(1, "unreachable")]
+    assert {cause for _, missing in mesh.story_of(300) for cause in missing.values()} == {"unreachable"}
+    mesh.keeps_every_promise()

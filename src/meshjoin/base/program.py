@@ -232,7 +232,9 @@ class Base:
             windows.publish_answered(now_ms, self._standing(now_ms))
         is_waiting, is_roll_call = windows.next_deadline_ms is not None, self._roll_call.called_ms is not None
         lacking = windows.settle(now_ms, self._standing(now_ms)) if is_waiting else NOTHING_LACKING
-        if len(self.topology.hellos) <= 1:
+        if len(self.topology.hellos) <= 1:  # nobody can be asked, but a question must end all the same
+            if self._roll_call.is_isolated or self.past.is_starved(now_ms):
+                self.past.step(now_ms, self._standing(now_ms))
             return True
         backlog = partial(self._backlog, now_ms, lacking)
         self._scheduler.step(now_ms, lacking, backlog, self._roll_call.called_ms)
@@ -349,7 +351,8 @@ class Base:
     def _standing(self, now_ms: int) -> Standing:
         due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)
         if len(self.topology.hellos) <= 1:
-            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, np.zeros_like(due), due)
+            severed = np.full_like(due, self._roll_call.is_isolated)
+            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, severed, due)
         reach = self.monitor.reach
         self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
         self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS

@@ -56,6 +56,11 @@ class RollCall:
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
 
+    @property
+    def is_isolated(self) -> bool:
+        """The latest calls brought no frame from anyone."""
+        return len(self._unheard_ms) == UNHEARD_CALLS
+
     def is_due(self, now_ms: int, is_air_free: bool, is_stuck: bool = False) -> bool:
         """Twice the damage cuts a long rest short, and half is enough while many requests are stuck."""
         if self.called_ms is not None:
@@ -106,7 +111,7 @@ class RollCall:
             self._patience = min(2 * self._patience, MOST_PATIENCE)
             self._unheard_ms = [ms for ms in self._unheard_ms[1 - UNHEARD_CALLS :] if ms > last_heard_ms]
             self._unheard_ms += [called_ms] * (called_ms > last_heard_ms)
-            is_isolated = len(self._unheard_ms) == UNHEARD_CALLS
+            is_isolated = self.is_isolated
             self.called_ms, self.has_ended_once = None, True
             self._next_at_ms = self._rested_ms = now_ms + ISOLATED_REST_MS * is_isolated
             if is_isolated:
