@@ -167,7 +167,7 @@ class Log:
         self._ring.write(position, self._newest)
 
     def _newest_first(self) -> Iterator[_Record | None]:
-        """A lost write leaves a record of another lap, a mark, or one older than the next to be overwritten."""
+        """A lost write leaves a mark, a record of another lap, or one older than the ring's oldest."""
         newest_lap, head = divmod(self._written, self._ring.capacity)
         oldest, _ = next(self._ring.read_back(head, head + 1))
         oldest_ms = oldest.ts if oldest and oldest.kind != _MARK else 0

@@ -32,8 +32,8 @@ class HostActor:
         """Returns the mark of the disk: `mark` itself, or a new one if that is not the disk we have.
 
         Logs without the expected mark were left here before another machine took the share over.
-        The nodes have lived on since, so those logs are set aside. No new logs are begun unless `may_begin`, nor
-        on a disk with one of the `others`' marks: that is their machine, whatever its address.
+        The nodes have lived on since, so those logs are set aside. New ones are begun only if `may_begin`,
+        and never on a disk with one of the `others`' marks: that is their machine, whatever its address.
         """
         state = _private(Path(os.environ.get(STATE_VARIABLE, DEFAULT_STATE)))
         disk.require_room(state)
