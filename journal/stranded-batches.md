@@ -15,10 +15,11 @@ them took until past the deadline. On a line of 14 hops with losses in spells of
 Those tries are not held against a neighbour that then brings a new flood.
 Batches go before answers, in the queue and on the link. The base floods once in a round if the batches of over 50 reachable sources have not come.
 
-**Test.** `tests/stories/test_stranded_waves.py`, and the last six in `tests/node/test_detours.py`.
+**Test.** `tests/stories/test_stranded_waves.py`, and those of batches in `tests/node/test_detours.py`.
 
 **Cost.** Up to a quarter of a node's queue. A node at the edge of a district that is cut off spends about 50 frames on each round's tries, and 200 in harsh air. A flood in a round whose wave is lost.
-With the mends of the tree before it, the first battery lasts 309 days on `gusty` and 176 on `scatter`, where it lasted 336 and 183.
+The first battery lasts 543 days on `tarrow`, 309 on `gusty` and 176 on `scatter`. The last two were 297 and 176 just before, and 336 and 183 before the tree was mended.
 
 **Tried and failed.** Taking a dispatch as a sign that its sender had heard the latest flood: no gain in six runs of trial 246379.
-**Still open:** the line of 14 hops is late in about one window in 35. Suspects behind each other are probed one hop for each round trip, and the first spells come before the air is known to be harsh.
+The first version kept a copy whenever the next hop was much farther than the failed neighbour, and at every node on the way. After a crash of the base in trial 120, batches came up to seven times, and
+those whose deadlines had passed went first. Now only a true step backwards leaves a copy, and only once.

@@ -89,3 +89,11 @@ def test_answers_that_keep_coming_by_detours_show_that_more_are_queued():
     assert not round_.is_backed_up(1_000)
     round_.note_unrouted(1_100, 1)
     assert round_.is_backed_up(1_200) and not round_.is_backed_up(15_000)
+
+
+def test_a_wave_of_summaries_is_given_long_only_while_no_node_has_failed_since_its_round_ended():
+    round_ = after_waves(2_000, 2_000)
+    round_.note_summaries(np.ones_like(round_.due), DEADLINE_MS)
+    now_ms, end_ms = round_.end_ms + 16_000, round_.end_ms
+    assert round_.is_wave_flowing(now_ms, end_ms, failed_ms=end_ms - 5_000)
+    assert not round_.is_wave_flowing(now_ms, end_ms, failed_ms=end_ms + 5_000)

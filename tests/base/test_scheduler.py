@@ -254,3 +254,9 @@ def test_a_few_sources_that_send_no_batches_are_asked_for_the_latest_round_too(b
     base.lack(FEW, end_s=END_S - ROUND_S, deadline_s=END_S + 30)
     base.run_to(END_S + 10)
     assert {order.request.end_ms for *_, order in base.radio.orders if order.request} == {1000 * until_s}
+
+
+def test_a_few_sources_behind_suspects_are_asked_without_waiting_for_those_to_be_cleared(base):
+    base.scheduler.monitor.end_roll_call(base.now_ms, np.array(GAUGES[:16]))
+    base.lack(far := GAUGES[-3:])
+    assert {node for _, node in base.run_to(END_S + 6).requests()} == set(far)

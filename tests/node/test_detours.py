@@ -1,5 +1,7 @@
 """A gauge that has no parent sends every round on a detour. The probes here are dormant, and only relay."""
 
+import pytest
+
 from meshjoin.node.detours import MOST_SETBACKS, TURN_BACK
 from meshjoin.wire import messages as m
 from tests.net.air import Air
@@ -81,14 +83,15 @@ def test_a_batch_that_has_found_no_way_comes_after_the_next_flood():
     assert set(covered(air.flood(is_thorough=True).run_for(5_000))) == {5}
 
 
-def test_batches_go_before_answers_and_the_oldest_first():
+def test_batches_go_before_answers_once_each_and_by_their_deadlines_unless_those_have_passed():
     air = without_parents((0, 2, 4))
     answers = [m.Hole(4, ms, ms + 1, False) for ms in range(100)]
-    newer, older = (m.Packed(0, END_MS - n * ROUND_MS, 1, bytes(200)) for n in (1, 2))
-    air.programs[4]._detours.post(air.now_ms, [*answers, newer, older])
+    newer, older, overdue = (m.Packed(0, end_ms, 1, bytes(200)) for end_ms in (90_000, 60_000, 30_000))
+    air.programs[4]._detours.post(air.now_ms, [*answers, overdue, newer, older, newer])
     air.programs[4].wake_at_ms = air.now_ms
-    first, second, *_ = (sent.message.facts for sent in air.run_for(5_000).said(m.Detour, src=4))
-    assert older in first and newer in second
+    packets = [sent.message.facts for sent in air.run_for(5_000).said(m.Detour, src=4)]
+    assert older in packets[0] and newer in packets[1]
+    assert [f for facts in packets for f in facts if isinstance(f, m.Packed)] == [older, newer, overdue]
 
 
 def test_on_a_link_too_a_batch_overtakes_the_answers_that_wait():
@@ -112,3 +115,26 @@ def test_setbacks_from_before_a_flood_do_not_strand_a_batch_that_was_on_its_way_
     air.programs[4]._detours.post(air.now_ms, [m.Packed(0, ROUND_MS, 1, bytes(20))], MOST_SETBACKS + 1)
     air.programs[4].wake_at_ms = air.now_ms
     assert way(air.run_for(2_000)) == [(4, 2), (2, 0)]
+
+
+def test_a_spell_is_reported_again_soon_for_as_long_as_the_air_has_not_been_called_harsh():
+    air = without_parents((0, 2, 4))
+    for _ in range(2):
+        air.programs[4]._transport.has_seen_spell = True
+        air.programs[4].wake_at_ms = air.now_ms
+        air.run_for(6_000)
+    assert [sent.message.facts for sent in air.said(m.Detour, src=2)].count([m.Spell(4)]) == 2
+
+
+@pytest.mark.parametrize(("etx", "copies", "setbacks"), [(1.0, 1, TURN_BACK), (3.0, 0, 1)])
+def test_only_a_step_backwards_leaves_a_copy_and_then_the_batch_leaves_no_other(etx, copies, setbacks):
+    """After a poor link has failed, a longer way is no step backwards."""
+    air = without_parents((0, 2, 5, 4))
+    air.programs[5]._transport.neighbours.table[2].etx = etx
+    air.programs[5]._transport.neighbours.table[4].cost = 4 * m.COST_STEPS
+    air.lose = lambda sent: 2 in sent.frame[:2]
+    air.run_to(END_MS + 20_000)
+    assert (
+        next(sent.message.setbacks for sent in air.said(m.Detour, src=5) if sent.frame.dst == 4) == setbacks
+    )
+    assert bool(air.said(m.Solicit, src=5)) == bool(copies)

@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.wire.messages import Detour, Packed
-from tests.stories.mesh import columns_of, summary
+from tests.stories.mesh import columns_of, line_of, summary
 
 WET = summary("wet", "SELECT count(*) AS n FROM rain WHERE mm > 8")
 
@@ -19,3 +19,11 @@ def test_a_wave_comes_home_after_a_band_of_relays_has_started_again_and_learnt_i
     assert any(isinstance(fact, Packed) for fact in detoured)
     assert (mesh.base.controller.statistics.spoke_ms[mesh.nodes_of("rain")] == 330_000).all()
     assert mesh.answers(300) == [([(3 * 56, False)], ())]
+
+
+def test_once_links_are_known_to_have_spells_a_report_waits_for_a_source_that_has_only_just_fallen_silent():
+    mesh = line_of("base", *["rain"] * 3).running(WET)
+    mesh.measure(rain=9.0)
+    mesh.run_to(329).base.monitor.air.note_spell(329_000, 1)
+    mesh.fault("partition", 3, for_s=28)
+    assert mesh.run_to(390).story_of(300) == [(1, {})]

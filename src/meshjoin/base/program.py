@@ -358,7 +358,9 @@ class Base:
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
         is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
-        return Standing(reach.reachable, reach.cut_off, *known, failed_ms, due)
+        is_recent = now_ms - self._reached_ms < self._deployment.settings.deadline_ms
+        may_return = is_recent & self.monitor.air.has_spells(now_ms)
+        return Standing(reach.reachable, reach.cut_off, *known, failed_ms, due, may_return)
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""

@@ -137,13 +137,14 @@ class Round:
         least_ms, most_ms = (share * time_left_ms for share in COLLECTING_SHARES)
         return now_ms - self.end_ms >= min(max(self._usual_delay_ms + SPARE_MS, least_ms), most_ms)
 
-    def is_wave_flowing(self, now_ms: int, end_ms: int) -> bool:
-        """Whether batches of the round that ended then may well be on their way still."""
+    def is_wave_flowing(self, now_ms: int, end_ms: int, failed_ms: int = 0) -> bool:
+        """Whether batches of the round that ended then may well be on their way still. `failed_ms` is when a
+        node last failed: that explains a missing wave better than its weight does."""
         is_early = (
             now_ms < max(end_ms + self._usual_delay_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
         )
         is_coming_in = now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
-        is_early |= end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
+        is_early |= failed_ms < end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
         return is_early or (is_coming_in and end_ms == self.end_ms)
 
     def is_wave_trickling(self, now_ms: int, end_ms: int) -> bool:

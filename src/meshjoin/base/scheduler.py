@@ -240,10 +240,10 @@ class Scheduler:
             elif round_.due[s] or has_spoken[s]:
                 ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
         is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
-        flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms)}
+        failed_ms = detector.suspected_ms[detector.state != ALIVE].max(initial=0)
+        flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms, failed_ms)}
         if sum(end_ms in flowing for end_ms in ends_ms.values()) <= MANY_SOURCES:  # then asking costs little
             flowing &= {round_.end_ms} if is_undamaged and round_.is_collecting else set()
-        failed_ms = detector.suspected_ms[detector.state != ALIVE].max(initial=0)
         flowing |= {ms for ms in rounds_ms if failed_ms < ms and round_.is_wave_trickling(now_ms, ms)}
         slow = {station for station, end_ms in ends_ms.items() if end_ms in flowing}
         if urgency == Urgency.LAST_CHANCE:

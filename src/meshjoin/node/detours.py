@@ -6,7 +6,6 @@ may be a copy. A fact that has had too many setbacks is dropped, so that nothing
 that is cut off: the base will ask again. A batch is parked instead.
 """
 
-from bisect import insort
 from collections import deque
 from itertools import chain, islice
 from typing import NamedTuple
@@ -33,11 +32,6 @@ class _Waiting(NamedTuple):
     fact: Fact
     setbacks: int
     expires_ms: int
-
-
-def _place(waiting: _Waiting) -> int:
-    """Batches go first, as one stands for many answers, and of those the one with the earliest deadline."""
-    return waiting.fact.end_ms if isinstance(waiting.fact, Packed) else NEVER
 
 
 class Detours:
@@ -70,7 +64,7 @@ class Detours:
                 self.parking.park(now_ms, fact)
             elif self._pool.take(held_bytes(fact)):
                 queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
-                insort(queue, _Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS), key=_place)
+                queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
 
@@ -116,16 +110,28 @@ class Detours:
                 self._discovery.solicit(now_ms)
             self._is_rested, self.wake_at_ms = True, now_ms + REST_MS
             return
+        self._put_batches_first(now_ms)
         packet, packet_bytes = self._next_packet()
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
             ways = neighbours.nearly_best(now_ms) or [next_hop]
             next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
-        facts = [each.fact for each in packet]
-        if packet[0].setbacks < TURN_BACK:  # or it may have left a copy already
-            self.parking.keep_copies(now_ms, facts, next_hop)
-        self._send(now_ms, next_hop, Detour(cost, packet[0].setbacks, facts))
+        facts, setbacks = [each.fact for each in packet], packet[0].setbacks
+        if setbacks < TURN_BACK and self.parking.keep_copies(now_ms, facts, next_hop):
+            setbacks = TURN_BACK  # so that it leaves no other copy
+        self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
+
+    def _put_batches_first(self, now_ms: int) -> None:
+        """One stands for many answers. The earliest deadline leads, unless it has passed. Copies go."""
+        waiting, batches = list(self._evidence), dict[Packed, _Waiting]()
+        self._evidence.clear()
+        for each in waiting:
+            if not isinstance(each.fact, Packed) or self.parking.useless_ms(each.fact) <= now_ms:
+                self._evidence.append(each)
+            elif batches.setdefault(each.fact, each) is not each:
+                self._pool.give_back(held_bytes(each.fact))
+        self._evidence.extendleft(batches[b] for b in reversed(sorted(batches, key=lambda b: b.end_ms)))
 
     def _send(self, now_ms: int, next_hop: int, detour: Detour) -> None:
         """What the link refuses goes in halves. A single fact that it refuses has had a setback."""

@@ -31,7 +31,7 @@ class Parking:
 
     def park(self, now_ms: int, fact: Fact, behind: int | None = None) -> None:
         """If there is no room for it, the base will ask."""
-        if not isinstance(fact, Packed) or self._useless_ms(fact) <= now_ms:
+        if not isinstance(fact, Packed) or self.useless_ms(fact) <= now_ms:
             return
         held = held_bytes(fact) + sum(held_bytes(each.batch) for each in self._parked)
         fits = held <= PARKED_SHARE * self._pool.capacity_bytes and (fact, behind) not in self._parked
@@ -39,13 +39,18 @@ class Parking:
             self._parked.append(_Parked(fact, behind))
             self.wake_at_ms = min(self.wake_at_ms, now_ms + RETRY_MS)
 
-    def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int) -> None:
-        """If they are going away from the base, although a neighbour that has failed is nearer."""
-        table = self._transport.neighbours.table
-        nearer = table[next_hop].cost - 3 * COST_STEPS // 2
-        failed = [(n.failures, n.cost, node) for node, n in table.items() if n.failures and n.cost < nearer]
+    def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int) -> bool:
+        """If the next hop is farther from the base than this node was by way of a neighbour that has failed.
+        Returns whether any is kept."""
+        table, before = self._transport.neighbours.table, len(self._parked)
+        failed = [
+            (known.failures, known.cost, node)
+            for node, known in table.items()
+            if known.failures and known.cost + COST_STEPS * (known.etx + 0.5) < table[next_hop].cost
+        ]
         for fact in facts if failed else ():
             self.park(now_ms, fact, min(failed)[-1])
+        return len(self._parked) > before
 
     def on_flood(self) -> list[Fact]:
         return self._take([each for each in self._parked if each.behind is None])
@@ -54,7 +59,7 @@ class Parking:
         """Those whose neighbour is back."""
         transport = self._transport
         failures = {node: known.failures for node, known in transport.neighbours.table.items()}
-        self._take([each for each in self._parked if self._useless_ms(each.batch) <= now_ms])
+        self._take([each for each in self._parked if self.useless_ms(each.batch) <= now_ms])
         back = self._take([e for e in self._parked if e.behind is not None and not failures.get(e.behind)])
         copies = {(e.behind, e.batch.end_ms) for e in self._parked if e.behind is not None}
         tried_ms = self._tried_ms
@@ -63,7 +68,7 @@ class Parking:
             if now_ms - tried_ms >= pause_ms and not transport.is_busy(node):
                 transport.deliver(now_ms, node, Solicit(has_route=True))
                 self._tried_ms = now_ms
-        useless_ms = min((self._useless_ms(each.batch) for each in self._parked), default=NEVER)
+        useless_ms = min((self.useless_ms(each.batch) for each in self._parked), default=NEVER)
         self.wake_at_ms = now_ms + RETRY_MS if copies else useless_ms
         return back
 
@@ -73,7 +78,7 @@ class Parking:
             self._pool.give_back(held_bytes(each.batch))
         return [each.batch for each in leaving]
 
-    def _useless_ms(self, batch: Packed) -> int:
+    def useless_ms(self, batch: Packed) -> int:
         """A moment before its deadline."""
         timing = self._transport.timing
         return batch.end_ms + 2 * timing.longest_round_ms - ANSWER_TRIES * timing.crowded_ms

@@ -37,6 +37,7 @@ BATTERY_NEWS_MJ = 0.8
 """A node reports its battery when its radio has used this much times the square of its cost. So the news is
 freshest near the base, where it is cheap, and where the first battery dies."""
 SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
+FIRST_SPELL_NEWS_MS = 5_000  # the same, until the base has said that the air is harsh
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
 FIRST_PLEA_TRIES = 20  # after a late start, or after a first route has been found
 COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
@@ -366,10 +367,11 @@ class Node:
         spell, self._transport.has_seen_spell = m.Spell(self._node), False
         if now_ms < self._spell_news_ms:
             return
-        self._spell_news_ms = now_ms + SPELL_NEWS_MS
         if self._transport.is_harsh(now_ms):
+            self._spell_news_ms = now_ms + SPELL_NEWS_MS
             self.collection.note(now_ms, [spell])
-        else:  # the base may not know
+        else:  # the base may not know, and such air may well lose this report
+            self._spell_news_ms = now_ms + FIRST_SPELL_NEWS_MS
             self._detours.post(now_ms, [spell])
 
     def _health(self, now_ms: int) -> m.Fact:

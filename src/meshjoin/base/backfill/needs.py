@@ -98,13 +98,15 @@ def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
 def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:
     """A request for each source that can be reached or probed, and probes that open the way to the others.
 
-    A source may answer "nothing that passes my own predicate" in place of its readings."""
+    A source may answer "nothing that passes my own predicate" in place of its readings.
+    A few are asked even through suspects, which would each take a round trip to clear."""
+    is_asked = reach.reachable | reach.border | (~reach.cut_off & (len(needs) <= MANY_SOURCES))
     orders, hidden = {}, []
     for station, (start_ms, end_ms, joins) in needs.items():
-        if reach.reachable[station] or reach.border[station]:
+        if is_asked[station]:
             band = workload.failing_bands(joins)[station] if joins else NOTHING
             orders[station] = Order(request=Request(start_ms, end_ms, band))
-        elif not reach.cut_off[station]:
+        if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders

@@ -22,6 +22,10 @@ class Air:
     def note_spell(self, now_ms: int, station: int) -> None:
         self._spells[station] = now_ms
 
+    def has_spells(self, now_ms: int) -> bool:
+        """It is harsh, or half as many nodes as that takes have met a spell."""
+        return self.is_harsh or 2 * self._spells_since(now_ms - CALM_MS) >= self._enough
+
     @property
     def state(self) -> int | None:
         return self._told_ms if self.is_harsh else None

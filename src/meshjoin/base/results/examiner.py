@@ -40,6 +40,7 @@ class Standing(NamedTuple):
     )  # a moment at which it was most likely cut off, as it was long silent before and after
     failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
     is_due: np.ndarray  # it should have spoken unasked
+    may_return: np.ndarray | bool = False  # a bad spell could explain its silence
 
 
 @dataclass(eq=False)

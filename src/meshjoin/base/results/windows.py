@@ -189,7 +189,7 @@ class Windows:
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         ready, waiting = [], []
-        is_given_up = ~standing.reachable
+        is_given_up = ~(standing.reachable | standing.may_return)
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             is_in_turn = True
