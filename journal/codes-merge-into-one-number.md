@@ -12,3 +12,6 @@ The format of a scenario folder fixes the type, so there it is a warning.
 **Test.** `tests/scenario/test_importer.py::test_codes_that_would_become_one_number_are_kept_apart`, `tests/scenario/test_lookups.py::test_an_operators_table_may_not_merge_two_codes`
 
 **Cost.** A column of true numbers that has both 2.5 and 2.50 must be written evenly. Whole numbers, such as 5 and 5.0, are exempt.
+
+**Independent check.** A table with `1.10` alone still matched station 1.1. A column of decimals that is named like a text column of the stations is now text too.
+Under another name it stays a number, as documented.

@@ -12,3 +12,6 @@ A disk that fails its syncs and then loses power may keep either, which no progr
 **Test.** `tests/base/test_store_file.py::test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill`
 
 **Cost.** One more page is written after such an error.
+
+**Independent check.** The empty commit could fail too: at the sync of a fresh log's header, or on a disk that had turned read-only. It is now made without a sync.
+If it still fails, the answer is 500, and says that the change may yet take effect.

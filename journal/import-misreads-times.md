@@ -11,3 +11,5 @@
 **Test.** `tests/scenario/test_importer.py::test_a_time_that_python_would_misread_is_set_aside`, and the one after it
 
 **Cost.** Dates by the week's number, and other separators than `T` or a space, are no longer read.
+
+**Independent check.** `14-10` was still taken for an hour and an offset. An offset now needs minutes before it, and is under 15 hours.

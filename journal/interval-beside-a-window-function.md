@@ -10,4 +10,7 @@
 
 **Test.** `tests/stories/test_unusual_sql.py::test_an_interval_is_milliseconds_only_beside_a_number_of_them`
 
-**Cost.** None.
+**Cost.** A text with such an interval is bound twice.
+
+**Independent check.** The `ORDER BY` of an aggregate still counted, and so did a date that was merely named `ts`. `last_value(ts)` no longer did. Now a text that DuckDB
+binds as written is left alone, and those are among the test's cases.

@@ -296,30 +296,49 @@ def test_a_store_is_opened_without_a_rollback_journal_which_a_kill_would_leave_b
 FAILING_SYNC = """
 #include <errno.h>
 #include <stdlib.h>
-int fsync(int file) { errno = ENOSPC; return getenv("DISK_FAILS") ? -1 : 0; }
+#include <sys/syscall.h>
+#include <unistd.h>
+static int syncs, is_read_only;
+int fsync(int file) {
+    if (!getenv("GOOD_SYNCS") || syncs++ < atoi(getenv("GOOD_SYNCS"))) return 0;
+    is_read_only = !!getenv("TURNS_READ_ONLY"), errno = ENOSPC;
+    return -1;
+}
 int fdatasync(int file) { return fsync(file); }
+ssize_t pwrite64(int file, const void *data, size_t size, off_t at) {
+    return is_read_only ? (errno = EROFS, -1) : syscall(SYS_pwrite64, file, data, size, at);
+}
 """
 KILLED_AFTER_A_FAILED_WRITE = """
 import os, pathlib, sys
 from meshjoin.base.store import Store, StoreError
 store = Store(pathlib.Path(sys.argv[1]), True, 0)
 store.put_state("shelf", "confirmed")
-os.environ["DISK_FAILS"] = "1"
+if sys.argv[2] == "1":  # the log begins afresh, with a sync of its header
+    store._db.execute("PRAGMA wal_checkpoint(RESTART)")
+os.environ["GOOD_SYNCS"] = sys.argv[2]
 try:
     store.put_state("shelf", "refused")
-except StoreError:
+except StoreError as error:
+    print(type(error).__name__, flush=True)
     os._exit(9)
 """
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="the failing disk is written in C")
-def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(tmp_path):
+@pytest.mark.parametrize(("good_syncs", "turns_read_only"), [("0", False), ("1", False), ("0", True)])
+def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(
+    tmp_path, good_syncs, turns_read_only
+):
+    """Unless it was said that it might."""
     disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=FAILING_SYNC, text=True, check=True
     )
-    script = [sys.executable, "-c", KILLED_AFTER_A_FAILED_WRITE, path]
-    assert subprocess.run(script, env=os.environ | {"LD_PRELOAD": str(disk)}, check=False).returncode == 9
+    script = [sys.executable, "-c", KILLED_AFTER_A_FAILED_WRITE, path, good_syncs]
+    faults = {"LD_PRELOAD": str(disk)} | ({"TURNS_READ_ONLY": "1"} if turns_read_only else {})
+    said = subprocess.run(script, env=os.environ | faults, check=False, capture_output=True, text=True).stdout
+    assert said.strip() == ("UncertainCommit" if turns_read_only else "StoreError")
     require_sound(path)
     with closing(Store(path, True, 0)) as store:
-        assert store.state("shelf") == "confirmed"
+        assert store.state("shelf") == "confirmed" or turns_read_only

@@ -5,7 +5,7 @@ from decimal import Decimal
 
 import pytest
 
-from meshjoin.deployment import Lookup
+from meshjoin.deployment import Lookup, Station
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.lookups import read_lookups
@@ -164,3 +164,9 @@ def test_an_operators_table_may_not_merge_two_codes(tmp_path):
     path.write_text("station,mm\n1.1,5\n1.10,50\n")
     with pytest.raises(ScenarioError, match=r"station has both 1\.1 and 1\.10"):
         read_lookups(tmp_path, (), may_round=False)
+
+
+def test_a_column_that_is_named_like_the_stations_codes_keeps_its_spelling(tmp_path):
+    (tmp_path / "limits.csv").write_text("Station,mm\n1.10,0.50\n")
+    stations = [Station(1, "rain", 0, 0, {"station": "1.1"})]
+    assert read_lookups(tmp_path, (), stations=stations)["limits"].rows == (("1.10", Decimal("0.5")),)

@@ -35,6 +35,10 @@ def test_an_order_that_follows_the_parentheses_counts_matches(depth):
         ("ts - lag(ts) OVER (ORDER BY ts) > INTERVAL 15 SECONDS", False),
         ("count(*) OVER (ORDER BY ts RANGE INTERVAL 10 SECONDS PRECEDING)", 2),
         ("ts - min(ts) OVER (ORDER BY epoch_ms(ts) RANGE INTERVAL 10 SECONDS PRECEDING)", 10_000),
+        ("year(first(epoch_ms(ts)::DATE + INTERVAL 1 DAY ORDER BY ts) OVER ())", 1970),
+        ("(SELECT max(year(ts + INTERVAL 1 DAY)) FROM (SELECT epoch_ms(ts)::DATE AS ts FROM rain))", 1970),
+        ("last_value(ts) OVER (ORDER BY ts) - first_value(ts) OVER (ORDER BY ts) > INTERVAL 5 SECONDS", True),
+        ("ts - lag(ts) OVER (ORDER BY ts) = INTERVAL 10 SECONDS", True),
     ],
 )
 def test_an_interval_is_milliseconds_only_beside_a_number_of_them(item, last):

@@ -7,3 +7,7 @@ class StoreError(Exception):
 
 class UnreadableStore(Exception):
     """The file is not a store of this version."""
+
+
+class UncertainCommit(StoreError):
+    """The disk has failed in mid-commit. The store goes on without it, but recovery from a kill may not."""

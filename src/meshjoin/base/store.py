@@ -22,7 +22,7 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.errors import StoreError
+from meshjoin.base.errors import StoreError, UncertainCommit
 from meshjoin.base.store_file import (
     begin_checksums,
     connect,
@@ -58,6 +58,11 @@ ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
 LATEST_MS = 2**62  # no span ends later
 RECENT_QUESTIONS = 100
+AFTER_THE_LAST_FRAME = (
+    "SQLITE_IOERR_FSYNC",
+    "SQLITE_IOERR_SHMSIZE",
+    "SQLITE_IOERR_SHMMAP",
+)  # a commit can fail so
 
 
 class Store:
@@ -120,17 +125,25 @@ class Store:
                 if db.total_changes > changes:
                     count_commit(db)
         except sqlite3.OperationalError as error:
-            if error.sqlite_errorname.startswith("SQLITE_IOERR"):
-                self._write_over_failed_commit()
             self.failure = f"the base's store cannot be written: {error}"
+            if error.sqlite_errorname in AFTER_THE_LAST_FRAME and not self._write_over_failed_commit():
+                raise UncertainCommit(self.failure) from error
             raise StoreError(self.failure) from error
         self.failure, self._unsaved_notices = None, []
 
-    def _write_over_failed_commit(self) -> None:
-        """If only its sync failed, it lies whole in the log, and recovery from a kill would carry it out."""
-        with suppress(sqlite3.OperationalError), self._db as db:
-            db.execute("BEGIN IMMEDIATE")
-            count_commit(db)
+    def _write_over_failed_commit(self) -> bool:
+        """It may lie whole in the log, and recovery from a kill would then carry it out."""
+        [(synchronous,)] = self._db.execute("PRAGMA synchronous")
+        self._db.execute("PRAGMA synchronous = OFF")
+        try:
+            with self._db as db:
+                db.execute("BEGIN IMMEDIATE")
+                count_commit(db)
+        except sqlite3.OperationalError:
+            return False
+        finally:
+            self._db.execute(f"PRAGMA synchronous = {synchronous}")
+        return True
 
     # Numbers are read from the tables each time, so a transaction that is undone uses none up.
 

@@ -11,17 +11,23 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from meshjoin.deployment import GEOMETRY_COLUMN, Lookup
+from meshjoin.deployment import GEOMETRY_COLUMN, Lookup, Station
 from meshjoin.scenario.manifest import NAME
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import TOO_LARGE, read_header, read_rows, read_text
-from meshjoin.scenario.static_columns import typed_column
+from meshjoin.scenario.static_columns import typed, typed_column
 
 MOST_COLUMNS = 500  # every feature gets a cell for each property that any other has
 FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
 
 
-def read_lookups(folder: Path, sensor_tables: Collection[str], may_round: bool = True) -> dict[str, Lookup]:
+def read_lookups(
+    folder: Path, sensor_tables: Collection[str], may_round: bool = True, stations: Sequence[Station] = ()
+) -> dict[str, Lookup]:
+    """A column of decimals that is named like a text column of the stations holds their codes, as text."""
+    codes = {
+        name.lower() for each in stations for name, value in each.static.items() if isinstance(value, str)
+    }
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
     lookups = {}
     for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
@@ -35,7 +41,12 @@ def read_lookups(folder: Path, sensor_tables: Collection[str], may_round: bool =
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
         if problem := _problem_with_text(cells):
             raise ScenarioError.at(path, None, problem)
-        columns = [typed_column(path, name, column, may_round) for name, column in cells.items()]
+        columns = [
+            [cell or None for cell in column]
+            if name.lower() in codes and any(isinstance(value, Decimal) for value in typed(column))
+            else typed_column(path, name, column, may_round)
+            for name, column in cells.items()
+        ]
         lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
     return lookups
 

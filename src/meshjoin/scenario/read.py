@@ -50,7 +50,7 @@ def read_scenario(folder: Path | str) -> Scenario:
             readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
-    lookups = read_lookups(folder / "tables", manifest.settings.tables)
+    lookups = read_lookups(folder / "tables", manifest.settings.tables, stations=stations)
     faults, links = folder / "faults.csv", folder / "links.csv"
     return Scenario(
         folder=folder,

@@ -14,7 +14,7 @@ from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
 from meshjoin.base.catalog import NoSuchQuery
-from meshjoin.base.store import StoreError
+from meshjoin.base.errors import StoreError, UncertainCommit
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.logs import Audit
@@ -105,6 +105,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoSuchQuery):  # another operator got there first
         return problem(409, str(error))
+    if isinstance(error, UncertainCommit):
+        return problem(500, f"{error}. The change may yet take effect: repeat it once the disk works")
     if isinstance(error, StoreError):
         return problem(507, f"{error}. Nothing has changed: try again when there is room")
     return problem(500, "the service failed: its log has the details")

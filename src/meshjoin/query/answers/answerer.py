@@ -36,7 +36,7 @@ class Answerer:
         self.joins = tuple(Join(block, deployment) for block in query.blocks)
         self.sandbox = Sandbox(deployment)
         self._deployment = deployment
-        self.tree = read_statement(query.sql).tree
+        self.tree = read_statement(query.sql, in_ms=query.select not in query.sql).tree
         self.scopes = Scopes(self.tree, deployment)
         self._prepared = self.sandbox.prepare(query.select)
         self.schema: pa.Schema = self._prepared.schema

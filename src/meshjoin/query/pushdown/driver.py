@@ -11,7 +11,7 @@ is true of the whole statement. A use of a sensor table that no rule covers need
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 from sqlglot import exp
@@ -63,8 +63,20 @@ def as_refusals(sql: str) -> Iterator[None]:
         raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
+def _statement(sql: str, sandbox: Sandbox) -> Statement:
+    """As written, if DuckDB binds that. It binds any `=`, though, and fails only when that is run."""
+    if (statement := read_statement(sql)).text != sql:
+        written = read_statement(sql, in_ms=False)
+        if not any(test.find(exp.Interval) for test in written.tree.find_all(exp.EQ, exp.NEQ)):
+            with suppress(QueryError):
+                sandbox.prepare(written.select, sql)
+                return written
+    return statement
+
+
 def _plan(sql: str, deployment: Deployment) -> Query:
-    statement, sandbox = read_statement(sql), Sandbox(deployment)
+    sandbox = Sandbox(deployment)
+    statement = _statement(sql, sandbox)
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     inner = statement.tree.find_all(exp.Query, exp.Window)

@@ -3,6 +3,7 @@
 DuckDB can neither add an interval to a number nor compare the two. So where `ts` and an interval meet
 in one sum or comparison, the interval's text is replaced by its milliseconds. That gives a meaning only
 to what had none: an interval beside a timestamp, as in `epoch_ms(ts) + INTERVAL 1 HOUR`, is left alone.
+A name does not tell a type, so planning first asks DuckDB whether the text has a meaning as it is.
 """
 
 import re
@@ -25,7 +26,7 @@ _LITERAL = re.compile(
 # Through these, a number of milliseconds stays one, or is compared with one.
 _TRANSPARENT = (
     *(exp.Paren, exp.Add, exp.Sub, exp.Neg, exp.Abs, exp.Min, exp.Max, exp.Window),
-    *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.Between, exp.Order, exp.Ordered),
+    *(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.EQ, exp.NEQ, exp.Between),
 )
 
 
@@ -59,8 +60,12 @@ def _is_beside_ts(top: exp.Expr) -> bool:
     while top.parent and _is_transparent(top.parent) and not _shapes_a_window(top):
         top = top.parent
     if isinstance(frame := top.parent, exp.WindowSpec) and frame.parent:
-        top = frame.parent.args.get("order") or top
+        return any(_reaches_ts(key.this) for key in _keys_of(frame.parent))
     return _reaches_ts(top)
+
+
+def _keys_of(window: exp.Expr) -> list[exp.Expr]:
+    return order.expressions if (order := window.args.get("order")) else []
 
 
 def _reaches_ts(node: exp.Expr) -> bool:
@@ -74,4 +79,4 @@ def _shapes_a_window(part: exp.Expr) -> bool:
 
 
 def _is_transparent(node: exp.Expr) -> bool:
-    return isinstance(node, _TRANSPARENT) or call_name(node) in ("lag", "lead")
+    return isinstance(node, _TRANSPARENT) or call_name(node) in ("lag", "lead", "first_value", "last_value")

@@ -41,7 +41,7 @@ class Statement:
     advance_ms: int
 
 
-def read_statement(sql: str) -> Statement:
+def read_statement(sql: str, in_ms: bool = True) -> Statement:
     cursor = _Cursor(sql)
     for word in ("CREATE", "QUERY"):
         cursor.expect(word)
@@ -56,7 +56,7 @@ def read_statement(sql: str) -> Statement:
     def parse_again(text: str) -> exp.Query:
         return _parse(text, [token for token in _tokenize(text) if start <= token.start < end])
 
-    text = in_milliseconds(sql, tokens, parse_again)
+    text = in_milliseconds(sql, tokens, parse_again) if in_ms else sql
     tree = tree if text == sql else parse_again(text)
     return Statement(name, text, text[start:end], tree, size_ms, advance_ms)
 

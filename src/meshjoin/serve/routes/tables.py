@@ -87,7 +87,10 @@ def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
     try:
         with TemporaryDirectory() as folder:
             File(folder, f"{name}.{body.format}").write_bytes(body.text.encode(errors="surrogatepass"))
-            return read_lookups(File(folder), backend.host.deployment.settings.tables, may_round=False)[name]
+            mesh = backend.host.deployment
+            return read_lookups(File(folder), mesh.settings.tables, may_round=False, stations=mesh.stations)[
+                name
+            ]
     except ScenarioError as error:
         raise HTTPException(409, str(error).removeprefix(folder + os.sep)) from None
     except OSError as error:
