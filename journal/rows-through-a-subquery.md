@@ -20,4 +20,5 @@ and `test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reve
 **Cost.** Such a statement is refused where its flat form is. A condition on an aggregate is taken to pass.
 
 **Independent check.** The fix erred both ways. It refused "the latest reading of each gauge" when that was written as a join on `max(ts)`, which now leaves one reading.
-And it still admitted a named `WINDOW`, a `QUALIFY` that ranks nothing, and `GROUP BY ts // 1000`. All are now among those tests' cases.
+And it still admitted a named `WINDOW`, a `QUALIFY` that ranks nothing, and `GROUP BY ts // 1000`. A second check found two `QUALIFY`s that this refused, and three more that were admitted. All are now among those tests' cases.
+Where the text does not show that a `QUALIFY` keeps many rows, it is taken to keep one of each partition.

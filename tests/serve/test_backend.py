@@ -156,24 +156,27 @@ def test_nor_is_that_of_a_scheduled_one(mesh, monkeypatch):
 
 def test_a_change_that_comes_while_that_is_planned_waits_beside_the_loop(mesh, client, monkeypatch):
     monkeypatch.setattr(orders, "HOLD_S", 0)
-    freed = threading.Event()
+    freed, names = threading.Semaphore(0), ("slow", "slower")
 
     def schedule(base, now_ms):
         def begin(*arguments):
             plan = base.desk.begin_planning(*arguments)
-            return lambda: freed.wait(PATIENCE_S) and plan()
+            return lambda: freed.acquire(timeout=PATIENCE_S) and plan()
 
         base.orders = orders.Orders(base.desk, begin, mesh.deployment.settings.duration_ms)
-        base.submit(now_ms, flood("slow"))
+        for name in names:
+            base.submit(now_ms, flood(name))
 
     mesh.call(schedule)
     with ThreadPoolExecutor(1) as operator:
         calls = mesh.calls
         dropped = operator.submit(client.drop, "flood")
         eventually(lambda: mesh.calls > calls)
-        mesh.advance(10)
-        assert not mesh.call(lambda base, _: base.catalog.named("slow"))
-        freed.set()
+        for name in names:
+            mesh.advance(10)
+            assert not mesh.call(lambda base, _, name=name: base.catalog.named(name))
+            freed.release()
+            eventually(lambda name=name: mesh.call(lambda base, _: base.catalog.named(name)))
         dropped.result(PATIENCE_S)
     assert (client.query("slow").state, client.query("flood").state) == ("running", "dropped")
 

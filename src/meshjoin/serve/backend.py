@@ -173,7 +173,10 @@ class Backend:
             finally:
                 base.store.refusal = None
 
-        wait(self.host.look(lambda base, _: base.orders.being_planned()))
+        while planning := self.host.look(lambda base, _: base.orders.being_planned()):
+            wait(planning)
+            if not self.host.call(lambda base, now_ms: base.orders.retry(now_ms)):  # they wait for room
+                break
         try:
             outcome = self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
             if texts:

@@ -26,7 +26,7 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
         return None if has_star else _references(scope, [*shown, *group.find_all(exp.Column)])
     if distinct and (on := distinct.args.get("on")):
         return _references(scope, list(on.find_all(exp.Column)))
-    if qualify and (qualify.find(exp.EQ) or any(_is_rank(each) for each in select.find_all(exp.Window))):
+    if qualify and not _keeps_many(qualify.this.unnest()):
         parts = (
             part for window in select.find_all(exp.Window) for part in window.args.get("partition_by") or ()
         )
@@ -35,8 +35,13 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
     return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
 
 
-def _is_rank(window: exp.Window) -> bool:
-    return window.this.sql(DIALECT).lower().startswith(("row_number(", "rank(", "dense_rank("))
+def _keeps_many(test: exp.Expr) -> bool:
+    """It compares a row with its neighbour, or asks for all but the first few. Any other may keep one."""
+    calls = [window.this.sql(DIALECT).lower().partition("(")[0] for window in test.find_all(exp.Window)]
+    if isinstance(test, exp.GT | exp.NEQ) and test.expression.is_int and calls == ["row_number"]:
+        return True
+    is_comparison = isinstance(test, exp.EQ | exp.NEQ | exp.GT | exp.GTE | exp.LT | exp.LTE)
+    return is_comparison and calls in (["lag"], ["lead"]) and not test.find(exp.Literal)
 
 
 def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:
@@ -52,7 +57,7 @@ def _references(scope: Scope, columns: Collection[exp.Column]) -> list[Reference
         if reference := scope.resolve(column):
             is_whole = isinstance(column.parent, exp.Select | exp.Alias | exp.Group | exp.Tuple | exp.Window)
             if reference.name == "ts" and not is_whole and (sensor := reference.source.sensor):
-                step = column.parent.expression if isinstance(column.parent, exp.IntDiv) else None
+                step = column.parent.expression if isinstance(column.parent, exp.IntDiv | exp.Div) else None
                 if not (step and step.is_int and int(step.to_py()) < 2 * sensor.period_ms):
                     reference = Reference(reference.source, sensor.columns[0].name.lower())
             found.append(reference)
