@@ -112,8 +112,8 @@ class Base:
         self._roll_call = RollCall(deployment, self.monitor, max(now_ms, self._timing.surveyed_ms))
         rechecks = Rechecks(size, now_ms)
         self._inbox = Inbox(
-            deployment, intake, subscriptions, self.past, self.controller, self.monitor, self._roll_call,
-            self._round, self.batteries, self._downlink, rechecks,
+            deployment, workload.station_of, intake, subscriptions, self.past, self.controller, self.monitor,
+            self._roll_call, self._round, self.batteries, self._downlink, rechecks,
         )  # fmt: skip
         self._scheduler = Scheduler(
             workload, self._round, self.controller, self.monitor, self.batteries, self._downlink,
@@ -269,6 +269,7 @@ class Base:
             if radio.heard_flood.is_harsh:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return
+        roll_call.crowded_out_ms = max(roll_call.crowded_out_ms, radio.batch_frame_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
             self._flooded.note_call(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
@@ -300,7 +301,8 @@ class Base:
             spoke[1:] = True
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
         round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
-        self.monitor.begin_round(now_ms, controller.speaks_unasked(self.monitor.detector.suspected_ms))
+        speaks = controller.speaks_unasked(self.monitor.detector.suspected_ms)
+        self.monitor.begin_round(now_ms, speaks | (controller.leads & ~self.topology.is_known))
         self._downlink.begin_round()
         if controller.plan and not controller.is_silent(round_.end_ms):
             self.batteries.charge(now_ms, controller.plan.energy_mj)
@@ -345,14 +347,11 @@ class Base:
         )
 
     def _standing(self, now_ms: int) -> Standing:
-        due, known = self._round.due, (self._given_up_ms, self._away_ms)
+        due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)
         if len(self.topology.hellos) <= 1:
-            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, self._failed_ms, due)
+            return Standing(~np.zeros_like(due), np.zeros_like(due), *known, np.zeros_like(due), due)
         reach = self.monitor.reach
-        self._reached_ms[reach.reachable] = now_ms
-        # Links fail by chance too. A node that is heard again at once was never out of reach.
-        self._failed_ms[now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)] = now_ms
-        failed_ms = np.where(reach.reachable, self._failed_ms, now_ms)
+        self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
         self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
         # A node whose links are unknown is given a round, in which it would have made itself known.
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
@@ -360,7 +359,9 @@ class Base:
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
         is_recent = now_ms - self._reached_ms < self._deployment.settings.deadline_ms
         may_return = is_recent & self.monitor.air.has_spells(now_ms)
-        return Standing(reach.reachable, reach.cut_off, *known, failed_ms, due, may_return)
+        # Links fail by chance too. A node that is heard again at once was never out of reach.
+        has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)
+        return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due, may_return)
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""

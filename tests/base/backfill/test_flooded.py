@@ -43,6 +43,18 @@ def test_it_never_asks_for_a_long_span_because_its_answers_have_no_flow_control(
     assert page.end_ms == END_MS and page.end_ms - page.start_ms <= 120_000
 
 
+def test_a_source_that_ignores_floods_does_not_make_a_crowd_send_its_longer_span():
+    def span_ms(others):
+        flooded, reach = FloodedRequests(WORKLOAD), REACH._replace(reachable=NOBODY)
+        call(flooded, END_MS - 20_000, [GAUGE])
+        call(flooded, END_MS - 10_000, [GAUGE])
+        wanted = needs(others, END_MS - 30_000, END_MS) | needs([GAUGE], END_MS - 120_000, END_MS)
+        [page] = flooded.pages(END_MS, Flood(END_MS // 1000), wanted, reach, END_MS)
+        return page.end_ms - page.start_ms
+
+    assert (span_ms(GAUGES[1:21]), span_ms(GAUGES[1:4])) == (30_000, 120_000)
+
+
 def test_sources_that_are_too_scattered_for_one_flood_take_turns_and_few_others_are_made_to_answer():
     flooded, scattered, seen = FloodedRequests(LARGE), set(Random(1).sample(range(1, 901), 200)), set()
     reachable = ~np.isin(np.arange(901), list(scattered))
