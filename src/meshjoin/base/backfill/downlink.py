@@ -188,7 +188,7 @@ class Downlink:
                 group.append(stations.pop(0))
                 group_bytes += size_bytes[group[-1]]
             room_bytes -= group_bytes
-            routes = routes_to(reach, group, price)
+            routes = routes_to(reach, group, price, self.is_harsh)
             price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
             for node, branch in tree_of(routes, orders, self._node_of).items():
                 own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}

@@ -16,17 +16,22 @@ TRUNKS = 3
 LAST_RESORT = 1e4  # times its cost, for a link that may work one way only, and twice over out of a suspect
 
 
-def routes_to(reach: Reach, targets: Collection[int], price: np.ndarray) -> dict[int, list[int]]:
-    """From the base, which is left out, to each target that is not cut off."""
+def routes_to(
+    reach: Reach, targets: Collection[int], price: np.ndarray, is_harsh: bool = False
+) -> dict[int, list[int]]:
+    """From the base, which is left out, to each target that is not cut off. In harsh air every hop may have a
+    spell to sit out, so no route goes round to share its way with others."""
     mesh, is_target = reach.mesh, np.zeros(reach.mesh.size, bool)
     is_target[list(targets)] = True
     cost = (
-        reach.link_etx * (price[mesh.src] + price[mesh.dst]) * np.where(is_target[mesh.dst], TARGET_SHARE, 1)
+        reach.link_etx
+        * (price[mesh.src] + price[mesh.dst])
+        * np.where(is_target[mesh.dst] & (not is_harsh), TARGET_SHARE, 1)
     )
     cost[mesh.tries > TRUSTED_ETX] *= LAST_RESORT
     cost[~reach.reachable[mesh.src]] *= LAST_RESORT**2
     cost[reach.cut_off[mesh.src]] = np.inf
-    for _ in range(min(TRUNKS, len(targets))):
+    for _ in range(0 if is_harsh else min(TRUNKS, len(targets))):
         distance, parent = mesh.tree(BASE, cost)
         farthest = int(np.where(is_target & np.isfinite(distance), distance, -1).argmax())
         on_trunk = np.isin(mesh.dst, route(parent, farthest)) & (parent[mesh.dst] == mesh.src)
