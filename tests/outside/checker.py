@@ -5,7 +5,6 @@ it counts how often each promise was put to the test, so that a record in which 
 pass for a good one.
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from enum import StrEnum
@@ -14,7 +13,7 @@ from itertools import pairwise, takewhile
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.question import Question
 from meshjoin.verify.values import beyond
-from tests.outside.outages import SLACK_MS, Outage, Outages
+from tests.outside.outages import SLACK_MS, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
 from tests.outside.truth import Answers, Fate, Match, Matches
@@ -74,16 +73,14 @@ class Check:
             by_term[self._terms.of(report)].append(report)
         for query_id in {report["query_id"] for report in by_term[None]}:
             self._demand(False, Promise.IN_ORDER, f"query {query_id} reports, and nobody submitted it")
-        wipe = self._outages.last_wipe(math.inf if is_final else reports[-1]["reported_at_ms"])
         for term in self._terms.all:
-            self._check_term(term, by_term[term], wipe, is_final)
+            self._check_term(term, by_term[term], is_final)
 
-    def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
+    def _check_term(self, term: Term, reports: list[Event], is_final: bool) -> None:
+        """A wipe excuses no window: a record is short enough for all of them to come again."""
         question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
         owed = term.owed_starts_ms
-        if wipe:
-            owed = term.owed_after(wipe, firsts, self._outages.due_ms, self._lacked_at(wipe, term, firsts))
         if not is_final:
             owed = owed[: len(firsts)]
         unlike = sorted(set(firsts) ^ set(owed))
@@ -107,15 +104,6 @@ class Check:
             if is_final:
                 self._check_catching_up(revisions)
                 self.counts.update(windows=1, revisions=len(revisions) - 1)
-
-    def _lacked_at(self, wipe: Outage, term: Term, firsts_ms: list[int]) -> set[int]:
-        """A window must come again if the last that the clients had of it waited for a source. It may, if
-        that was incomplete for another reason, or came just before the wipe."""
-        seen = (report for _, report in sorted(self._lost.items()) if self._terms.of(report) is term)
-        last = {r["window_start_ms"]: r for r in seen if r["reported_at_ms"] < wipe.surely_until_ms}
-        must = {ms for ms, r in last.items() if any(each["cause"] != "hole" for each in r["missing"])}
-        may = {ms for ms, r in last.items() if r["missing"] or r["reported_at_ms"] >= wipe.earliest_ms}
-        return must | may.intersection(firsts_ms)
 
     def _check_order(self, term: Term, revisions: list[Event]) -> None:
         first = revisions[0]

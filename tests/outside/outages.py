@@ -74,11 +74,6 @@ class Outages:
                 due_ms = max(due_ms, away.latest_ms + self.deadline_ms)
         return due_ms
 
-    def last_wipe(self, by_ms: float) -> Outage | None:
-        """Of the base, before a moment at which it was running."""
-        wipes = [o for o in self.store_losses if o.kind == "wipe" and o.earliest_ms + o.latest_ms < 2 * by_ms]
-        return max(wipes, key=lambda wipe: wipe.latest_ms, default=None)
-
     def holed(self, start_ms: int, end_ms: int, as_of_ms: int) -> set[int]:
         """Those whose log may not cover this window."""
         from_ms, until_ms = start_ms - self._period_ms, end_ms + self._period_ms

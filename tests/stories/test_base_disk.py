@@ -161,6 +161,17 @@ def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_l
     promised(story == [complete(rows=9)], story)
 
 
+@known_issue("a wipe before the first client")
+def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(290).fault("sleep", 3, for_s=300)
+    assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    promised(mesh.story_of(300)[-1:] == [complete(rows=9)], mesh.story_of(300))
+
+
 def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():
     """To the base and to the run's records, a stop and a resumption are a crash."""
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)

@@ -1,13 +1,15 @@
-"""After a wipe of the base, the windows on which a reader has not had the last word are reported afresh."""
+"""After a wipe of the base, the windows on which a reader may lack the last word are reported afresh."""
 
 import json
 
 import pytest
 
 from meshjoin.base.results import windows
+from meshjoin.emulator import readers
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
 from meshjoin.verify.verdict import verify
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
 
 
@@ -28,7 +30,80 @@ def firsts_s(mesh, query="flash_flood"):
     return [r.window_start // 1000 for r in mesh.reports() if r.revision == 0 and r.query == query]
 
 
-def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
+def attend(mesh):
+    """A client asks for something other than reports."""
+    cursors = ClientCursors(mesh.folder)
+    cursors.has_clients = True
+    cursors.save()
+
+
+@pytest.fixture
+def long_ago(monkeypatch):
+    """No window is recent enough to come again merely because a client may lack it."""
+    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)
+
+
+@pytest.mark.parametrize("client", [read, attend])
+@pytest.mark.parametrize(
+    ("later", "later_s"), [(None, 0), ("wipe", 615), ("wipe", 900), ("crash", 615), ("rollback", 900)]
+)
+def test_every_window_comes_again_since_any_client_may_lack_it(client, later, later_s):
+    mesh = in_a_storm(FLASH_FLOOD, TOTAL)
+    client(mesh.run_to(600))
+    mesh.fault("wipe", 0, for_s=10)
+    if later:
+        mesh.run_to(later_s).fault(later, 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert firsts_s(mesh) == firsts_s(mesh, "total") == list(range(240, 1_140, 30))
+    assert {r.window_start: r.total_rows for r in mesh.reports() if r.query != "total"} == dict.fromkeys(
+        range(240_000, 1_140_000, 30_000), 9
+    )
+
+
+@pytest.mark.parametrize("wipes_s", [[600], [570], [570, 640], [600, 900]], ids=str)
+def test_a_query_that_is_dropped_by_a_wipes_end_still_reports_the_windows_that_had_ended(wipes_s):
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000))
+    read(mesh.run_to(560))
+    for at_s in wipes_s:
+        mesh.run_to(at_s).fault("wipe", 0, for_s=40)
+    mesh.keeps_every_promise()
+    assert firsts_s(mesh) == list(range(240, 600, 30))
+    assert mesh.story_of(570)[-1] == complete(rows=9)
+
+
+def test_a_later_wipe_brings_back_no_query_that_ended_before_there_were_readers():
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=450_000))
+    mesh.run_to(400).fault("wipe", 0, for_s=60)
+    read(mesh.run_to(800))
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert not mesh.reports()
+
+
+def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=450_000))
+    [entry] = mesh.base.catalog.owing
+    mesh.run_to(400).fault("wipe", 0, for_s=60)
+    mesh.keeps_every_promise()
+    facts = json.loads((path := mesh.folder / "run.json").read_text())
+    path.write_text(json.dumps(facts | {"outlived_wipe": [entry.record.id]}))
+    violations = verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
+    assert any("never reported" in violation.detail for violation in violations)
+
+
+@known_issue("a wipe takes what a client far behind lacks")
+@pytest.mark.parametrize(("bound", "most"), [("MOST_DOUBTED_WINDOWS", 4), ("MOST_DOUBTED_READINGS", 24)])
+def test_a_client_that_is_far_behind_another_misses_no_window(monkeypatch, bound, most):
+    monkeypatch.setattr(readers, bound, most)  # which else takes days to reach
+    mesh = in_a_storm(FLASH_FLOOD)
+    read(mesh.run_to(590))
+    mesh.run_to(595).fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert {450, 480, 510, 540} <= set(firsts_s(mesh))
+    promised(firsts_s(mesh)[0] == 240, firsts_s(mesh))
+
+
+def test_an_old_window_that_a_client_holds_as_incomplete_is_still_revised(long_ago):
     mesh = in_a_storm(FLASH_FLOOD)
     mesh.run_to(290).fault("sleep", 3, for_s=300)
     assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
@@ -51,7 +126,7 @@ def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     ],
     ids=str,
 )
-def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm):
+def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm, long_ago):
     mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_500)
     read(mesh.run_to(290))
     for kind, at_s in harm:
@@ -63,7 +138,7 @@ def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm):
     )
 
 
-def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other():
+def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other(long_ago):
     mesh = in_a_storm(FLASH_FLOOD)
     mesh.run_to(290).fault("sleep", 3, for_s=200)
     read(mesh.run_to(470))
@@ -77,7 +152,7 @@ def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other
     assert mesh.story_of(300)[-1] == complete(rows=9)
 
 
-def test_a_client_of_one_query_speaks_for_no_other():
+def test_a_client_of_one_query_speaks_for_no_other(long_ago):
     mesh = in_a_storm(FLASH_FLOOD, TOTAL)
     read(mesh.run_to(290))
     read(mesh.run_to(590), "Total")
@@ -86,7 +161,7 @@ def test_a_client_of_one_query_speaks_for_no_other():
     assert (firsts_s(mesh)[0], firsts_s(mesh, "total")[0]) == (270, 570)
 
 
-def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read():
+def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read(long_ago):
     mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=390_000))
     read(mesh.run_to(290))
     mesh.run_to(600).fault("wipe", 0, for_s=10)
@@ -98,7 +173,7 @@ def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read():
 @pytest.mark.parametrize(
     ("starts_s", "complaint"), [([240, 270, 300], "never reported"), ([300], "not owed")]
 )
-def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(starts_s, complaint):
+def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(starts_s, complaint, long_ago):
     mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=330_000), seconds=600)
     read(mesh.run_to(290))
     mesh.run_to(500).fault("wipe", 0, for_s=10)
@@ -110,7 +185,7 @@ def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(start
     assert any(complaint in violation.detail for violation in violations)
 
 
-def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch):
+def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch, long_ago):
     mesh = in_a_storm(FLASH_FLOOD, seconds=4_200)
     read(mesh.run_to(290))
     mesh.run_to(3_900).fault("wipe", 0, for_s=10)

@@ -170,8 +170,8 @@ class Store:
 
     @property
     def wipe(self) -> Wipe:
-        ended_ms, reported_ms, paused, unsettled_ms = self.state(WIPE) or NO_WIPE
-        return Wipe(ended_ms, dict(reported_ms), set(paused), dict(unsettled_ms))
+        ended_ms, reported_ms, outliving, unsettled_ms = self.state(WIPE) or NO_WIPE
+        return Wipe(ended_ms, dict(reported_ms), set(outliving), dict(unsettled_ms))
 
     def restore(self, now_ms: int, copy: CatalogCopy) -> None:
         """Takes only what is newer than its own."""
@@ -188,7 +188,7 @@ class Store:
                     copy.questions,
                 )
             if copy.wiped_ms > self.wipe.ended_ms:
-                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.paused, copy.unsettled_ms))
+                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.outliving, copy.unsettled_ms))
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():

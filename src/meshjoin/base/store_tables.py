@@ -148,7 +148,7 @@ class CatalogCopy(NamedTuple):
     tables: Sequence[Row] = ()
     wiped_ms: int = 0  # when the base last came back from a wipe
     reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
-    paused: Sequence[int] = ()  # the ids of the queries that were paused then
+    outliving: Sequence[int] = ()  # the ids of the queries that go on, though they had stopped by then
     questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
     unsettled_ms: Sequence[tuple[int, Sequence[int]]] = ()  # by query id: see `Wipe`
 
@@ -158,7 +158,7 @@ class Wipe(NamedTuple):
 
     ended_ms: int
     reported_ms: dict[int, int]  # the last window before it
-    paused: set[int]
+    outliving: set[int]
     unsettled_ms: dict[int, Sequence[int]]  # in order: the windows whose last word has not reached a reader
 
 
@@ -206,7 +206,7 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
     if tables_version > after_table:
         require_whole(db, "lookups")
-    wiped_ms, reported_ms, paused, _ = state_of(db, WIPE) or NO_WIPE
+    wiped_ms, reported_ms, outliving, _ = state_of(db, WIPE) or NO_WIPE
     return CatalogCopy(
         state_of(db, CATALOG_VERSION) or 0,
         tables_version,
@@ -214,7 +214,7 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
         db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
         wiped_ms,
         reported_ms,
-        paused,
+        outliving,
         [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
     )
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import dropwhile
 
-from meshjoin.base.store import CatalogCopy, Report
+from meshjoin.base.store import CatalogCopy
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
@@ -18,8 +18,8 @@ from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
+from meshjoin.emulator.readers import unsettled
 from meshjoin.emulator.run_folder import RunFolder
-from meshjoin.node.log import horizon_ms
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.serve.cursors import Cursors
 
@@ -50,9 +50,7 @@ class BaseMote(Mote):
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
         self._backups = Backups(folder.store_path, scenario.longest_back_ms, durably=folder.can_be_resumed)
-        settings = scenario.deployment.settings
-        logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
-        self._logged_ms = max(logs_ms, default=0)
+        self._deployment = scenario.deployment
 
     def start(self, device: Device) -> None:
         super().start(device)
@@ -77,8 +75,7 @@ class BaseMote(Mote):
 
     def release(self, kind: str) -> None:
         if kind == "wipe":
-            paused = [record.id for record in self.confirmed.records if record.paused]
-            self.confirmed.add(CatalogCopy(wiped_ms=self._agenda.now_ms, paused=paused))
+            self.confirmed.note_wipes_end(self._agenda.now_ms, Cursors.of_run(self._folder.path).has_readers)
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:
@@ -95,17 +92,10 @@ class BaseMote(Mote):
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
 
     def _ask_the_readers(self, by_ms: int) -> None:
-        """As the store is wiped. They know which windows they have had the last word on, and nothing but
-        the starts of those is passed on. A window that has left the nodes' logs cannot be made again."""
+        """As the store is wiped."""
         archive, cursors = self._folder.archive(), Cursors.of_run(self._folder.path)
-
-        def is_unsettled(report: Report) -> bool:
-            if (read := cursors.of(report.query)) is None:
-                return False
-            return not report.final or report.report > read or report.reported_at > by_ms
-
-        last_words = archive.last_words(by_ms - self._logged_ms) if cursors != (None, {}) else ()
-        self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), filter(is_unsettled, last_words))
+        lacked = unsettled(archive, cursors, self._deployment, by_ms)
+        self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), lacked)
 
     def _note_loss_by_hand(self) -> None:
         """A store that has gone back of itself was deleted, or replaced by a backup. That is a rollback."""

@@ -48,7 +48,7 @@ class Confirmed:
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
         self._reported_ms: dict[int, int] = {}
-        self._paused: Sequence[int] = ()
+        self.outliving: Sequence[int] = ()
         self.unsettled_ms: dict[int, Sequence[int]] = {}
 
     @property
@@ -63,7 +63,7 @@ class Confirmed:
         self.news.append(tuple(news))
         self._version = max(self._version, news.version)
         if news.wiped_ms > self._wiped_ms:
-            self._wiped_ms, self._paused = news.wiped_ms, news.paused
+            self._wiped_ms, self.outliving = news.wiped_ms, news.outliving
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._reported_ms |= news.reported_ms
@@ -84,6 +84,16 @@ class Confirmed:
         unsettled_ms = [(query_id, sorted(each)) for query_id, each in starts_ms.items()]
         self.add(CatalogCopy(reported_ms=reported_ms, unsettled_ms=unsettled_ms))
 
+    def note_wipes_end(self, now_ms: int, has_readers: bool) -> None:
+        """Without readers, a query that has been dropped owes nothing more. No later wipe brings it back."""
+        outliving = [
+            record.id
+            for record in self.records
+            if record.paused
+            or (has_readers and (record.id in self.outliving or not _has_ended(record, self._wiped_ms)))
+        ]
+        self.add(CatalogCopy(wiped_ms=now_ms, outliving=outliving))
+
     def note(self, stored: CatalogCopy) -> None:
         """An old store has nothing to tell."""
         if stored.version > self._version:
@@ -102,7 +112,7 @@ class Confirmed:
             [row for version, row in self._tables.items() if version > stored.tables_version],
             self._wiped_ms,
             tuple(self._reported_ms.items()),
-            self._paused,
+            self.outliving,
             [row for row in self._questions.values() if row not in held],
             tuple(self.unsettled_ms.items()),
         )

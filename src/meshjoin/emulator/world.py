@@ -169,6 +169,8 @@ class World:
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
         if unsettled_ms := self.base.confirmed.unsettled_ms:
             facts["owed_again"] = list(unsettled_ms.items())
+        if outliving := self.base.confirmed.outliving:
+            facts["outlived_wipe"] = list(outliving)
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)

@@ -95,6 +95,7 @@ class Record:
     owed_again_ms: Mapping[
         int | None, list[int]
     ]  # by query id: the windows that its readers lacked at a wipe
+    outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
 
     def lookups(self, version: int) -> dict[str, Lookup]:
         """The tables that operators had loaded by then, by their names in lower case."""
@@ -138,6 +139,7 @@ def read_record(folder: Path) -> Record:
         ]
         history = _read_history(folder / "queries.json")
         owed_again_ms = dict(run.get("owed_again", ()))
+        outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
     memory = read_rows(folder / "memory.csv", ["node", "peak_ram_bytes", "peak_flash_bytes"])
@@ -156,6 +158,7 @@ def read_record(folder: Path) -> Record:
             for row in memory
         },
         owed_again_ms=owed_again_ms,
+        outlived_wipe=outlived_wipe,
     )
 
 

@@ -45,7 +45,7 @@ class History:
         self.versions: list[Version] = []
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
         self._scenario, self._operated, self._outages = scenario, operated, outages
-        self._owed_again_ms = record.owed_again_ms
+        self._owed_again_ms, self._outlived_wipe = record.owed_again_ms, record.outlived_wipe
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         by_name = defaultdict(list)
@@ -136,6 +136,7 @@ class History:
             last.dropped_ms is not None
             and last.dropped_ms <= outages.base_remembers_from_ms
             and not last.paused
+            and last.id not in self._outlived_wipe
         ):
             return owed[:0], allowed if self._operated else allowed[
                 :0

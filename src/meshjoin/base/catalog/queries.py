@@ -260,15 +260,15 @@ class Catalog:
         return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """A query that was dropped before a wipe's end owes no new window. One that was only replaced or
-        paused goes on, whatever becomes of it afterwards."""
+        """A query that was dropped before a wipe's end owes no new window, unless the run has readers.
+        One that was only replaced or paused goes on, whatever becomes of it afterwards."""
         if record.dropped_ms is None or record.dropped_ms > self._wipe.ended_ms:
             return False
         for later in self.named(record.name):
             if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
                 record = later
         has_ended = record.dropped_ms is not None and record.dropped_ms <= self._wipe.ended_ms
-        return has_ended and record.id not in self._wipe.paused
+        return has_ended and record.id not in self._wipe.outliving
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

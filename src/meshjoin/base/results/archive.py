@@ -126,9 +126,9 @@ class Archive:
             return db.execute(sql, [by_ms]).fetchall() if db else []
 
     def last_words(self, since_ms: int) -> Iterator[Report]:
-        """The latest report on each window that ended since then."""
+        """The latest report on each window that ended since then, newest first."""
         latest = "SELECT max(report) FROM reports WHERE window_end >= ? GROUP BY query_id, window_start"
-        sql = f"SELECT * FROM reports WHERE report IN ({latest})"
+        sql = f"SELECT * FROM reports WHERE report IN ({latest}) ORDER BY report DESC"
         with self._snapshot() as db:
             yield from map(Report.of_row, db.execute(sql, [since_ms]) if db else ())
 

@@ -1,0 +1,35 @@
+"""Which windows the operator asks a wiped base to report afresh. Nothing but their starts is passed on.
+
+Nobody can tell which reports every client holds, with their rows. So all are asked for again, as far back as
+the mesh and the base can go without making new windows late. Of the older ones, those are asked for that a
+reader surely lacks. A window that has left the nodes' logs cannot be made again.
+"""
+
+from collections.abc import Iterator
+
+from meshjoin.base.results.archive import Archive
+from meshjoin.base.store import Report
+from meshjoin.deployment import Deployment
+from meshjoin.node.log import horizon_ms
+from meshjoin.serve.cursors import Cursors
+
+MOST_DOUBTED_WINDOWS = 5_000  # the base answers them all before their queries' new ones
+MOST_DOUBTED_READINGS = 300_000  # taken by the whole mesh, in the span in which those windows end
+
+
+def unsettled(archive: Archive, cursors: Cursors, deployment: Deployment, by_ms: int) -> Iterator[Report]:
+    """The latest report on each such window. None that was made after `by_ms` can have arrived."""
+    if not cursors.has_readers:
+        return
+    tables, flash_bytes = deployment.settings.tables, deployment.settings.hardware.flash_bytes
+    logged_ms = max((horizon_ms(table, flash_bytes) for table in tables.values()), default=0)
+    readings_per_ms = sum(1 / tables[s.kind].period_ms for s in deployment.stations if s.kind in tables)
+    for newer, report in enumerate(archive.last_words(by_ms - logged_ms)):
+        is_affordable = (
+            newer < MOST_DOUBTED_WINDOWS
+            and (by_ms - report.window_end) * readings_per_ms <= MOST_DOUBTED_READINGS
+        )
+        is_unread = (read := cursors.of(report.query)) is not None and report.report > read
+        is_doubted = cursors.clients is not None and is_affordable
+        if is_doubted or is_unread or not report.final or report.reported_at > by_ms:
+            yield report
