@@ -19,4 +19,4 @@ hottest radio spent 70% of what it had in those hours. A client may get a window
 
 **Tried and failed.** Judging all of those windows at every step took 92 s of processor time, and grew with the square of their number. Now 20 of a query wait for the mesh at once, which took 11 s.
 
-Still open: clients have no names, so the quickest speaks for all (`test_a_client_that_is_behind_another_misses_no_window_in_a_wipe`, expected to fail).
+This was not enough: see [wipe-trusts-what-was-sent](wipe-trusts-what-was-sent.md), which replaces the rule for clients.
