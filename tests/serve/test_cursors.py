@@ -60,6 +60,7 @@ def test_a_client_that_took_nothing_from_the_answer_misses_no_window_in_a_wipe(t
         mesh.rain()
         mesh.advance(WARMUP_S + 170)
         assert mesh.http("GET", f"/api/v1/{path}").is_success
+        eventually(lambda: path in ("latest", "status") or Cursors.of_run(mesh.folder).of("flood"))
         mesh.strike_base("wipe", 10)
         mesh.advance(240)
         last_words = {report.window_start_ms: report for report in client.reports()}
