@@ -14,11 +14,22 @@ from typing import NamedTuple
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS
+from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.parking import Parking
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Alive, Battery, Bounded, Detour, Fact, Hello, Logged, Packed, Status
+from meshjoin.wire.messages import (
+    Alive,
+    Battery,
+    Bounded,
+    Detour,
+    Fact,
+    Hello,
+    Logged,
+    Packed,
+    Present,
+    Status,
+)
 
 MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
@@ -26,7 +37,8 @@ TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour th
 PACKET_FRAMES = 6
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
-REST_MS = 5_000  # when every neighbour has failed
+_Answer = Present | Alive | Status | Hello | Logged | Bounded
+_News = Present | Alive | Status | Hello | Battery
 
 
 class _Waiting(NamedTuple):
@@ -63,13 +75,14 @@ class Detours:
         if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
         for fact in facts:
-            is_answer = isinstance(fact, Alive | Status | Hello | Logged | Bounded)
+            if isinstance(fact, Present) and setbacks <= MOST_ANSWER_SETBACKS:
+                fact = self._with_those_waiting(fact)
             if setbacks > MOST_SETBACKS and isinstance(fact, Packed) and now_ms < self._renewed_until_ms:
                 self.post(now_ms, [fact])
-            elif setbacks > (MOST_ANSWER_SETBACKS if is_answer else MOST_SETBACKS):
+            elif setbacks > (MOST_ANSWER_SETBACKS if isinstance(fact, _Answer) else MOST_SETBACKS):
                 self.parking.park(now_ms, fact)
-            elif self._pool.take(held_bytes(fact)):
-                queue = self._news if isinstance(fact, Alive | Status | Hello | Battery) else self._evidence
+            elif self._pool.take(held_bytes(fact), may_borrow=isinstance(fact, Present)):
+                queue = self._news if isinstance(fact, _News) else self._evidence
                 insort(queue, _Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS), key=_place)
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
@@ -114,7 +127,7 @@ class Detours:
         if next_hop is None:
             if was_rested:
                 self._discovery.solicit(now_ms)
-            self._is_rested, self.wake_at_ms = True, now_ms + REST_MS
+            self._is_rested, self.wake_at_ms = True, now_ms + DETOUR_REST_MS
             return
         packet, packet_bytes = self._next_packet()
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
@@ -137,6 +150,17 @@ class Detours:
         else:
             self.post(now_ms, detour.facts, detour.setbacks + 1)
 
+    def _with_those_waiting(self, present: Present) -> Present:
+        """It takes their place in the queue, so long as one packet holds them all."""
+        for each in list(self._news):
+            if isinstance(each.fact, Present):
+                merged = present._replace(sources=present.sources | each.fact.sources)
+                if size_bytes(merged) <= self._packet_bytes:
+                    self._news.remove(each)
+                    self._pool.give_back(held_bytes(each.fact))
+                    present = merged
+        return present
+
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""
         in_flight = self._transport.count(Detour)
@@ -157,12 +181,14 @@ class Detours:
         """A fact that is about to be dropped travels apart, so that it takes no others with it."""
         packet: list[_Waiting] = []
         packet_bytes, turns = 0, (self._evidence or self._news)[0].setbacks // TURN_BACK
+        # Those who are present go along in any case, as the base takes silence for failure.
+        rider = next((each for each in self._news if isinstance(each.fact, Present)), None)
         for queue in (self._evidence, self._news):
             for _ in range(len(queue)):
                 each = queue.popleft()
                 fits = not packet or packet_bytes + size_bytes(each.fact) <= self._packet_bytes
-                if fits and each.setbacks // TURN_BACK == turns:
-                    packet.append(each)
+                if (fits and each.setbacks // TURN_BACK == turns) or each is rider:
+                    packet.append(each._replace(setbacks=min(each.setbacks, (turns + 1) * TURN_BACK - 1)))
                     packet_bytes += size_bytes(each.fact)
                     self._pool.give_back(held_bytes(each.fact))
                 else:
