@@ -50,7 +50,7 @@ class Confirmed:
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
         self._reported_ms: dict[int, int] = {}
-        self._paused: Sequence[int] = ()
+        self.outliving: Sequence[int] = ()
         self.unsettled_ms: dict[int, Sequence[int]] = {}
 
     @property
@@ -65,9 +65,9 @@ class Confirmed:
         self.news.append(tuple(news))
         self.version = max(self.version, news.version)
         if news.wiped_ms == NEVER_WIPED.wiped_ms:
-            self._wiped_ms, self._paused, self._reported_ms, self.unsettled_ms = 0, (), {}, {}
+            self._wiped_ms, self.outliving, self._reported_ms, self.unsettled_ms = 0, (), {}, {}
         if news.wiped_ms > self._wiped_ms:
-            self._wiped_ms, self._paused = news.wiped_ms, news.paused
+            self._wiped_ms, self.outliving = news.wiped_ms, news.outliving
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._reported_ms |= news.reported_ms
@@ -87,6 +87,16 @@ class Confirmed:
         ]
         unsettled_ms = [(query_id, sorted(each)) for query_id, each in starts_ms.items()]
         self.add(CatalogCopy(reported_ms=reported_ms, unsettled_ms=unsettled_ms))
+
+    def note_wipes_end(self, now_ms: int, has_readers: bool) -> None:
+        """Without readers, a query that has been dropped owes nothing more. No later wipe brings it back."""
+        outliving = [
+            record.id
+            for record in self.records
+            if record.paused
+            or (has_readers and (record.id in self.outliving or not _has_ended(record, self._wiped_ms)))
+        ]
+        self.add(CatalogCopy(wiped_ms=now_ms, outliving=outliving))
 
     def undo_wipes_after(self, restored: CatalogCopy) -> None:
         """A backup goes on from where it ends, and knows of the wipes before that."""
@@ -111,7 +121,7 @@ class Confirmed:
             [row for version, row in self._tables.items() if version > stored.tables_version],
             self._wiped_ms,
             tuple(self._reported_ms.items()),
-            self._paused,
+            self.outliving,
             [row for row in self._questions.values() if row not in held],
             tuple(self.unsettled_ms.items()),
         )
