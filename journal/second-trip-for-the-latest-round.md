@@ -11,4 +11,4 @@ for the round that had already ended, and each trip took 10 to 25 s.
 
 **Test.** `tests/base/test_scheduler.py::test_a_few_sources_that_send_no_batches_are_asked_for_the_latest_round_too`, and the saved trial.
 
-**Cost.** One more round's readings in such an answer, which a later batch may repeat. Two of seven seeds of the air still have one late report.
+**Cost.** One more round's readings in such an answer, which a later batch may repeat. With this alone, two of seven seeds of the air still had one late report.

@@ -37,3 +37,8 @@ def test_a_tree_names_nodes_by_id_and_gives_orders_only_to_targets():
     ping, node_of = Order(ping=True), [10 * station for station in range(SIZE)]
     tree = tree_of({3: [1, 3], 5: [1, 3, 5], 2: [2]}, dict.fromkeys(range(SIZE), ping), node_of)
     assert tree == {10: Branch(None, {30: Branch(ping, {50: Branch(ping, {})})}), 20: Branch(ping, {})}
+
+
+def test_in_harsh_air_no_route_takes_a_worse_way_to_share_it_with_another():
+    reach, price = monitor().reach, EVEN + 0.2 * (np.arange(SIZE) == 3)
+    assert [routes_to(reach, [3, GAUGE], price, is_harsh)[GAUGE][1] for is_harsh in (False, True)] == [3, 4]
