@@ -360,9 +360,11 @@ class Base:
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
         is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
+        is_recent = now_ms - self._reached_ms < self._deployment.settings.deadline_ms
+        may_return = is_recent & self.monitor.air.has_spells(now_ms)
         # Links fail by chance too. A node that is heard again at once was never out of reach.
         has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)
-        return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due)
+        return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due, may_return)
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""
