@@ -14,3 +14,6 @@ still said "None, proved", with no banner.
 **Cost.** The details may follow a second later.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** One lost answer still kept an old window on show as the newest for 120 s. A window's requests are now given up after 15 s
+(`test_a_request_for_rows_that_is_never_answered_is_soon_given_up`).

@@ -188,3 +188,14 @@ def test_a_base_that_freezes_over_the_details_of_a_query_is_missed(mesh, tab, as
         expect(tile(page, "Matches")).to_have_text("Unknown")
         for route in held:
             route.abort()
+
+
+def test_a_request_for_rows_that_is_never_answered_is_soon_given_up(mesh):
+    mesh.advance(WARMUP_S + 170)
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        expect(tile(page, "Matches")).to_have_text("None")
+        held = []
+        page.route("**/rows?*", lambda route: held.append(route))
+        with page.expect_event("requestfailed", lambda request: "/rows?" in request.url, timeout=60_000):
+            page.locator("button.query").click()

@@ -18,6 +18,7 @@ from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import LOG_NAME
+from meshjoin.serve.mqtt import Publisher
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood, live_mesh
@@ -189,3 +190,25 @@ def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
         broker.let_write("#")
         eventually(lambda: len(consumer.messages) >= len(numbers))
         assert [json.loads(message.payload)["report"] for message in consumer.messages] == numbers
+
+
+def test_a_backlog_does_not_take_a_round_trip_for_each_report(tmp_path, monkeypatch):
+    """The publisher's count of acknowledged reports, as each goes out, tells how many are on their way."""
+    publishers, acknowledged, run, publish = [], [], Publisher.run, Client.publish
+    monkeypatch.setattr(Publisher, "run", lambda own, stop: publishers.append(own) or run(own, stop))
+    monkeypatch.setattr(
+        Client, "publish", lambda *given: acknowledged.append(publishers[-1].acknowledged) or publish(*given)
+    )
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(
+            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        ) as mesh,
+        mesh.client() as client,
+    ):
+        mesh.stop_service()
+        mesh.advance(WARMUP_S + 350)
+        mesh.start_service()
+        last = list(client.reports())[-1].report
+        eventually(lambda: Cursors.of_run(mesh.folder).broker == last)
+    assert len(acknowledged) >= 10 and len(set(acknowledged)) == 2

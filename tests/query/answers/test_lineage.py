@@ -22,6 +22,17 @@ CASES = {  # the SELECT: its nodes, and its times
     "WITH m AS (SELECT node, ts // 60000 AS ts FROM rain) SELECT node, ts FROM m": ("node", ""),
     "WITH m AS (SELECT node, max(ts) AS ts FROM rain GROUP BY node) SELECT * FROM m": ("node", "ts"),
     "WITH m(ts, node) AS (SELECT node, ts FROM rain) SELECT * FROM m": ("ts", "node"),
+    "FROM (SELECT arg_max(node, mm) AS node, first(ts ORDER BY ts) AS ts FROM rain)": ("node", "ts"),
+    "FROM (SELECT arg_max(node, mm) AS node, arg_max(mm, ts) AS ts FROM rain)": ("node", ""),
+    "FROM (SELECT lag(ts) OVER w AS a, lag(ts, 1, 7) OVER w AS b FROM rain WINDOW w AS (ORDER BY ts))": (
+        "",
+        "a",
+    ),
+    "FROM (SELECT coalesce(a.node, b.node) AS node FROM rain a FULL JOIN soil b USING (ts))": ("node", ""),
+    "SELECT node, sum(mm), max(mm) FROM rain GROUP BY 1 UNION ALL BY NAME SELECT node FROM soil": (
+        "node",
+        "",
+    ),
     "SELECT node FROM (SELECT count(*) AS node FROM rain)": ("", ""),
     "SELECT node, t FROM rain r, LATERAL (SELECT r.ts AS t)": ("node", "t"),
     "SELECT node, ts FROM rain UNION ALL SELECT node, ts // 1000 FROM soil": ("node", ""),

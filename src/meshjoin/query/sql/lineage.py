@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from sqlglot import exp
 
 from meshjoin.query.model import fold_case
+from meshjoin.query.sql.dialect import DIALECT, call_name
 
 Columns = list[tuple[str, str | None]]  # the name and the origin of each
 Tables = Mapping[str, Columns]
@@ -17,10 +18,11 @@ GAP = "", None  # any number of columns of which nothing is known, as COLUMNS(..
 NULL = "NULL"  # the origin of a literal NULL, which agrees with any other
 
 # Each gives one of the values of its first argument.
-_CHOICES = (
-    *(exp.Min, exp.Max, exp.AnyValue, exp.ArgMin, exp.ArgMax, exp.First, exp.Last, exp.FirstValue),
-    *(exp.LastValue, exp.Window, exp.Filter, exp.Order, exp.IgnoreNulls, exp.Paren, exp.Alias),
-)
+_CHOICES = (exp.Min, exp.Max, exp.Window, exp.Filter, exp.Order, exp.IgnoreNulls, exp.Paren, exp.Alias)
+_CHOOSING_CALLS = {
+    *("any_value", "arg_min", "argmin", "min_by", "arg_max", "argmax", "max_by"),
+    *("first", "last", "first_value", "last_value"),
+}
 
 
 def origins_of(tree: exp.Expr, tables: Tables, width: int) -> list[str | None]:
@@ -140,7 +142,7 @@ def _of_item(item: exp.Expr, source: _From, is_outermost: bool) -> Columns:
     ):
         return [GAP]
     is_computed = is_outermost and not isinstance(value, exp.Column | exp.Null)
-    name = fold_case(item.alias or (value.name if isinstance(value, exp.Column) else "?"))
+    name = fold_case(item.alias or (value.name if isinstance(value, exp.Column) else value.sql(DIALECT)))
     return [(name, None if is_computed else _origin(value, source))]
 
 
@@ -163,10 +165,15 @@ def _starred(star: exp.Star, columns: Sequence[tuple[str, str, str | None]], sou
 def _origin(value: exp.Expr, source: _From) -> str | None:
     if isinstance(value, exp.Column):
         return None if value.db else source.origin(fold_case(value.table), fold_case(value.name))
-    if isinstance(value, exp.Coalesce):
-        return _agreed([_origin(each, source) for each in (value.this, *value.expressions)])
-    is_neighbour = isinstance(value, exp.Lag | exp.Lead) and not value.args.get("default")
-    if is_neighbour or isinstance(value, _CHOICES):
+    call, arguments = call_name(value), value.expressions
+    if call in ("coalesce", "ifnull"):
+        return _agreed([_origin(each, source) for each in arguments])
+    if call in _CHOOSING_CALLS | {"lag", "lead"} and len(arguments) in (
+        1,
+        2,
+    ):  # a third is a default or a count
+        return _origin(arguments[0], source)
+    if isinstance(value, _CHOICES):
         return _origin(value.this, source)
     return NULL if isinstance(value, exp.Null) else None
 

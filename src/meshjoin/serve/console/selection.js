@@ -7,6 +7,7 @@ import { keyOf, windowsOf } from "./windows.js";
 
 export const PAGE_ROWS = 50;
 const PLAN_FRESH_MS = 15_000;
+const WINDOW_MS = 15_000; // for which an older window may stay on show
 
 let explainedAtMs = 0;
 
@@ -45,7 +46,7 @@ async function fetchWindow() {
   if (!number || isSame(state.opened)) return;
   const [page, revisions, { nodes }] = await Promise.all(
     [`rows?offset=${offset}&limit=${PAGE_ROWS}`, "revisions", "matches"].map((part) =>
-      get(`/reports/${number}/${part}`),
+      get(`/reports/${number}/${part}`, AbortSignal.timeout(WINDOW_MS)),
     ),
   );
   const isStillWanted = state.pinned ? isSame(wanted()) : page.report.query === state.selected;
