@@ -19,4 +19,4 @@ longer gets a place or a time. Nor does a lookup table's own `ts`.
 **Tried and failed.** Nothing.
 
 **Independent check.** A column lost its place through `arg_max`, `coalesce` and the like, which our dialect keeps as plain calls, and beside two unnamed columns of a
-`UNION ALL BY NAME`. Both are mended, and among the test's cases. A column that `USING` takes from a list of `VALUES` has no place, as before.
+`UNION ALL BY NAME`. So did one that `USING` takes from a list of `VALUES`. All are mended, and among the test's cases.

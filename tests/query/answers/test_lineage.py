@@ -33,6 +33,7 @@ CASES = {  # the SELECT: its nodes, and its times
         "node",
         "",
     ),
+    "WITH w(node, top) AS (VALUES (1, 2)) SELECT node, ts FROM w JOIN rain USING (node)": ("node", "ts"),
     "SELECT node FROM (SELECT count(*) AS node FROM rain)": ("", ""),
     "SELECT node, t FROM rain r, LATERAL (SELECT r.ts AS t)": ("node", "t"),
     "SELECT node, ts FROM rain UNION ALL SELECT node, ts // 1000 FROM soil": ("node", ""),

@@ -43,9 +43,10 @@ class _From:
             list[tuple[str, str, str | None]](),
             dict[str, Columns](),
         )
+        self._equal: Columns = []  # what an inner join's USING tells of columns that may lie in a gap
 
     def origin(self, alias: str, name: str) -> str | None:
-        columns = self.by_alias.get(alias, []) if alias else [each[1:] for each in self.star]
+        columns = self.by_alias.get(alias, []) if alias else [each[1:] for each in self.star] + self._equal
         if name in dict(columns) or GAP in columns or not self.outer:
             return dict(reversed(columns)).get(name)
         return self.outer.origin(alias, name)
@@ -71,6 +72,10 @@ class _From:
             merged = right.keys() & {name for _, name, _ in self.star}
         if join and join.side in ("RIGHT", "FULL"):
             self.star = [(a, n, _agreed([o, right.get(n)]) if n in merged else o) for a, n, o in self.star]
+        if join and not join.side:
+            self._equal += [(name, right.get(name)) for name in merged]
+        elif join and join.side != "LEFT":
+            self._equal = []
         self.star += [each for each in added.star if each[1] not in merged]
         self.by_alias |= added.by_alias
 
