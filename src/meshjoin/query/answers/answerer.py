@@ -65,7 +65,7 @@ class Answerer:
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""
         origins = zip(self.schema, self._origins, strict=True)
-        return [field.name for field, origin in origins if origin == name and field.type == pa.int64()]
+        return [field.name for field, origin in origins if origin == name and pa.types.is_integer(field.type)]
 
     @cached_property
     def _origins(self) -> list[str | None]:
