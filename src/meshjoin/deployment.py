@@ -6,7 +6,7 @@ last decimal place: 8.5 in a DECIMAL(5,1) column is 85.
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from functools import cached_property
 from typing import Any
@@ -154,6 +154,10 @@ class Deployment:
     def width(self) -> int:
         """The most columns that any table has."""
         return max((len(table.columns) for table in self.settings.tables.values()), default=0)
+
+    def lasting_until(self, finish_ms: int) -> "Deployment":
+        """Only the drain changes, so the same windows are owed."""
+        return replace(self, settings=replace(self.settings, drain_ms=finish_ms - self.settings.duration_ms))
 
     def battery_j(self, station: Station) -> float:
         """A `battery_j` column in nodes.csv gives nodes unequal batteries."""

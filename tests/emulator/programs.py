@@ -109,6 +109,7 @@ class Sink:
     rejected_frames = 0
     wake_at_ms = NEVER
     catalog_version = 0
+    is_stuck = False
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True, given_out=0):
         self.outbox = []

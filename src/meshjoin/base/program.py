@@ -144,6 +144,11 @@ class Base:
         """None while the catalog lacks changes that have been confirmed."""
         return None if self.orders.is_restoring else self.store.catalog_version
 
+    @property
+    def is_stuck(self) -> bool:
+        """It waits for a store that takes no commits."""
+        return self.orders.is_restoring or self.store.failure is not None
+
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self.orders.submit(now_ms, sql, submitted_ms)
 

@@ -21,6 +21,7 @@ class Losses:
         default_factory=list
     )  # by the faults that have done their harm
     restored_ms: list[int] = field(default_factory=list)
+    stuck_ms: int = 0  # when the base was last unable to commit, as it made good a restore
 
     def has_struck(self, fault: Fault) -> bool:
         return (fault.start_ms, fault.kind, fault.back_ms) in self.spoilt

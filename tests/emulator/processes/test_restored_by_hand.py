@@ -9,16 +9,20 @@ import sqlite3
 import time
 from contextlib import closing
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
+from meshjoin.serve.backend import Backend
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
@@ -150,6 +154,54 @@ def test_a_store_that_is_found_damaged_as_the_run_ends_is_made_good_from_a_backu
         script(LiveRun(scenario, run, Options(200)), (200, lambda: back_up(run)))
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
+
+
+class StuckLater(Base):
+    """Its store takes back the catalog, and then nothing for longer than the extra time."""
+
+    def on_timer(self, now_ms, battery_mj):
+        self.store._db.execute(f"PRAGMA query_only = {now_ms < 1_100_000}")
+        super().on_timer(now_ms, battery_mj)
+
+
+class StuckAtOnce(StuckLater):
+    def restore(self, now_ms, *copy):
+        self.store._db.execute("PRAGMA query_only = true")
+        super().restore(now_ms, *copy)
+
+
+def restored_near_the_end(run, **options):
+    live = LiveRun(scenario := with_a_late_query(), run, Options(200))
+    script(live, (200, lambda: back_up(run)), (390, live.stop))
+    restore(run, run.with_suffix(".sqlite"))
+    return LiveRun(scenario, run, Options(400, resume=True, **options))
+
+
+@pytest.mark.parametrize("base", ["StuckAtOnce", "StuckLater"])
+def test_time_in_which_a_restored_store_takes_no_commit_does_not_count(tmp_path, base):
+    live = restored_near_the_end(run := tmp_path / "run", software=Software(base=f"{__name__}:{base}"))
+    live.run()
+    reports = pq.read_table(run / "reports.parquet").to_pylist()
+    assert {r["window_start"] for r in reports if r["query"] == "late"} == {330_000, 360_000}
+    assert len({r["window_start"] for r in reports if r["query"] == "wet"}) == 9
+    assert live.is_over and live.failures == 0
+
+
+def doorman(handle):
+    """A service. It notes the times at which the API would take a change, and those at which it would not."""
+    while True:
+        has_ended = handle.look(lambda *_: Backend.has_ended(SimpleNamespace(host=handle)))
+        with handle.store_path.with_name("ended" if has_ended else "open").open("a") as file:
+            file.write(f"{handle.now_ms}\n")
+
+
+def test_changes_are_taken_for_as_long_as_an_outage_has_prolonged_the_run(tmp_path):
+    live = restored_near_the_end(run := tmp_path / "run", service=Service(f"{__name__}:doorman"))
+    (run / "ended").touch()
+    live.world.agenda.at(500_000_000, live.world.inject, fault("crash", 500, 800, 0))
+    live.run()
+    assert max(map(int, (run / "open").read_text().split())) > 1_200_000
+    assert all(int(at_ms) >= 1_400_000 for at_ms in (run / "ended").read_text().split())
 
 
 def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):

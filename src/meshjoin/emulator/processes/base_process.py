@@ -47,23 +47,28 @@ class BaseProcess:
         self._store_files: set[tuple[str, int]] = set()
 
     def respond(self, method: str, now_ms: int, *args: Any) -> Answer:
-        """The result of a poll is the service's requests to the emulator."""
-        self._handle.now_ms, requests = now_ms, None
+        """The result of a poll is the service's requests to the emulator. That of a timer is whether the
+        base is unable to commit."""
+        if method == "prolong":  # before the service sees the time, or it might think that the run had ended
+            self._handle.deployment = self._setup.deployment.lasting_until(*args)
+        self._handle.now_ms = now_ms
+        result: object = None
         self._die_if_the_store_is_gone(now_ms)
         if method == "boot":
             self._boot(now_ms)
         elif method == "poll":
             self._start_service()
             self._handle.run_calls(self._base)
-            requests = self._handle.emulator.take_requests()
+            result = self._handle.emulator.take_requests()
         elif method == "resolve":
             self._handle.emulator.resolve(*args)
         elif method == "close":
             self._base.close()
             self._store_files.clear()
-        else:
+        elif method != "prolong":
             deliver(self._base, method, now_ms, args)
-        return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], requests)
+            result = self._base.is_stuck
+        return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], result)
 
     def _boot(self, now_ms: int) -> None:
         setup, firmware = self._setup, self._setup.firmware

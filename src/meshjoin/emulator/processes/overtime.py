@@ -2,9 +2,11 @@
 
 Damage may show only as the run's folder is written. What the backup lacks is then still in `resume.log` and
 the nodes' logs, and the base needs time to fetch it. So the drain is made longer. No more windows are owed.
+Time counts only while the base runs and its store takes commits.
 """
 
-from dataclasses import replace
+import logging
+from collections.abc import Iterator
 
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.world import World
@@ -12,21 +14,47 @@ from meshjoin.emulator.world import World
 CATCH_UP_MS = 600_000  # on end, as is promised after any outage
 QUIET_MS = 120_000  # a long backlog takes longer, and has been made good once no report comes for this long
 
+log = logging.getLogger(__name__)
+
 
 def finish_ms(world: World) -> int:
     """As things stand."""
-    planned_ms, losses = world.settings.finish_ms, world.base.losses
-    if not losses.restored_ms:
+    planned_ms = world.settings.finish_ms
+    if (caught_up_ms := _caught_up_ms(world)) <= planned_ms:
         return planned_ms
-    back_ms = losses.restored_ms[-1]
-    for fault in sorted((*world.scenario.faults, *world.outages), key=lambda fault: fault.start_ms):
-        if BASE in fault.nodes and fault.end_ms is not None and fault.start_ms < back_ms + CATCH_UP_MS:
-            back_ms = max(back_ms, fault.end_ms)
-    if back_ms + CATCH_UP_MS <= planned_ms:
-        return planned_ms
-    return max(back_ms + CATCH_UP_MS, losses.seen[0] + QUIET_MS)
+    return max(caught_up_ms, world.base.losses.seen[0] + QUIET_MS)
+
+
+def note_stuck(world: World) -> None:
+    """The base cannot commit. If it is making good a restore, its time for that begins anew."""
+    now_ms, losses = world.agenda.now_ms, world.base.losses
+    if now_ms < _caught_up_ms(world) or world.settings.finish_ms <= now_ms < finish_ms(world):
+        if losses.stuck_ms < losses.restored_ms[-1]:
+            log.warning(
+                "At %.0f s, the restored store cannot be written. The run goes on until it has caught up.",
+                now_ms / 1000,
+            )
+        losses.stuck_ms = now_ms
 
 
 def with_overtime(world: World) -> Deployment:
-    settings = replace(world.settings, drain_ms=finish_ms(world) - world.settings.duration_ms)
-    return replace(world.scenario.deployment, settings=settings)
+    return world.scenario.deployment.lasting_until(finish_ms(world))
+
+
+def _caught_up_ms(world: World) -> int:
+    losses = world.base.losses
+    if not losses.restored_ms:
+        return 0
+    back_ms = max(losses.restored_ms[-1], losses.stuck_ms)
+    for start_ms, end_ms in sorted(_absences(world)):
+        if start_ms < back_ms + CATCH_UP_MS:
+            back_ms = max(back_ms, end_ms)
+    return back_ms + CATCH_UP_MS
+
+
+def _absences(world: World) -> Iterator[tuple[int, int]]:
+    """Of the base. One that is meant to last for good is not waited for, but a silent process is."""
+    for number, fault in enumerate((*world.scenario.faults, *world.outages)):
+        is_meant = number < len(world.scenario.faults) or number in world.until_healed
+        if BASE in fault.nodes and (fault.end_ms or (fault.kind == "pause" and not is_meant)):
+            yield fault.start_ms, fault.end_ms or world.agenda.now_ms

@@ -14,6 +14,7 @@ from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.children import Child, note_pid
 from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start, Weigh, Weight
 from meshjoin.emulator.processes.memory import proportional_bytes
+from meshjoin.emulator.processes.overtime import finish_ms, note_stuck
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.switchboard import Event
 from meshjoin.emulator.processes.worker import Answer
@@ -78,14 +79,19 @@ class RemoteBase(RemoteDevice):
         self._speed, self._folder = speed, context.world.folder
         self._is_polled = False  # in this life: so it has had all that must come before its service
         self._unconfirmed: list[tuple[int, object]] = []  # results that the log must hold first
+        self._told_finish_ms = context.world.settings.finish_ms
 
     def boot(self, now_ms: int) -> None:
         self._is_polled, self._unconfirmed = False, []
         self._folder.insist(disk.prove_room, self._folder.path)
+        self._told_finish_ms = self._context.world.settings.finish_ms
         super().boot(now_ms)
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         self._folder.write_ahead()
+        if method != "boot" and (until_ms := finish_ms(self._context.world)) != self._told_finish_ms:
+            self._told_finish_ms = until_ms
+            super().call("prolong", now_ms, until_ms)
         super().call(method, now_ms, *args)
 
     def keep_polling(self) -> None:
@@ -102,6 +108,8 @@ class RemoteBase(RemoteDevice):
     def answered(self, event: Event, answer: Answer) -> None:
         """In the midst of taking in answers, so it must not wait for room."""
         super().answered(event, answer)
+        if event.method == "on_timer" and answer[-1]:
+            note_stuck(self._context.world)
         if event.method != "poll":
             return
         for ticket, what, args in answer[-1]:

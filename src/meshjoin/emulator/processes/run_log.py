@@ -42,7 +42,7 @@ ACCOUNTS_EVERY_MS = 10_000  # they are long. The energy of later frames is worke
 _HEAD = struct.Struct("<II")  # an entry's length and checksum
 _MARK = struct.Struct("<Q")
 _CHECKSUM_SEED = 1  # so that a run of zeros is no entry
-_ROUTINE = {"now_ms", "frames", "saved", "accounts", "seen"}  # changes that can wait for the second's sync
+_ROUTINE = {"now_ms", "frames", "saved", "accounts", "seen", "stuck_ms"}  # these wait for the second's sync
 _CLOCK_WOULD_GO_BACK = "Resuming would set the mesh's clock back, so put back a whole copy of the stopped run"
 
 
@@ -93,7 +93,7 @@ class RunLog:
             world.medium.charge_again(frame)
         world.base.orders = [Order(*order) for order in state.get("orders", ())]
         spoilt, restored_ms = (list(state.get(name, ())) for name in ("spoilt", "restored_ms"))
-        world.base.losses = Losses(state.get("seen", (0, 0)), spoilt, restored_ms)
+        world.base.losses = Losses(state.get("seen", (0, 0)), spoilt, restored_ms, state.get("stuck_ms", 0))
         self.numbers = NumberClock.after(state.get("number", 0))
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]

@@ -30,6 +30,8 @@ export async function refresh() {
   const [status, queries, matches, emulated] = await Promise.all(
     ["/status", "/queries", "/matches", "/emulator"].map((path) => get(path, signal)),
   );
+  // A run goes on for longer while a restore is being made good.
+  if (status.now_ms >= state.deployment.finish_ms) state.deployment = await get("/deployment", signal);
   for (const { latest } of queries) if (latest) remember(latest, true);
   const nodes = new Map(status.nodes.map((node) => [node.node, node]));
   update({ status, nodes, queries, matches, emulated, connected: true, isSignedOut: false });

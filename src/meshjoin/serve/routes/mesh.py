@@ -21,7 +21,7 @@ def get_identity(backend: Served, role: Annotated[Role, ANY_TOKEN]) -> Identity:
 
 @router.get("/deployment", response_model=Deployment)
 def get_deployment(backend: Served) -> Response:
-    """It never changes during a run."""
+    """It never changes during a run, but that `finish_ms` moves on while a restore is made good."""
     settings, origin = backend.host.deployment.settings, backend.results.origin
     deployment = Deployment(
         name=settings.name,
