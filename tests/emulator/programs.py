@@ -198,6 +198,9 @@ class Archive:
     def progress(self):
         return 0, 0
 
+    def last_report(self, up_to):
+        return 0
+
     def catalog(self, after_table):
         """Here a query's text is its name in capitals, and its name is its id."""
         records, version, wiped_ms = {}, 0, 0

@@ -36,6 +36,10 @@ def restore(mesh, backup):
         backup.rename(mesh.folder / "base.sqlite")
 
 
+def unnumbered(reports):
+    return [report._replace(report=0, follows=0, follows_in_query=0) for report in reports]
+
+
 def assert_has_every_window(mesh):
     verdict = mesh.verdict(operated=True)
     assert verdict.ok, "\n".join(map(str, verdict.violations))
@@ -60,7 +64,48 @@ def test_a_backup_makes_good_a_later_loss(kind, restored_s):
     mesh.run_to(600).simulation.inject(Fault(600_000, 612_000, kind, (0,), 300_000))
     restore(mesh.run_to(restored_s), backup)
     assert_has_every_window(mesh)
-    assert mesh.reports()[: len(kept)] == kept
+    assert unnumbered(mesh.reports()[: len(kept)]) == unnumbered(kept)
+
+
+class Reader:
+    """Applies the rule of docs/api.md, to all the reports or to those of one query."""
+
+    def __init__(self, mesh, query):
+        self.mesh, self.query, self.kept = mesh, query, []
+
+    def read(self):
+        after = self.kept[-1].report if self.kept else 0
+        for report in self.mesh.archive.reports(after, self.query):
+            follows = report.follows_in_query if self.query else report.follows
+            self.kept = [*(each for each in self.kept if each.report <= follows), report]
+        return self.kept
+
+
+@pytest.mark.parametrize("loss", ["wipe", "rollback", "restore"])
+def test_reports_that_a_client_was_told_to_discard_come_again_if_a_backup_brings_them_back(loss):
+    mesh = in_a_storm()
+    older, newer = backup_of(mesh.run_to(400)), backup_of(mesh.run_to(600))
+    readers = Reader(mesh, None), Reader(mesh, mesh.reports()[0].query)
+
+    def all_agree_at(at_s):
+        mesh.run_to(at_s)
+        return all(reader.read() == mesh.reports() for reader in readers)
+
+    assert all_agree_at(620)
+    if loss == "restore":
+        restore(mesh, older)
+    else:
+        mesh.simulation.inject(Fault(620_000, 630_000, loss, (0,), 220_000))
+    assert all_agree_at(760)
+    replaced = backup_of(mesh)
+    restore(mesh, newer)
+    assert all_agree_at(860)
+    mesh.simulation.inject(Fault(860_000, 870_000, "rollback", (0,), 300_000))
+    assert all_agree_at(960)
+    restore(mesh, replaced)
+    assert all_agree_at(1_100)
+    mesh.archive.require_sound()
+    assert mesh.verdict(operated=True).violations == ()
 
 
 def test_but_not_an_earlier_wipe():

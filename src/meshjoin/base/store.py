@@ -23,6 +23,7 @@ from typing import Any
 import numpy as np
 
 from meshjoin.base.errors import StoreError, UncertainCommit
+from meshjoin.base.renumbering import renumber
 from meshjoin.base.store_file import (
     begin_checksums,
     connect,
@@ -225,6 +226,10 @@ class Store:
                 "SET report = excluded.report, window_start = max(window_start, excluded.window_start)",
                 [report.query_id, report.query, report.report, report.window_start],
             )
+
+    def publish_again(self, after: int) -> None:
+        with damage_explained(self._path), self.transaction():
+            renumber(self._db, after, self.next_report)
 
     def answer(self, report: int) -> bytes | None:
         [data] = self._db.execute("SELECT data FROM answers WHERE report = ?", [report]).fetchone() or [None]

@@ -7,11 +7,11 @@ starts, it is first given what its store lacks of that copy, however that was lo
 
 import sqlite3
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import dropwhile
 from typing import Any
 
-from meshjoin.base.store import CatalogCopy
+from meshjoin.base.store import NUMBERS_PER_MS, CatalogCopy, Store
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
@@ -47,6 +47,8 @@ class BaseMote(Mote):
         """Those that no store has been seen to hold."""
         self.confirmed = Confirmed()
         self.losses = Losses()
+        self.number_now: Callable[[], int] = lambda: 0
+        """In a resumed run, the clock that the base takes its numbers from."""
         self._note_outage = note_outage
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
@@ -80,6 +82,9 @@ class BaseMote(Mote):
         archive, losses = self._folder.insist(self._own_archive), self.losses
         if not losses.is_restore(found := self._folder.insist(archive.progress)):
             return
+        lost = self._folder.insist(self._numbers_lost)
+        self._folder.insist(self._publish_again)
+        losses.disowned.append(lost)
         self._folder.insist(self._backups.begin_anew)
         self.confirmed.undo_wipes_after(self._folder.insist(archive.catalog, self.confirmed.tables_version))
         restore = Fault(at_ms, at_ms + 1, "rollback", (self.node,), max(at_ms - found[0], 1))
@@ -108,8 +113,26 @@ class BaseMote(Mote):
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+        self.losses.disowned.append(self._folder.insist(self._numbers_lost))
         self.losses.note_struck(fault, self._folder.insist(self._folder.archive().progress))
         self._folder.write_ahead()
+
+    @property
+    def _given_out(self) -> int:
+        """No report has had a higher number, and every later one will."""
+        return max(self._agenda.now_ms * NUMBERS_PER_MS, self.number_now())
+
+    def _numbers_lost(self) -> tuple[int, int]:
+        """Just after a loss."""
+        return self._folder.archive().last_report(given_out := self._given_out), given_out
+
+    def _publish_again(self) -> None:
+        """Whatever a restored store holds that an earlier loss had taken, and all that follows it."""
+        archive = self._folder.archive()
+        if kept := [after for after, up_to in self.losses.disowned if archive.last_report(up_to) > after]:
+            path, durable = self._folder.store_path, self._folder.can_be_resumed
+            with closing(Store(path, durable, now_ms=0, given_out=self._given_out)) as store:
+                store.publish_again(min(kept))
 
     def _ask_the_readers(self, by_ms: int) -> None:
         """As the store is wiped."""

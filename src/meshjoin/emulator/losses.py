@@ -22,6 +22,8 @@ class Losses:
     )  # by the faults that have done their harm
     restored_ms: list[int] = field(default_factory=list)
     stuck_ms: int = 0  # when the base was last unable to commit, as it made good a restore
+    disowned: list[tuple[int, int]] = field(default_factory=list)
+    """For each loss: clients are told to discard the reports after the first number, up to the second."""
 
     def has_struck(self, fault: Fault) -> bool:
         return (fault.start_ms, fault.kind, fault.back_ms) in self.spoilt

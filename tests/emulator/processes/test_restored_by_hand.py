@@ -26,6 +26,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
+from tests.stories.test_restores import unnumbered
 
 
 def wet(mm):
@@ -211,7 +212,9 @@ def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):
     kept = Archive(run.with_suffix(".sqlite"), scenario.deployment).reports()
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
-    assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+    again = Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)]
+    assert kept and unnumbered(again) == unnumbered(kept)
+    assert again[0].follows == 0 and again[0].report > kept[-1].report
 
 
 @pytest.mark.parametrize("is_replaced", [True, False], ids=["old store", "no store"])

@@ -114,6 +114,12 @@ class Archive:
             written_ms, version = db.execute(sql, [CATALOG_VERSION]).fetchone() if db else (0, 0)
         return written_ms or 0, version or 0
 
+    def last_report(self, up_to: int) -> int:
+        """Of the numbers up to that one."""
+        sql = "SELECT coalesce(max(report), 0) FROM reports WHERE report <= ?"
+        with self._snapshot() as db:
+            return db.execute(sql, [up_to]).fetchone()[0] if db else 0
+
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])

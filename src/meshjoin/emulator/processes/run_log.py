@@ -92,9 +92,9 @@ class RunLog:
         for frame in uncharged:
             world.medium.charge_again(frame)
         world.base.orders = [Order(*order) for order in state.get("orders", ())]
-        spoilt, restored_ms = (list(state.get(name, ())) for name in ("spoilt", "restored_ms"))
-        world.base.losses = Losses(state.get("seen", (0, 0)), spoilt, restored_ms, state.get("stuck_ms", 0))
+        world.base.losses = Losses(**{name: copy(state[name]) for name in vars(Losses()) if name in state})
         self.numbers = NumberClock.after(state.get("number", 0))
+        world.base.number_now = self.numbers.now
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]
         world.resume(state.get("now_ms", 0), outages, [Storm(*storm) for storm in state.get("storms", ())])
