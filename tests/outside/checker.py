@@ -5,6 +5,7 @@ it counts how often each promise was put to the test, so that a record in which 
 pass for a good one.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from enum import StrEnum
@@ -13,9 +14,9 @@ from itertools import pairwise, takewhile
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.question import Question
 from meshjoin.verify.values import beyond
-from tests.outside.outages import SLACK_MS, Outages
+from tests.outside.outages import SLACK_MS, Outage, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
-from tests.outside.terms import Term, Terms
+from tests.outside.terms import Term, Terms, lacked_at
 from tests.outside.truth import Answers, Fate, Match, Matches
 
 CATCH_UP_MS = 600_000
@@ -73,14 +74,18 @@ class Check:
             by_term[self._terms.of(report)].append(report)
         for query_id in {report["query_id"] for report in by_term[None]}:
             self._demand(False, Promise.IN_ORDER, f"query {query_id} reports, and nobody submitted it")
+        wipe = self._outages.last_wipe(math.inf if is_final else reports[-1]["reported_at_ms"])
         for term in self._terms.all:
-            self._check_term(term, by_term[term], is_final)
+            self._check_term(term, by_term[term], wipe, is_final)
 
-    def _check_term(self, term: Term, reports: list[Event], is_final: bool) -> None:
-        """A wipe excuses no window: a record is short enough for all of them to come again."""
+    def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
         question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
         owed = term.owed_starts_ms
+        if wipe:
+            seen = [report for report in self._lost.values() if self._terms.of(report) is term]
+            lacked = lacked_at(wipe, term, firsts, seen, self._record.events["report"])
+            owed = term.owed_after(wipe, firsts, self._outages.due_ms, lacked)
         if not is_final:
             owed = owed[: len(firsts)]
         unlike = sorted(set(firsts) ^ set(owed))
@@ -112,7 +117,8 @@ class Check:
         self._demand(counted, Promise.IN_ORDER, f"{where}: revisions do not count up from 0")
         whole = first["window_start_ms"] + term.question.size_ms == end_ms <= at_ms
         self._demand(whole, Promise.IN_ORDER, f"{where}: of the wrong size, or reported before its end")
-        self._demand(at_ms <= self._outages.due_ms(end_ms), Promise.ON_TIME, f"{where}: came at {at_ms}")
+        due_ms = self._outages.due_ms(max(end_ms, self._outages.installed_ms))  # it may be reported afresh
+        self._demand(at_ms <= due_ms, Promise.ON_TIME, f"{where}: came at {at_ms}")
         final = all(report["status"] != "complete" for report in revisions[:-1])
         self._demand(final, Promise.NOT_LOST, f"{where}: something follows complete")
         failures = [report["failure"] for report in revisions if report["failure"] is not None]

@@ -51,7 +51,7 @@ class Outages:
         ]  # fmt: skip
         self.store_losses = [o for o in self.all if BASE in o.nodes and o.kind in LOSES_LOG]
         wipes = [o for o in self.store_losses if o.kind == "wipe" and o.surely_from_ms <= as_of_ms]
-        self._installed_ms = max((wipe.latest_ms + INSTALL_MS for wipe in wipes), default=0)
+        self.installed_ms = max((wipe.latest_ms + INSTALL_MS for wipe in wipes), default=0)
         self.all += [
             o._replace(kind="crash", earliest_ms=o.earliest_ms - o.back_ms)
             for o in self.store_losses
@@ -68,13 +68,18 @@ class Outages:
 
     def due_ms(self, window_end_ms: int) -> int:
         """The deadline runs from the window's end, or from the return of a base that was down. A wiped one
-        first has the time that any submission has, for the windows that it reports afresh too."""
-        due_ms = max(window_end_ms, self._installed_ms) + self.deadline_ms
+        first has the time that any submission has."""
+        due_ms = window_end_ms + self.deadline_ms
         for outage in sorted(self.all, key=lambda outage: outage.earliest_ms):
             away = outage._replace(latest_ms=outage.latest_ms + INSTALL_MS * (outage.kind == "wipe"))
             if BASE in away.nodes and away.kind in NOT_SAMPLING and away.touches(window_end_ms, due_ms):
                 due_ms = max(due_ms, away.latest_ms + self.deadline_ms)
         return due_ms
+
+    def last_wipe(self, by_ms: float) -> Outage | None:
+        """Of the base, before a moment at which it was running."""
+        wipes = [o for o in self.store_losses if o.kind == "wipe" and o.earliest_ms + o.latest_ms < 2 * by_ms]
+        return max(wipes, key=lambda wipe: wipe.latest_ms, default=None)
 
     def holed(self, start_ms: int, end_ms: int, as_of_ms: int) -> set[int]:
         """Those whose log may not cover this window."""

@@ -161,7 +161,7 @@ def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_l
     promised(story == [complete(rows=9)], story)
 
 
-@known_issue("a wipe before the first client")
+@known_issue("a wipe before a query's first reader")
 def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
     mesh.measure(**STORM)

@@ -19,10 +19,11 @@ def in_a_storm(*queries, seconds=900):
     return mesh
 
 
-def read(mesh, query=EVERY_QUERY):
-    """A client takes all the reports so far."""
-    cursors = ClientCursors(mesh.folder)
-    cursors.note(query, max((report.report for report in mesh.reports()), default=0))
+def read(mesh, query=EVERY_QUERY, is_silent=False):
+    """A client takes all the reports so far, and says so unless it is silent."""
+    cursors, last = ClientCursors(mesh.folder), max((report.report for report in mesh.reports()), default=0)
+    cursors.note_sent(query, last)
+    cursors.note_said(query, 0 if is_silent else last)
     cursors.save()
 
 
@@ -30,26 +31,20 @@ def firsts_s(mesh, query="flash_flood"):
     return [r.window_start // 1000 for r in mesh.reports() if r.revision == 0 and r.query == query]
 
 
-def attend(mesh):
-    """A client asks for something other than reports."""
-    cursors = ClientCursors(mesh.folder)
-    cursors.has_clients = True
-    cursors.save()
+def test_a_run_whose_readers_are_caught_up_goes_on_from_its_first_window_without_a_report():
+    mesh = in_a_storm(FLASH_FLOOD, ScheduledQuery("total", TOTAL, drop_ms=600_000))
+    read(mesh.run_to(590))
+    mesh.fault("wipe", 0, for_s=40)
+    mesh.keeps_every_promise()
+    assert (firsts_s(mesh), firsts_s(mesh, "total")) == (list(range(570, 1_140, 30)), [])
 
 
-@pytest.fixture
-def long_ago(monkeypatch):
-    """No window is recent enough to come again merely because a client may lack it."""
-    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)
-
-
-@pytest.mark.parametrize("client", [read, attend])
 @pytest.mark.parametrize(
     ("later", "later_s"), [(None, 0), ("wipe", 615), ("wipe", 900), ("crash", 615), ("rollback", 900)]
 )
-def test_every_window_comes_again_since_any_client_may_lack_it(client, later, later_s):
+def test_every_window_comes_again_for_a_client_that_has_said_nothing(later, later_s):
     mesh = in_a_storm(FLASH_FLOOD, TOTAL)
-    client(mesh.run_to(600))
+    read(mesh.run_to(600), is_silent=True)
     mesh.fault("wipe", 0, for_s=10)
     if later:
         mesh.run_to(later_s).fault(later, 0, for_s=10)
@@ -61,9 +56,9 @@ def test_every_window_comes_again_since_any_client_may_lack_it(client, later, la
 
 
 @pytest.mark.parametrize("wipes_s", [[600], [570], [570, 640], [600, 900]], ids=str)
-def test_a_query_that_is_dropped_by_a_wipes_end_still_reports_the_windows_that_had_ended(wipes_s):
+def test_a_query_that_is_dropped_by_a_wipes_end_goes_on_for_a_reader_that_is_behind(wipes_s):
     mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000))
-    read(mesh.run_to(560))
+    read(mesh.run_to(560), is_silent=True)
     for at_s in wipes_s:
         mesh.run_to(at_s).fault("wipe", 0, for_s=40)
     mesh.keeps_every_promise()
@@ -91,19 +86,19 @@ def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
     assert any("never reported" in violation.detail for violation in violations)
 
 
-@known_issue("a wipe takes what a client far behind lacks")
+@known_issue("a wipe takes what a long silent stream lacks")
 @pytest.mark.parametrize(("bound", "most"), [("MOST_DOUBTED_WINDOWS", 4), ("MOST_DOUBTED_READINGS", 24)])
-def test_a_client_that_is_far_behind_another_misses_no_window(monkeypatch, bound, most):
+def test_a_client_that_has_long_been_silent_misses_no_window(monkeypatch, bound, most):
     monkeypatch.setattr(readers, bound, most)  # which else takes days to reach
     mesh = in_a_storm(FLASH_FLOOD)
-    read(mesh.run_to(590))
+    read(mesh.run_to(590), is_silent=True)
     mesh.run_to(595).fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
     assert {450, 480, 510, 540} <= set(firsts_s(mesh))
     promised(firsts_s(mesh)[0] == 240, firsts_s(mesh))
 
 
-def test_an_old_window_that_a_client_holds_as_incomplete_is_still_revised(long_ago):
+def test_an_old_window_that_a_client_holds_as_incomplete_is_still_revised():
     mesh = in_a_storm(FLASH_FLOOD)
     mesh.run_to(290).fault("sleep", 3, for_s=300)
     assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
@@ -126,7 +121,7 @@ def test_an_old_window_that_a_client_holds_as_incomplete_is_still_revised(long_a
     ],
     ids=str,
 )
-def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm, long_ago):
+def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm):
     mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_500)
     read(mesh.run_to(290))
     for kind, at_s in harm:
@@ -138,7 +133,7 @@ def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm, long_
     )
 
 
-def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other(long_ago):
+def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other():
     mesh = in_a_storm(FLASH_FLOOD)
     mesh.run_to(290).fault("sleep", 3, for_s=200)
     read(mesh.run_to(470))
@@ -152,7 +147,7 @@ def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other
     assert mesh.story_of(300)[-1] == complete(rows=9)
 
 
-def test_a_client_of_one_query_speaks_for_no_other(long_ago):
+def test_a_client_of_one_query_speaks_for_no_other():
     mesh = in_a_storm(FLASH_FLOOD, TOTAL)
     read(mesh.run_to(290))
     read(mesh.run_to(590), "Total")
@@ -161,7 +156,7 @@ def test_a_client_of_one_query_speaks_for_no_other(long_ago):
     assert (firsts_s(mesh)[0], firsts_s(mesh, "total")[0]) == (270, 570)
 
 
-def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read(long_ago):
+def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read():
     mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=390_000))
     read(mesh.run_to(290))
     mesh.run_to(600).fault("wipe", 0, for_s=10)
@@ -173,7 +168,7 @@ def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read(lo
 @pytest.mark.parametrize(
     ("starts_s", "complaint"), [([240, 270, 300], "never reported"), ([300], "not owed")]
 )
-def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(starts_s, complaint, long_ago):
+def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(starts_s, complaint):
     mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=330_000), seconds=600)
     read(mesh.run_to(290))
     mesh.run_to(500).fault("wipe", 0, for_s=10)
@@ -185,7 +180,8 @@ def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(start
     assert any(complaint in violation.detail for violation in violations)
 
 
-def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch, long_ago):
+def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch):
+    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)  # they were never sent, so no bound holds
     mesh = in_a_storm(FLASH_FLOOD, seconds=4_200)
     read(mesh.run_to(290))
     mesh.run_to(3_900).fault("wipe", 0, for_s=10)

@@ -89,7 +89,7 @@ class BaseMote(Mote):
 
     def release(self, kind: str) -> None:
         if kind == "wipe" and not self.losses.is_restored_since_wipe:
-            self.confirmed.note_wipes_end(self._agenda.now_ms, Cursors.of_run(self._folder.path).has_readers)
+            self.confirmed.note_wipes_end(self._agenda.now_ms)
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:

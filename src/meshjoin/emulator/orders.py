@@ -88,13 +88,18 @@ class Confirmed:
         unsettled_ms = [(query_id, sorted(each)) for query_id, each in starts_ms.items()]
         self.add(CatalogCopy(reported_ms=reported_ms, unsettled_ms=unsettled_ms))
 
-    def note_wipes_end(self, now_ms: int, has_readers: bool) -> None:
-        """Without readers, a query that has been dropped owes nothing more. No later wipe brings it back."""
+    def note_wipes_end(self, now_ms: int) -> None:
+        """A query that has been dropped owes nothing more, unless a reader is behind with its reports.
+        No later wipe brings it back."""
+        behind = {record.name.lower() for record in self.records if self.unsettled_ms.get(record.id)}
         outliving = [
             record.id
             for record in self.records
             if record.paused
-            or (has_readers and (record.id in self.outliving or not _has_ended(record, self._wiped_ms)))
+            or (
+                record.name.lower() in behind
+                and (record.id in self.outliving or not _has_ended(record, self._wiped_ms))
+            )
         ]
         self.add(CatalogCopy(wiped_ms=now_ms, outliving=outliving))
 

@@ -1,8 +1,8 @@
 """Which windows the operator asks a wiped base to report afresh. Nothing but their starts is passed on.
 
-Nobody can tell which reports every client holds, with their rows. So all are asked for again, as far back as
-the mesh and the base can go without making new windows late. Of the older ones, those are asked for that a
-reader surely lacks. A window that has left the nodes' logs cannot be made again.
+They are those on which a reader is not known to have had the last word. One that was sent, and that its
+client has not said it is past, is only in doubt. Those are asked for as far back as the mesh and the base can
+go without making new windows late. A window that has left the nodes' logs cannot be made again.
 """
 
 from collections.abc import Iterator
@@ -19,7 +19,7 @@ MOST_DOUBTED_READINGS = 300_000  # taken by the whole mesh, in the span in which
 
 def unsettled(archive: Archive, cursors: Cursors, deployment: Deployment, by_ms: int) -> Iterator[Report]:
     """The latest report on each such window. None that was made after `by_ms` can have arrived."""
-    if not cursors.has_readers:
+    if cursors.broker is None and not any(cursors.clients):
         return
     tables, flash_bytes = deployment.settings.tables, deployment.settings.hardware.flash_bytes
     logged_ms = max((horizon_ms(table, flash_bytes) for table in tables.values()), default=0)
@@ -29,7 +29,7 @@ def unsettled(archive: Archive, cursors: Cursors, deployment: Deployment, by_ms:
             newer < MOST_DOUBTED_WINDOWS
             and (by_ms - report.window_end) * readings_per_ms <= MOST_DOUBTED_READINGS
         )
-        is_unread = (read := cursors.of(report.query)) is not None and report.report > read
-        is_doubted = cursors.clients is not None and is_affordable
-        if is_doubted or is_unread or not report.final or report.reported_at > by_ms:
+        is_awaited = cursors.has_reader(report.query) and (not report.final or report.reported_at > by_ms)
+        read = cursors.of(report.query) if is_affordable else cursors.at_best(report.query)
+        if is_awaited or (read is not None and report.report > read):
             yield report

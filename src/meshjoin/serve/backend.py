@@ -87,6 +87,7 @@ class Backend:
     def follow(self, stop: threading.Event) -> None:
         """Keeps the tally and the cursors fresh, logs the store's notices, and notes when the clock moved."""
         logged: list[Notice] = []
+        self.cursors.stop = stop
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
             self.cursors.save()
@@ -99,11 +100,20 @@ class Backend:
         self.cursors.save()
 
     def note_reader(self, query: str, after: int) -> None:
-        """A client has asked for the reports that follow. It may be the first to wait for any."""
-        if query.lower() not in self.cursors.handed and (
-            query == EVERY_QUERY or any(query.lower() == each.name.lower() for each in self.archive.queries())
-        ):
-            self.cursors.note(query, min(after, self.tally.last_report))
+        """A client has asked for the reports that follow, and so has said that it is past the rest."""
+        if self._can_be_read(query):
+            last = self.tally.last_report  # which may lag
+            self.cursors.note_said(query, after if after <= last or self.archive.report(after) else last)
+
+    def note_glance(self, query: str) -> None:
+        """A client has asked for the latest reports, and may wait for their revisions."""
+        if self._can_be_read(query):
+            self.cursors.note_glance(query)
+
+    def _can_be_read(self, query: str) -> bool:
+        if query == EVERY_QUERY or self.cursors.knows(query):
+            return True
+        return any(query.lower() == each.name.lower() for each in self.archive.queries())
 
     def has_ended(self) -> bool:
         """The run is over and its folder is written, so nothing may change any more."""

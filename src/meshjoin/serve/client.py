@@ -8,8 +8,8 @@ with Client.for_run("runs/tonight") as mesh:
 
 import json
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -29,6 +29,7 @@ T = TypeVar("T")
 ANSWER_S = 120.0  # the base may be planning
 SILENT_STREAM_S = 20.0  # several keep-alives
 RECONNECT_S = 0.25
+SAY_EVERY_S = 1.0
 PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 507: Refused}
 
@@ -123,16 +124,25 @@ class Client:
     def watch(
         self, query: str = "", after: int = 0, patience_s: float = PATIENCE_S
     ) -> Iterator[schemas.Report]:
-        """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`."""
+        """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`.
+
+        A report counts as taken once the next is asked for. The stream is then soon reopened after it, which
+        tells the base that a wipe need not bring its window back.
+        """
         heard_s = time.monotonic()
         while time.monotonic() - heard_s <= patience_s:
+            said, said_s = after, time.monotonic()
             try:
-                for line in self._stream(query, after):
-                    if line.startswith("data: "):
-                        report = schemas.Report.model_validate_json(line.removeprefix("data: "))
-                        yield report
-                        after = report.report
-                    heard_s = time.monotonic()
+                with closing(self._stream(query, after)) as batches:
+                    for lines in batches:
+                        for line in lines:
+                            if line.startswith("data: "):
+                                report = schemas.Report.model_validate_json(line.removeprefix("data: "))
+                                yield report
+                                after = report.report
+                            heard_s = time.monotonic()
+                        if after != said and heard_s - said_s >= SAY_EVERY_S:
+                            break
             except (httpx.TransportError, Unreachable):
                 time.sleep(RECONNECT_S)
         raise Unreachable(self._url)
@@ -225,13 +235,13 @@ class Client:
         except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
             raise Unreachable(self._url) from error
 
-    def _stream(self, query: str, after: int) -> Iterator[str]:
+    def _stream(self, query: str, after: int) -> Generator[list[str], None, None]:
         parameters: dict[str, Any] = {"query": query, "after": after}
         with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
             unended = ""  # behind a proxy, a stream may end in the middle of a line with no error
             for text in self._checked(response).iter_text():
                 *lines, unended = (unended + text).split("\n")
-                yield from lines
+                yield lines
 
     def _checked(self, response: httpx.Response) -> httpx.Response:
         if response.is_success:

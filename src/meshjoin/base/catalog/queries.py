@@ -260,7 +260,7 @@ class Catalog:
         return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """A query that was dropped before a wipe's end owes no new window, unless the run has readers.
+        """A query that was dropped before a wipe's end owes no new window, unless a reader was behind.
         One that was only replaced or paused goes on, whatever becomes of it afterwards."""
         if record.dropped_ms is None or record.dropped_ms > self._wipe.ended_ms:
             return False

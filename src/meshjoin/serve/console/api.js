@@ -1,6 +1,7 @@
 // The public API, which is all that the console uses. The token is kept for this tab alone.
 
 const ROOT = "/api/v1";
+const SAY_EVERY_MS = 1_000;
 const SILENT_STREAM_MS = 20_000; // several keep-alives
 const ANSWER_MS = 120_000; // the base may be planning
 
@@ -47,6 +48,7 @@ export async function download(report, format) {
 }
 
 // EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
+// It ends soon after it has brought reports: to open the next is to tell the base how far the console has got.
 export async function* reportsAfter(number) {
   const silence = new AbortController();
   const unlessSilent = (promise) => {
@@ -55,11 +57,15 @@ export async function* reportsAfter(number) {
   };
   const response = await unlessSilent(request("GET", `/stream?after=${number}`, { signal: silence.signal }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let unread = ""; ;) {
+  const sayAt = performance.now() + SAY_EVERY_MS;
+  for (let unread = "", hasNews = false; !hasNews || performance.now() < sayAt; ) {
     const { value, done } = await unlessSilent(reader.read());
     if (done) return;
     const lines = (unread + value).split("\n");
     unread = lines.pop();
-    yield* lines.filter((line) => line.startsWith("data: ")).map((line) => JSON.parse(line.slice(6)));
+    const events = lines.filter((line) => line.startsWith("data: "));
+    hasNews ||= events.length > 0;
+    yield* events.map((line) => JSON.parse(line.slice(6)));
   }
+  await reader.cancel();
 }

@@ -53,6 +53,7 @@ async function keepFollowing() {
 
 async function keepStreaming(after) {
   for (;;) {
+    const rested = rest();
     try {
       for await (const report of reportsAfter(after)) {
         if (report.follows < after) forgetBetween(report.follows, report.report);
@@ -63,6 +64,6 @@ async function keepStreaming(after) {
     } catch {
       // The poll is what tells the operator that the base is away.
     }
-    await rest();
+    await rested;
   }
 }

@@ -35,7 +35,6 @@ async def _backend(request: Request) -> Backend:
 async def _any_role(request: Request, _: Annotated[object, Depends(_bearer)]) -> Role:
     if request.state.role is None:
         raise HTTPException(401, "this needs a valid token", {"WWW-Authenticate": "Bearer"})
-    request.app.state.backend.cursors.has_clients = True
     return request.state.role
 
 

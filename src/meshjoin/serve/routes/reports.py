@@ -10,9 +10,11 @@ import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from fastapi import APIRouter, BackgroundTasks, Depends, Header, HTTPException, Path, Query, Response
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
+from starlette.types import Receive, Send
+from starlette.types import Scope as Connection
 
 from meshjoin.base import store
 from meshjoin.base.results.archive import PAGE_REPORTS
@@ -30,7 +32,7 @@ router = APIRouter(tags=["reports"])
 LARGEST_NUMBER = 2**53  # what SQLite and JavaScript can both count to
 LARGEST_PAGE_ROWS = 10_000
 STREAMED_AT_ONCE = 200
-KEEP_ALIVE_S = 5.0
+KEEP_ALIVE_S = 1.0  # it also wakes a client that has yet to say how far it has got
 UNKNOWN = problems(http_404="No report has this number.")
 
 After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports that follow this number.")]
@@ -52,19 +54,18 @@ Numbered = Annotated[store.Report, Depends(_numbered)]
 
 
 @router.get("/reports")
-def list_reports(
-    backend: Served, once_sent: BackgroundTasks, after: After = 0, query: OfQuery = "", limit: Limit = 100
-) -> list[Report]:
+def list_reports(backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
     """In order of publication. For the next page, pass the last `report` as `after`."""
     backend.note_reader(query, after)
     if page := backend.archive.reports(after, query or None, limit):
-        once_sent.add_task(backend.cursors.note, query, page[-1].report)
+        backend.cursors.note_sent(query, page[-1].report)
     return [backend.results.describe(report) for report in page]
 
 
 @router.get("/latest")
 def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
     """The most recent reports, oldest first."""
+    backend.note_glance(query)
     return [backend.results.describe(r) for r in backend.archive.latest_reports(query or None, limit)]
 
 
@@ -94,9 +95,7 @@ def stream_reports(
     if after and not backend.archive.report(after) and not backend.may_have_lost(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
     backend.note_reader(query, after)
-    return StreamingResponse(
-        _events(backend, after, query.lower() or None, follow), media_type="text/event-stream"
-    )
+    return _Stream(backend, after, query, follow)
 
 
 @router.get("/reports/{number}", responses=UNKNOWN)
@@ -158,6 +157,20 @@ def download_rows(
     )
 
 
+class _Stream(StreamingResponse):
+    """For as long as it is open, its client counts as being where it began."""
+
+    def __init__(self, backend: Backend, after: int, query: str, follow: bool) -> None:
+        events = _events(backend, after, query.lower() or None, follow)
+        super().__init__(events, media_type="text/event-stream")
+        self._cursors, self._place = backend.cursors, (query, after)
+
+    async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
+        with self._cursors.streaming(*self._place):
+            await run_in_threadpool(self._cursors.save)
+            await super().__call__(scope, receive, send)
+
+
 async def _events(backend: Backend, after: int, query: str | None, follow: bool) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_s = time.monotonic()
@@ -175,7 +188,7 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
         if events:
-            backend.cursors.note(query or EVERY_QUERY, after)
+            backend.cursors.note_sent(query or EVERY_QUERY, after)
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
