@@ -14,7 +14,7 @@ store, and no frame that is still to come depends on them. So the base cannot te
 Only a second copy tells the two runs apart. Putting one back from the emulator would be a disk that no fault can strike, and word that the base never got over the air.
 A source that is merely away is named for the same reason, and the window is complete again when it returns. A client that holds a `complete` report should keep it: its rows are true.
 
-A wipe has the same effect on [every recent window](wipe-trusts-what-was-sent.md), since the base cannot tell which of them each client holds.
+A wipe has the same effect on [the windows that it brings back](wipe-trusts-what-was-sent.md) for a reader that is behind, if another already holds them.
 
 **Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it`, expected to fail
 
