@@ -6,6 +6,10 @@ are further apart than that, or have a boot or a damaged record between them, ma
 a pause, a wipe, a rollback and an overwritten past all look the same, and none can pass for a span
 in which the sensor measured nothing.
 
+A node that vouches for a span beyond its last tick first leaves a *mark*, so that no later crash can take the
+word back. It lies one place beyond the next tick's, whose write may be torn. Ticks overwrite it, so it takes
+no room. Only a boot or a pause that comes first makes a record of it.
+
 A write that got lost leaves an intact record of an earlier lap of the ring. So each checksum also
 tells its record's lap, and a record of the wrong lap counts as damaged.
 """
@@ -20,7 +24,7 @@ from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import Flash
 from meshjoin.wire.series import Reading
 
-_BOOT, _BLANK, _READING = 1, 2, 3
+_MARK, _BOOT, _BLANK, _READING = range(4)
 _CHECK_BYTES = 4
 _PAGE_RECORDS = 16
 _LAPS = 256  # then their numbers repeat. Any of them may be found at boot, which leaves 24 bits of the check
@@ -93,10 +97,22 @@ class Log:
         self._no_values = (0,) * len(table.columns)
         newest, position = max(self._ring.intact(), default=(None, -1))
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
+        if newest and newest.kind == _MARK:
+            self._written -= 2
+            self._append(newest.ts, _BLANK, self._no_values)
         self._append(now_ms, _BOOT, self._no_values)
 
     def append(self, now_ms: int, values: Values | None) -> None:
+        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
+            self._append(self._newest.ts, _BLANK, self._no_values)
         self._append(now_ms, _READING if values else _BLANK, values or self._no_values)
+
+    def vouch(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
+        """As `read`, and the log will cover as much after a crash."""
+        stretches = self.read(start_ms, end_ms, now_ms)
+        if stretches and (last_ms := stretches[-1].end_ms - 1) > self._newest.ts:
+            self._write(self._written + 1, last_ms, _MARK, self._no_values)
+        return stretches
 
     def read(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
         """The parts of [start_ms, end_ms) that the log covers, oldest first."""
@@ -142,20 +158,25 @@ class Log:
         return 0, until_ms, True
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
-        lap, head = divmod(self._written, self._ring.capacity)
-        self._ring.write(head, _Record(now_ms, kind, values, lap % _LAPS))
+        self._write(self._written, now_ms, kind, values)
         self._written += 1
 
+    def _write(self, number: int, ts: int, kind: int, values: Values) -> None:
+        lap, position = divmod(number, self._ring.capacity)
+        self._newest = _Record(ts, kind, values, lap % _LAPS)
+        self._ring.write(position, self._newest)
+
     def _newest_first(self) -> Iterator[_Record | None]:
-        """A lost write leaves a record of another lap, or one older than the next to be overwritten."""
+        """A lost write leaves a mark, a record of another lap, or one older than the ring's oldest."""
         newest_lap, head = divmod(self._written, self._ring.capacity)
         oldest, _ = next(self._ring.read_back(head, head + 1))
-        oldest_ms = oldest.ts if oldest else 0
+        oldest_ms = oldest.ts if oldest and oldest.kind != _MARK else 0
         for stop, floor, lap in ((head, 0, newest_lap), (self._ring.capacity, head, newest_lap - 1)):
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
                 for record, _ in self._ring.read_back(first, stop):
-                    yield record if record and record.lap == lap % _LAPS and record.ts >= oldest_ms else None
+                    is_in_place = record and record.kind != _MARK and record.lap == lap % _LAPS
+                    yield record if record and is_in_place and record.ts >= oldest_ms else None
                 stop = first
 
 
