@@ -16,7 +16,7 @@ A source that is merely away is named for the same reason, and the window is com
 
 A source that has only crashed, even just after the window, [can vouch for it again](crash-takes-back-a-word.md).
 
-A wipe has the same effect on [every recent window](wipe-trusts-what-was-sent.md), since the base cannot tell which of them each client holds.
+A wipe has the same effect on [the windows that it brings back](wipe-trusts-what-was-sent.md) for a reader that is behind, if another already holds them.
 
 **Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it`, expected to fail
 

@@ -55,6 +55,7 @@ async function keepFollowing() {
 
 async function keepStreaming(after) {
   for (;;) {
+    const rested = rest();
     try {
       for await (const report of reportsAfter(after)) {
         if (report.follows < after) forgetBetween(report.follows, report.report);
@@ -65,6 +66,6 @@ async function keepStreaming(after) {
     } catch {
       // The poll is what tells the operator that the base is away.
     }
-    await rest();
+    await rested;
   }
 }
