@@ -162,6 +162,10 @@ def run(
         print(f"Console  {access.console_url}\nCommands meshjoin status --run {out}", flush=True)
         display, shown = RunDisplay(with_overtime(live.world), out), []
 
+        def show(now_ms: int) -> None:
+            display.prolong(with_overtime(live.world))
+            display.show_time_and_results(now_ms)
+
         def sum_up(summary: Summary) -> None:
             shown.append(summary)
             display.show_summary(summary, live.pace.achieved_speed)
@@ -172,7 +176,7 @@ def run(
             print(f"The console stays at {access.console_url} until you press Ctrl-C.", flush=True)
 
         with _stopped_by_signals(live.stop), display:
-            summary = live.run(display.show_time_and_results, linger if keep_serving else None)
+            summary = live.run(show, linger if keep_serving else None)
     if not shown:
         sum_up(summary)
     if not live.is_over:

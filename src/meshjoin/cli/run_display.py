@@ -39,6 +39,10 @@ class RunDisplay:
     def __exit__(self, *_: object) -> None:
         self._progress.stop()
 
+    def prolong(self, deployment: Deployment) -> None:
+        self._settings = deployment.settings
+        self._progress.update(self._task, total=self._settings.finish_ms)
+
     def show_time(self, now_ms: int) -> None:
         settings = self._settings
         phase = "Running" if now_ms < settings.duration_ms else "Draining"
