@@ -4,6 +4,7 @@ import pytest
 
 from meshjoin.base.errors import StoreError
 from meshjoin.scenario.model import ScheduledQuery
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
 
 CHANGES = {
@@ -83,3 +84,14 @@ def test_a_notice_that_finds_no_room_is_shown_at_once_and_written_later(disk):
     assert mesh.archive.notices() == []
     disk.make_room()
     assert mesh.run_to(400).archive.notices() == [notice]
+
+
+@known_issue("verify-blames-a-full-store")
+def test_the_verifier_excuses_reports_that_waited_for_room(disk):
+    mesh = stormy_mesh()
+    disk.fill()
+    mesh.run_to(420)
+    disk.make_room()
+    verdict = mesh.verdict(operated=True)
+    assert verdict.delivery.complete_at_last == 12
+    promised(verdict.ok, verdict.violations)

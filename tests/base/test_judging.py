@@ -166,6 +166,33 @@ def test_a_base_that_has_lost_the_survey_warns_if_its_own_links_cannot_carry_a_q
     assert (record.warning or "").startswith("energy: node 1 ") if heard == 1 else not record.warning
 
 
+def with_the_survey_lost(heard):
+    mesh = behind_six_gauges(heard).running(RAIN)
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.fault("crash", *range(1, 43), for_s=10)
+    return mesh.run_to(420)
+
+
+@known_issue("lost-survey-misjudges")
+def test_a_query_that_fits_is_admitted_though_the_base_and_every_node_have_lost_the_survey():
+    decision = submit(with_the_survey_lost(heard=6), PROBES)
+    promised(decision.admitted, decision.reason)
+
+
+def test_but_the_map_does_not_stand_in_for_links_that_are_missing():
+    assert not submit(with_the_survey_lost(heard=1), PROBES).admitted
+
+
+@known_issue("spells-pass-for-a-fault")
+def test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused():
+    for seed in range(2, 8):  # about one in three shows it
+        mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55, burst_ms=8_000)
+        [record] = mesh.running(PROBES, seed=seed).archive.queries()
+        if record.state == "running" and not record.warning:
+            mesh.base.drop(mesh.simulation.now_ms, "probes")
+            promised((decision := submit(mesh, PROBES)).admitted, decision.reason)
+
+
 def test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused(capsys):
     mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
     display = RunDisplay(mesh.deployment, mesh.folder)

@@ -1,16 +1,19 @@
 """Whatever has gone wrong at the base shows in the API, on the command line and in the console alike."""
 
 import json
+import threading
 from contextlib import closing
 from dataclasses import replace
 
 import pytest
 from playwright.sync_api import expect
 
+from meshjoin.base.errors import UnreadableStore
 from meshjoin.scenario.model import Trace
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit
 from tests.base.disk import Disk, files_limited_to
+from tests.base.test_store_file import damage
 from tests.cli.test_scenario import meshjoin
 from tests.known_issues import promised
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
@@ -248,3 +251,14 @@ def test_with_no_room_for_the_audit_log_only_a_repeat_is_answered(mesh, method, 
     assert send(has_room=False)[::2] == (507, version)
     assert (first := send(has_room=True))[2] > version
     assert send(has_room=False) == first
+
+
+def test_damage_that_only_a_request_finds_ends_the_service(flooded, monkeypatch):
+    failures = []
+    monkeypatch.setattr(threading, "excepthook", lambda failure: failures.append(failure.exc_value))
+    flooded.call(lambda base, _: base.store._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall())
+    flooded.stop_service()
+    damage(flooded.store_path, "reports_by_query", b"flood\x02\x02", b"flood\x02\x03")  # hides report 2
+    flooded.start_service()
+    assert "damaged" in flooded.http("GET", "/api/v1/reports?query=flood").json()["reason"]
+    assert isinstance(eventually(lambda: failures)[0], UnreadableStore)

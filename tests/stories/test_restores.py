@@ -9,6 +9,7 @@ from meshjoin.base.errors import UnreadableStore
 from meshjoin.scenario.model import Fault
 from meshjoin.verify.violation import Promise
 from tests.base.test_judging import PROBES, RAIN, behind_six_gauges
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of
 
 EVERY_WINDOW = dict.fromkeys(range(240_000, 1_140_000, 30_000), 9)
@@ -98,8 +99,28 @@ def test_a_query_that_the_base_refused_after_the_survey_stays_refused_as_it_was(
     assert mesh.run_to(400).archive.queries() == decided and decided[0].state == "refused"
 
 
+@known_issue("lost-survey-misjudges")
+def test_so_does_one_that_it_refused_just_before_a_kill():
+    mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
+    mesh.run_until(lambda: not mesh.base.catalog.latest("probes").admitted)
+    mesh.fault("crash", *range(1, 43), for_s=10)
+    restore(mesh, None)
+    record = mesh.run_to(240).archive.queries()[0]
+    promised(record.state == "refused", record)
+
+
 def test_a_base_does_not_start_on_the_store_of_another_run():
     mesh, other = in_a_storm(), line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD, seed=2)
     restore(mesh.run_to(400), backup_of(other))
     with pytest.raises(UnreadableStore, match="another run"):
         mesh.run_to(420)
+
+
+@known_issue("verify-repeats-a-recovery")
+def test_one_recovery_in_a_short_run_is_not_held_against_the_season():
+    mesh = behind_six_gauges(heard=1).running()
+    mesh.fault("crash", *range(1, 43), for_s=10)
+    restore(mesh, None)
+    spent_mj = mesh.run_to(420).radio_mj(1)
+    assert mesh.run_to(600).radio_mj(1) == spent_mj
+    promised((verdict := mesh.verdict(operated=True)).ok, verdict.violations)

@@ -96,22 +96,24 @@ class BaseMote(Mote):
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:
-        """Only once, though a run resumes inside the fault: by then a backup may be in the store's place."""
-        if self.losses.has_struck(fault):
+        """Only once, though a run resumes inside the fault: by then a backup may be in the store's place.
+        So it is logged first. If a kill cuts it short, a store that is left counts as restored by hand."""
+        if not self.losses.has_struck(fault):
+            self.note_restore(self._agenda.now_ms - 2)
+            self.note_changes()
+            if fault.kind == "wipe":
+                with suppress(sqlite3.OperationalError):
+                    self._ask_the_readers(fault.start_ms - IN_TRANSIT_MS)
+            self.losses.note_struck(fault, (0, 0))
+            self._folder.write_ahead()
+        elif any(self._folder.insist(self._folder.archive().progress)):
             return
-        self.note_restore(self._agenda.now_ms - 2)
-        self.note_changes()
-        if fault.kind == "wipe":
-            with suppress(sqlite3.OperationalError):
-                self._ask_the_readers(fault.start_ms - IN_TRANSIT_MS)
-        self.losses.seen = 0, 0
-        self._folder.write_ahead()
         self._folder.insist(self._backups.update, fault.start_ms)
         if fault.kind == "wipe":
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
-        self.losses.note_struck(fault, self._folder.insist(self._folder.archive().progress))
+        self.losses.seen = self._folder.insist(self._folder.archive().progress)
         self._folder.write_ahead()
 
     def _ask_the_readers(self, by_ms: int) -> None:

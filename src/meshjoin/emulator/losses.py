@@ -19,7 +19,7 @@ class Losses:
     seen: Progress = (0, 0)  # the furthest since the last loss. It may lag, and is never ahead
     spoilt: list[tuple[int, str, int]] = field(
         default_factory=list
-    )  # by the faults that have done their harm
+    )  # by the faults that have begun their harm
     restored_ms: list[int] = field(default_factory=list)
 
     def has_struck(self, fault: Fault) -> bool:
@@ -32,7 +32,7 @@ class Losses:
     def is_restore(self, found: Progress) -> bool:
         """It has gone back, or has regained what a loss had taken."""
         last_loss_ms = self.spoilt[-1][0] if self.spoilt else 0
-        return found < self.seen or self.seen[0] < found[0] < last_loss_ms
+        return found < self.seen or self.seen[0] < found[0] <= last_loss_ms
 
     @property
     def is_restored_since_wipe(self) -> bool:

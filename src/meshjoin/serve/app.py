@@ -14,7 +14,7 @@ from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
 from meshjoin.base.catalog import NoSuchQuery
-from meshjoin.base.errors import StoreError, UncertainCommit
+from meshjoin.base.errors import StoreError, UncertainCommit, UnreadableStore
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.logs import Audit
@@ -105,6 +105,9 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoSuchQuery):  # another operator got there first
         return problem(409, str(error))
+    if isinstance(error, UnreadableStore):
+        request.app.state.backend.damage = error
+        return problem(500, "the base's store is damaged, and must be restored: the run's output says how")
     if isinstance(error, UncertainCommit):
         return problem(500, f"{error}. The change may yet take effect: repeat it once the disk works")
     if isinstance(error, StoreError):

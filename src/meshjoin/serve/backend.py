@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 from fastapi import HTTPException
 
 from meshjoin.base.desk import Planning, Unfinished
+from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Notice, QueryRecord, Report
@@ -83,6 +84,8 @@ class Backend:
         self._rested_s = 0.0
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
         self._clock = host.now_ms, time.monotonic()
+        self.damage: UnreadableStore | None = None
+        """That a request has found. It ends the service, and so the base, as any that the base finds does."""
 
     def follow(self, stop: threading.Event) -> None:
         """Keeps the tally and the cursors fresh, logs the store's notices, and notes when the clock moved."""
@@ -90,6 +93,8 @@ class Backend:
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
             self.cursors.save()
+            if self.damage:
+                raise self.damage
             for notice in (notices := self.archive.notices()):
                 if notice not in logged:
                     log("notice", logging.WARNING, **notice._asdict())

@@ -7,6 +7,7 @@ import pytest
 from meshjoin.base.catalog import orders
 from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.emulator.orders import Order
+from meshjoin.scenario.model import ScheduledQuery
 from tests.known_issues import known_issue, promised
 from tests.stories.mesh import line_of, summary
 
@@ -68,3 +69,17 @@ def test_the_loop_never_waits_for_the_plan(planning, go_on):
     Timer(2, freed.set).start()
     go_on(mesh)
     promised(not mesh.base.catalog.named("slow"), "it waited")
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_scheduled_submission_does_not_take_the_name_of_a_paused_query(is_dropped):
+    paused, other = (summary("wet", f"SELECT node, ts FROM rain WHERE mm > {mm}") for mm in (8, 1))
+    mesh = line_of("base", "rain").running(paused, ScheduledQuery("wet", other, 300_000))
+    mesh.base.desk.pause(mesh.simulation.now_ms, "wet")
+    mesh.run_to(300.1)
+    if is_dropped:
+        mesh.base.desk.drop(300_100, "wet")
+    mesh.fault("crash", 0, for_s=5)
+    kept, refused = mesh.run_to(320).archive.queries()
+    assert (kept.sql, kept.state) == (paused, "dropped" if is_dropped else "paused")
+    assert (refused.sql, refused.state) == (other, "refused") and "is paused" in refused.reason

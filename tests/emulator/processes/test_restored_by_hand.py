@@ -7,7 +7,7 @@ import shutil
 import signal
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 
 import pyarrow.parquet as pq
@@ -15,6 +15,7 @@ import pytest
 
 from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
@@ -22,6 +23,7 @@ from meshjoin.scenario.read import as_it_happened
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
+from tests.known_issues import known_issue, promised
 
 
 def wet(mm):
@@ -158,6 +160,45 @@ def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):
     assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
 
 
+@pytest.mark.parametrize("kind", ["wipe", "rollback"])
+@pytest.mark.parametrize("is_restored", [True, False], ids=["a backup", "nothing"])
+def test_nor_is_one_that_is_restored_after_a_kill_in_the_midst_of_it(tmp_path, kind, is_restored):
+    loss = replace(fault(kind, 250, 300, 0), back_ms=200_000 if is_restored else 40_000)
+    scenario, run = with_a_late_query(loss), tmp_path / "run"
+    medium = multiprocessing.get_context("spawn").Process(target=live_until_spoilt, args=[scenario, run])
+    medium.start()
+    medium.join()
+    assert medium.exitcode == -signal.SIGKILL
+    eventually(lambda: not any(status_of(pid_of(run, path.stem)) for path in run.glob("nodes/*.pid")))
+    kept = Archive(run.with_suffix(".sqlite"), scenario.deployment).reports()
+    if is_restored:
+        restore(run, run.with_suffix(".sqlite"))
+    LiveRun(scenario, run, Options(200, resume=True)).run()
+    is_kept = Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+    assert kept and is_kept == (is_restored or kind == "rollback")
+    assert verify(as_it_happened(scenario, run), run).violations == ()
+
+
+def live_until_spoilt(scenario, run):
+    remove = Backups._remove_store
+    Backups._remove_store = lambda backups: (remove(backups), os.kill(os.getpid(), signal.SIGKILL))
+    script(LiveRun(scenario, run, Options(200)), (200, lambda: back_up(run)))
+
+
+def test_a_log_that_is_put_back_while_its_nodes_wipe_lasts_is_not_wiped(tmp_path):
+    scenario, run = with_a_late_query(fault("wipe", 250, 300, 1)), tmp_path / "run"
+    flash, copy = run / "nodes" / "1.flash", tmp_path / "1.flash"
+    live = LiveRun(scenario, run, Options(200))
+    script(live, (245, lambda: shutil.copy(flash, copy)), (255, live.stop))
+    assert any(copy.read_bytes()) and not any(flash.read_bytes())
+    shutil.copy(copy, flash)
+    live = LiveRun(scenario, run, Options(200, resume=True))
+    script(live, (270, live.stop))
+    assert flash.read_bytes() == copy.read_bytes()
+    LiveRun(scenario, run, Options(200, resume=True)).run()
+    assert verify(as_it_happened(scenario, run), run).violations == ()
+
+
 def test_the_backup_of_another_run_is_refused_and_nothing_is_changed(tmp_path):
     kill(run := tmp_path / "run")
     kill(other := tmp_path / "other")
@@ -186,3 +227,15 @@ def test_nor_after_a_restore_on_a_machine_whose_clock_has_been_set_back(tmp_path
     restore(run, run.with_suffix(".sqlite"))
     monkeypatch.setattr(time, "time_ns", lambda: 0)
     assert max(lost) < min(numbers_until(400, run)[len(kept) :])
+
+
+@known_issue("copy-of-a-run-shares-its-mark")
+def test_the_store_of_a_copy_that_has_gone_its_own_way_is_refused(tmp_path):
+    numbers_until(200, run := tmp_path / "run", is_resumed=False)
+    numbers_until(260, copy := shutil.copytree(run, tmp_path / "copy"))
+    numbers_until(320, run)
+    back_up(copy)
+    restore(run, copy.with_suffix(".sqlite"))
+    with suppress(UnreadableStore):
+        numbers_until(330, run)
+        promised(False, "the copy's reports pass for this run's")

@@ -50,7 +50,11 @@ class CatalogApi:
             if not replace:
                 reason = f"a query named {known.name} is already running: drop or replace it"
                 return Decision(record.name, False, reason)
-        entry, decision = self._judge(record, self.beside(record.name), override_energy)
+        if known and known.state == "paused" and not (replace or is_same_text(known.sql, sql)):
+            reason = f"a query named {known.name} is paused: resume, drop or replace it"
+            entry, decision = None, Decision(record.name, False, reason)
+        else:
+            entry, decision = self._judge(record, self.beside(record.name), override_energy)
         ended = self._making_way_for(entry, self.catalog.owing) if entry else []
         self.catalog.commit(now_ms, [*ended, _decided(record, decision)], [entry] if entry else [])
         return decision

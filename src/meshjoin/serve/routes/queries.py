@@ -5,7 +5,6 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, HTTPException, Path, Request
 
 from meshjoin.base import catalog
-from meshjoin.base.catalog.api import is_same_text
 from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name
 from meshjoin.serve.backend import text
@@ -41,9 +40,6 @@ def submit_query(request: Request, backend: Served, body: Submission) -> Decisio
     sql, override = body.sql, body.override_energy
 
     def submit(base: Base, now_ms: int) -> catalog.Decision:
-        known = base.catalog.latest(statement_name(sql) or "")
-        if known and known.state == "paused" and not is_same_text(known.sql, sql):
-            raise HTTPException(409, f"a query named {known.name} is paused: resume, drop or replace it")
         return base.desk.submit(now_ms, sql, override_energy=override)
 
     return _admitted(request, backend.change(submit, text(sql, is_to_run=True)))
