@@ -170,6 +170,8 @@ class World:
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
         if unsettled_ms := self.base.confirmed.unsettled_ms:
             facts["owed_again"] = list(unsettled_ms.items())
+        if outliving := self.base.confirmed.outliving:
+            facts["outlived_wipe"] = list(outliving)
         if restored_ms := self.base.losses.restored_ms:
             facts["restored_ms"] = restored_ms
         now_ms = self.agenda.now_ms

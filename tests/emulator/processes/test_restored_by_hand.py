@@ -123,6 +123,10 @@ def restore(run, backup):
 
 def assert_ends_with_every_window(scenario, run):
     LiveRun(scenario, run, Options(200, resume=True)).run()
+    assert_has_every_window(scenario, run)
+
+
+def assert_has_every_window(scenario, run):
     reports = pq.read_table(run / "reports.parquet").to_pylist()
     for name in ("wet", "late"):
         starts_s = {report["window_start"] // 1000 for report in reports if report["query"] == name}
@@ -197,6 +201,21 @@ def test_a_log_that_is_put_back_while_its_nodes_wipe_lasts_is_not_wiped(tmp_path
     assert flash.read_bytes() == copy.read_bytes()
     LiveRun(scenario, run, Options(200, resume=True)).run()
     assert verify(as_it_happened(scenario, run), run).violations == ()
+
+
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["old store", "no store"])
+def test_a_store_that_is_deleted_under_the_running_base_is_made_good(tmp_path, is_replaced):
+    def delete():
+        for part in run.glob("base.sqlite*"):
+            part.unlink()
+        if is_replaced:
+            run.with_suffix(".sqlite").rename(run / "base.sqlite")
+
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(200))
+    script(live, (160, lambda: back_up(run)), (200, delete))
+    assert live.failures == 0
+    assert_has_every_window(scenario, run)
 
 
 def test_the_backup_of_another_run_is_refused_and_nothing_is_changed(tmp_path):

@@ -41,6 +41,7 @@ class Standing(NamedTuple):
     failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
     severed: np.ndarray  # on evidence that a full queue cannot produce
     is_due: np.ndarray  # it should have spoken unasked
+    may_return: np.ndarray | bool = False  # a bad spell could explain its silence
 
 
 @dataclass(eq=False)
