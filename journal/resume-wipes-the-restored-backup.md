@@ -15,4 +15,4 @@ the base goes on from where the backup ends, and to the verifier those losses we
 
 **Cost.** One more sync of `resume.log` for each loss of the store. `run.json` gains `restored_ms`.
 
-**Tried and failed.** Nothing. A node's flash is still spoilt again when a run resumes inside its wipe: its host does that later, and tells nobody when it is done. A kill in the midst of the store's wipe has it done again too.
+**Tried and failed.** Nothing. A node's flash, and a kill in the midst of the wipe, were [mended later](resume-spoils-twice.md).

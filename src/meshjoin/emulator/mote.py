@@ -98,7 +98,7 @@ class Mote:
             self._unreported.append((dst, acked))
 
     def strike(self, fault: Fault) -> None:
-        """Its start is past when a run resumes."""
+        """Its start is past when a run resumes. Spoiling a flash twice as of one time is like once."""
         self._faults[fault.kind] += 1
         self._settle(NEVER if fault.end_ms is None else fault.end_ms)
         if fault.kind in ("wipe", "rollback"):
@@ -109,9 +109,7 @@ class Mote:
         self._settle(NEVER)
 
     def _spoil(self, fault: Fault) -> None:
-        """Not again when a run resumes inside the fault: by then its log may have been put back."""
-        if fault.start_ms >= self._agenda.now_ms:
-            self.device.spoil_flash(fault)
+        self.device.spoil_flash(fault)
 
     def _settle(self, until_ms: int) -> None:
         """Bring the device and the radio into the state that the faults now dictate."""

@@ -64,6 +64,8 @@ class World:
         self.until_healed: list[int] = []
         """The outages that an operator has injected with no end."""
         self.storms: list[Storm] = []
+        self.spoilt_flashes: list[tuple[int, int, str, int]] = []
+        """The wipes and rollbacks that hosts have carried out, as the fields of their notices."""
 
     def resume(self, stopped_ms: int, outages: Sequence[Fault], storms: Sequence[Storm]) -> None:
         """Before `start`: take up a run that stopped then. The stop is an outage, a crash of every node.

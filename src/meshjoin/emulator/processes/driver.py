@@ -32,6 +32,7 @@ from meshjoin.emulator.processes.host import (
     Notice,
     Saved,
     Share,
+    Spoilt,
     ThisMachine,
     Weigh,
     Weight,
@@ -315,6 +316,8 @@ class LiveRun:
                 case Saved(node, times):
                     for ts in times:
                         self.world.motes[node].note_saved(ts)
+                case Spoilt():
+                    self.world.spoilt_flashes.append(notice[:])
                 case Health():
                     machine.heed(notice)
                 case Weight(memory_bytes):

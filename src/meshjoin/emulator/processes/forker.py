@@ -31,6 +31,7 @@ from meshjoin.emulator.processes.host import (
     Saved,
     Share,
     Spoil,
+    Spoilt,
     Start,
     Weigh,
     Weight,
@@ -97,6 +98,7 @@ class Forker:
             case Spoil(node, fault):
                 with closing((board := self._board(node)).chip):
                     board.spoil_flash(fault)
+                self._pipe.send([Spoilt.by(node, fault)])
             case Audit(node, times):
                 with closing((board := self._board(node)).chip):
                     self._pipe.send([Saved(node, sorted(set(times).intersection(board.saved_times())))])

@@ -62,6 +62,19 @@ class Saved(NamedTuple):
     times: list[int]
 
 
+class Spoilt(NamedTuple):
+    """A `Spoil` is done."""
+
+    node: int
+    start_ms: int
+    kind: str
+    back_ms: int
+
+    @classmethod
+    def by(cls, node: int, fault: Fault) -> "Spoilt":
+        return cls(node, fault.start_ms, fault.kind, fault.back_ms)
+
+
 class Died(NamedTuple):
     """A process ended unasked. A negative `exit_code` is the signal that killed it."""
 
@@ -84,7 +97,7 @@ class Health(NamedTuple):
 
 
 Command = Start | Kill | Freeze | Spoil | Audit | Weigh
-Notice = Saved | Died | Weight | Health
+Notice = Saved | Spoilt | Died | Weight | Health
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ from typing import Any
 from meshjoin.deployment import Values
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.mote import Mote, Reading
-from meshjoin.emulator.processes.host import Audit, Died, Freeze, Host, Kill, Spoil, Start
+from meshjoin.emulator.processes.host import Audit, Died, Freeze, Host, Kill, Spoil, Spoilt, Start
 from meshjoin.emulator.processes.switchboard import Event, Line, Switchboard
 from meshjoin.emulator.processes.worker import Answer
 from meshjoin.emulator.world import World
@@ -96,7 +96,9 @@ class RemoteDevice:
         self._host.post(Audit(self.node, times))
 
     def spoil_flash(self, fault: Fault) -> None:
-        self._host.post(Spoil(self.node, fault))
+        """Not again when a run resumes inside the fault: by then the log may have been put back."""
+        if Spoilt.by(self.node, fault) not in self._context.world.spoilt_flashes:
+            self._host.post(Spoil(self.node, fault))
 
     def freeze(self, frozen: bool) -> None:
         """A process that owes an answer is never stopped, or the clock would wait for it before waking it."""

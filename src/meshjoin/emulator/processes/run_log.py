@@ -62,7 +62,7 @@ class RunLog:
         self._spool, self._mark_path = disk.Spool(self._path), self._path.with_suffix(".synced")
         self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
-        self._frames = self._saved = self._confirmed = 0
+        self._frames = self._saved = self._confirmed = self._flashes = 0
         self._accounts_due_ms = 0
         self.numbers: NumberClock | None = None
         self._claim(scenario, written_ms)
@@ -81,12 +81,14 @@ class RunLog:
             for news in entry.pop("confirmed", []):
                 world.base.confirmed.add(CatalogCopy(*news))
                 self._confirmed += 1
+            world.spoilt_flashes += entry.pop("flashes", [])
             if "accounts" in entry:
                 uncharged.clear()
             else:
                 uncharged += frames
             state |= entry
         self._frames, self._saved = len(folder.frames), len(folder.saved)
+        self._flashes = len(world.spoilt_flashes)
         spent_mj, usage, past.failures = state.get("accounts", ({}, {}, 0))
         world.batteries.restore(spent_mj, state.get("meter", world.batteries.meter))
         for frame in uncharged:
@@ -130,6 +132,8 @@ class RunLog:
             changes["saved"], self._saved = saved, len(folder.saved)
         if news := world.base.confirmed.news[self._confirmed :]:
             changes["confirmed"], self._confirmed = news, self._confirmed + len(news)
+        if flashes := world.spoilt_flashes[self._flashes :]:
+            changes["flashes"], self._flashes = flashes, len(world.spoilt_flashes)
         if with_accounts or now_ms >= self._accounts_due_ms:
             self._accounts_due_ms = now_ms + ACCOUNTS_EVERY_MS
             usage = {node: tuple(mote.device.usage()) for node, mote in world.motes.items()}
