@@ -75,7 +75,8 @@ class Operator(RuleBasedStateMachine):
     def submit(self, name, shape, replace):
         current = self.terms[name][-1] if self.state_of(name) == "running" else None
         is_repeat = current is not None and current.shape == shape
-        is_new = not is_repeat and shape != MISTAKE and (replace or not current)
+        is_held = self.state_of(name) == "paused" and self.terms[name][-1].shape != shape
+        is_new = not is_repeat and shape != MISTAKE and (replace or not (current or is_held))
         if decision := self.ask("submit", text(name, shape), replace=replace):
             assert decision.admitted == (is_repeat or is_new)
             if is_new:
