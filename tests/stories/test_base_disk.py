@@ -174,7 +174,7 @@ def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_stor
     assert mesh.reports(300)[-1].status == "complete"
 
 
-@known_issue("a wipe before the first client")
+@known_issue("a wipe before a query's first reader")
 def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
     mesh.measure(**STORM)
