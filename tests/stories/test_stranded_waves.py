@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.wire.messages import Detour, Packed
+from meshjoin.wire.messages import Detour, Packed, Solicit
 from tests.stories.mesh import columns_of, line_of, summary
 
 WET = summary("wet", "SELECT count(*) AS n FROM rain WHERE mm > 8")
@@ -27,3 +27,19 @@ def test_once_links_are_known_to_have_spells_a_report_waits_for_a_source_that_ha
     mesh.run_to(329).base.monitor.air.note_spell(329_000, 1)
     mesh.fault("partition", 3, for_s=28)
     assert mesh.run_to(390).story_of(300) == [(1, {})]
+
+
+def test_a_relay_that_is_dead_for_good_is_not_tried_at_the_cost_of_its_neighbours_season():
+    mesh = columns_of("base", "relay", "relay", *["rain " * 5] * 4, seconds=1_500).running(WET)
+    mesh.run_to(300).fault("crash", 2)
+    before_mj = mesh.run_to(900).radio_mj(1)
+    assert (mesh.run_to(1_500).radio_mj(1) - before_mj) / 600 < 0.45  # mW
+
+
+def test_nor_does_the_node_behind_it_go_on_trying_it_every_few_seconds():
+    mesh = line_of("base", "relay", "relay", *["rain"] * 5, seconds=1_500)
+    mesh.in_air(burst_ms=1_500, burst_from_ms=240_000).running(WET)
+    mesh.run_to(300).fault("crash", 2)
+    said = mesh.run_to(900).transcript()
+    mesh.run_to(1_500)
+    assert sum(isinstance(message, Solicit) and frame.dst == 2 for frame, message in said) < 20

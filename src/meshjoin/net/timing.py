@@ -5,6 +5,7 @@ from typing import NamedTuple
 from meshjoin.deployment import Settings
 from meshjoin.wire.series import Shape
 
+LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
 LONGEST_ROUND_MS = 300_000

@@ -8,13 +8,13 @@ rarely: the link may only be in a bad spell. A batch that arrives twice counts o
 from typing import NamedTuple
 
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS
+from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import COST_STEPS, Fact, Packed, Solicit
 
 PARKED_SHARE = 0.25  # of the queue, at most
-RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause
+RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
 
 
 class _Parked(NamedTuple):
@@ -28,6 +28,7 @@ class Parking:
         self._transport, self._pool = transport, transport.memory.queue
         self._parked: list[_Parked] = []
         self._tried_ms = 0
+        self._awaited_ms: dict[int, int] = {}  # since when copies have waited for each neighbour
 
     def park(self, now_ms: int, fact: Fact, behind: int | None = None) -> None:
         """If there is no room for it, the base will ask."""
@@ -63,8 +64,11 @@ class Parking:
         back = self._take([e for e in self._parked if e.behind is not None and not failures.get(e.behind)])
         copies = {(e.behind, e.batch.end_ms) for e in self._parked if e.behind is not None}
         tried_ms = self._tried_ms
+        self._awaited_ms = {node: self._awaited_ms.get(node, now_ms) for node, _ in copies}
         for node in sorted({node for node, end_ms in copies if now_ms < end_ms + PACKET_LIFE_MS}):
             pause_ms = RETRY_MS << max(failures[node] - SPELL_FAILURES, 0)
+            if (awaited_ms := now_ms - self._awaited_ms[node]) > LONGEST_SPELL_MS:
+                pause_ms = awaited_ms // 2
             if now_ms - tried_ms >= pause_ms and not transport.is_busy(node):
                 transport.deliver(now_ms, node, Solicit(has_route=True))
                 self._tried_ms = now_ms

@@ -11,7 +11,7 @@ from meshjoin.base.health.air import Air
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
 from meshjoin.base.health.topology import Topology
 from meshjoin.deployment import BASE
-from meshjoin.net.timing import HARSH_SPELL_MS
+from meshjoin.net.timing import HARSH_SPELL_MS, LONGEST_SPELL_MS
 from meshjoin.node.collection import SILENT_PARENT_MS
 from meshjoin.planner.mesh import Mesh
 
@@ -36,6 +36,7 @@ class Reach(NamedTuple):
     edge: np.ndarray  # like the border, but in any state
     beyond: np.ndarray  # like the area, but through any node, should it return
     severed: np.ndarray  # every fair way to it leads through a node that acknowledged nothing when last tried
+    lost: np.ndarray  # in the area of a node that has failed its probes for longer than a spell could last
 
 
 class Presence(NamedTuple):
@@ -198,14 +199,17 @@ class Monitor:
         )
         reachable, border = alive == alive[BASE], np.zeros(mesh.size, bool)
         border[mesh.dst[is_usable & reachable[mesh.src]]] = True
+        detector, area = self.detector, areas(is_hopeful & ~reachable)
+        is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_SPELL_MS)
         return Reach(
             mesh,
             etx,
             reachable,
             border & (state == SUSPECT),
             hopeful != hopeful[BASE],
-            areas(is_hopeful & ~reachable),
+            area,
             border & ~reachable,
             areas(~reachable),
             ~reachable & (acknowledging != acknowledging[BASE]),
+            ~reachable & np.isin(area, area[is_dead]),
         )
