@@ -16,7 +16,12 @@ on a road were just in time, and 192 were late.
 in `tests/planner/test_placement.py`. What is open:
 `tests/stories/test_still_late.py::test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes_at_their_end`.
 
-**Cost.** The followers of such a join speak in every round, which admission prices.
+**Cost.** The followers of such a join speak in every round, which admission prices. If they nearly always pass their predicate, it may now refuse a join that it used to admit.
+
+**Independent check.** In air with spells of 3 s, the followers of a ten-minute join then lasted 61 days, where they had lasted 246. In harsh air they now sleep in any case
+(`test_or_if_the_air_is_so_harsh_that_they_would_not_last_the_season_awake`), so there a long window can still be late.
+Simulated for 30 minutes, that mesh now lasts 143 days, against 217 before any mend for lateness; for 90 minutes, 181 against 200. With followers that always sleep it is 133 and 195,
+so the rest is the cost of [the mends for spells](reachable-sources-named-late.md), most of it as such air begins.
 
 **Tried and failed.** The same rule for every window. It wakes all probes for the example's five-minute digest, and
 a dry season then lasts 552 days, not 635. In harsh air, followers that stay awake were measured before at 77 days, which is less than a season.

@@ -93,6 +93,14 @@ def test_followers_sleep_through_a_long_window_only_if_their_readings_could_be_f
     assert leads == [0, 0, NO_LEAD]
 
 
+def test_or_if_the_air_is_so_harsh_that_they_would_not_last_the_season_awake():
+    workload = Workload(deployment_of("base", "rain " + "soil " * 30))
+    queries = queries_of(query(size_s=3_600), deployment=workload.deployment)
+    assert [
+        each.lead for each in place(workload, queries, Strategy.AUTO, 30_000, is_harsh=True).values()
+    ] == [0]
+
+
 def test_the_smaller_table_leads_and_only_if_it_has_a_predicate_to_wake_the_other_by():
     for columns, lead in (("rain soil soil soil", 0), ("rain rain rain soil", 1)):
         assert placed(FLASH_FLOOD, workload=Workload(deployment_of("base", columns)))[0].lead == lead

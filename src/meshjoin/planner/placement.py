@@ -50,14 +50,22 @@ def pane_ms(query: Query) -> int:
 
 
 def place(
-    workload: Workload, queries: Mapping[int, Query], strategy: Strategy, round_ms: int
+    workload: Workload,
+    queries: Mapping[int, Query],
+    strategy: Strategy,
+    round_ms: int,
+    is_harsh: bool = False,
 ) -> dict[BlockKey, Placement]:
-    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms))
+    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh))
 
 
 @lru_cache(maxsize=2)
 def _place_all(
-    workload: Workload, queries: tuple[tuple[int, Query], ...], strategy: Strategy, round_ms: int
+    workload: Workload,
+    queries: tuple[tuple[int, Query], ...],
+    strategy: Strategy,
+    round_ms: int,
+    is_harsh: bool,
 ) -> dict[BlockKey, Placement]:
     """Remembered, because the planner runs after every round and the queries seldom change."""
     blocks = {(id_, at): (query, block) for id_, query in queries for at, block in enumerate(query.blocks)}
@@ -94,7 +102,8 @@ def _place_all(
             placed[key] = Placement(block, Mode.FILTER)
         elif (table := leads.get(frozenset(block.tables))) and block.own[block.tables.index(table)] != TRUE:
             lead = block.tables.index(table)
-            may_sleep = _may_sleep(workload, *blocks[key], 1 - lead, round_ms)
+            # In harsh air, followers that speak in every round would not last the season.
+            may_sleep = is_harsh or _may_sleep(workload, *blocks[key], 1 - lead, round_ms)
             placed[key] = placement._replace(lead=lead if may_sleep else NO_LEAD)
     return placed
 

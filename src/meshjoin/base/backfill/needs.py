@@ -99,7 +99,7 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
     """A request for each source that can be reached or probed, and probes that open the way to the others.
 
     A source may answer "nothing that passes my own predicate" in place of its readings.
-    A few are asked even through suspects, which would each take a round trip to clear, but not through the dead."""
+    A few are asked even through suspects, which each take a round trip to clear, but not through the dead."""
     is_asked = reach.reachable | reach.border | (~(reach.cut_off | reach.lost) & (len(needs) <= MANY_SOURCES))
     orders, hidden = {}, []
     for station, (start_ms, end_ms, joins) in needs.items():
