@@ -13,5 +13,5 @@ The format of a scenario folder fixes the type, so there it is a warning.
 
 **Cost.** A column of true numbers that has both 2.5 and 2.50 must be written evenly. Whole numbers, such as 5 and 5.0, are exempt.
 
-**Independent check.** A table with `1.10` alone still matched station 1.1. A column of decimals that is named like a text column of the stations is now text too.
-Under another name it stays a number, as documented.
+**Independent check.** A table with `1.10` alone still matched station 1.1. Going by the column's name made true numbers text, as a second check found.
+Now a column is text if it holds only the codes of a column of the stations in which two would merge.

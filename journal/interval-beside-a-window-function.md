@@ -10,7 +10,7 @@
 
 **Test.** `tests/stories/test_unusual_sql.py::test_an_interval_is_milliseconds_only_beside_a_number_of_them`
 
-**Cost.** A text with such an interval is bound twice.
+**Cost.** A text is bound once more for each such interval, and may have at most 40 of them.
 
-**Independent check.** The `ORDER BY` of an aggregate still counted, and so did a date that was merely named `ts`. `last_value(ts)` no longer did. Now a text that DuckDB
-binds as written is left alone, and those are among the test's cases.
+**Independent check.** The `ORDER BY` of an aggregate still counted, and so did a date that was merely named `ts`. `last_value(ts)` no longer did. A second check
+mixed both kinds in one text. Now each interval that DuckDB binds as written is left alone, and all those are among the test's cases.

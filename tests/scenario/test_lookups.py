@@ -166,7 +166,9 @@ def test_an_operators_table_may_not_merge_two_codes(tmp_path):
         read_lookups(tmp_path, (), may_round=False)
 
 
-def test_a_column_that_is_named_like_the_stations_codes_keeps_its_spelling(tmp_path):
-    (tmp_path / "limits.csv").write_text("Station,mm\n1.10,0.50\n")
-    stations = [Station(1, "rain", 0, 0, {"station": "1.1"})]
-    assert read_lookups(tmp_path, (), stations=stations)["limits"].rows == (("1.10", Decimal("0.5")),)
+def test_a_column_of_the_stations_codes_keeps_its_spelling_and_no_other_becomes_text(tmp_path):
+    (tmp_path / "limits.csv").write_text("gauge,level\n1.10,1.1\n2,10.2\n")
+    names = "Office", "1.1", "1.10", "2"
+    stations = [Station(n, "rain", 0, 0, {"station": name, "level": "low"}) for n, name in enumerate(names)]
+    rows = read_lookups(tmp_path, (), stations=stations)["limits"].rows
+    assert rows == (("1.10", Decimal("1.1")), ("2", Decimal("10.2")))

@@ -4,6 +4,8 @@ import pytest
 
 from tests.stories.mesh import STORM, line_of, summary
 
+DAYS = "(SELECT epoch_ms(ts)::DATE AS ts FROM rain)"
+
 
 @pytest.mark.parametrize(
     ("items", "rows"),
@@ -38,6 +40,8 @@ def test_an_order_that_follows_the_parentheses_counts_matches(depth):
         ("year(first(epoch_ms(ts)::DATE + INTERVAL 1 DAY ORDER BY ts) OVER ())", 1970),
         ("(SELECT max(year(ts + INTERVAL 1 DAY)) FROM (SELECT epoch_ms(ts)::DATE AS ts FROM rain))", 1970),
         ("last_value(ts) OVER (ORDER BY ts) - first_value(ts) OVER (ORDER BY ts) > INTERVAL 5 SECONDS", True),
+        (f"(SELECT bool_and(ts + INTERVAL 1 DAY = DATE '1970-01-02') FROM {DAYS})", True),
+        (f"(SELECT max(year(ts + INTERVAL 1 DAY)) FROM {DAYS}) + (ts < INTERVAL 1 DAY)::INT", 1971),
         ("ts - lag(ts) OVER (ORDER BY ts) = INTERVAL 10 SECONDS", True),
     ],
 )

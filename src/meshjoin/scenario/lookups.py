@@ -6,6 +6,7 @@ each feature: its properties, and then its geometry as GeoJSON text. Coordinates
 
 import json
 import re
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -15,7 +16,7 @@ from meshjoin.deployment import GEOMETRY_COLUMN, Lookup, Station
 from meshjoin.scenario.manifest import NAME
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import TOO_LARGE, read_header, read_rows, read_text
-from meshjoin.scenario.static_columns import typed, typed_column
+from meshjoin.scenario.static_columns import merged_codes, typed, typed_column
 
 MOST_COLUMNS = 500  # every feature gets a cell for each property that any other has
 FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
@@ -24,10 +25,7 @@ FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
 def read_lookups(
     folder: Path, sensor_tables: Collection[str], may_round: bool = True, stations: Sequence[Station] = ()
 ) -> dict[str, Lookup]:
-    """A column of decimals that is named like a text column of the stations holds their codes, as text."""
-    codes = {
-        name.lower() for each in stations for name, value in each.static.items() if isinstance(value, str)
-    }
+    codes = _codes_that_numbers_would_merge(stations)
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
     lookups = {}
     for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
@@ -43,12 +41,21 @@ def read_lookups(
             raise ScenarioError.at(path, None, problem)
         columns = [
             [cell or None for cell in column]
-            if name.lower() in codes and any(isinstance(value, Decimal) for value in typed(column))
+            if any({*column} <= {"", *each} for each in codes) and "." in "".join(column)
             else typed_column(path, name, column, may_round)
             for name, column in cells.items()
         ]
         lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
     return lookups
+
+
+def _codes_that_numbers_would_merge(stations: Sequence[Station]) -> list[set[str]]:
+    """Of each text column that has both 1.1 and 1.10. A table's column of those codes must be text too."""
+    columns = defaultdict(set)
+    for name, value in (each for station in stations for each in station.static.items()):
+        if isinstance(value, str) and isinstance(typed([value])[0], int | Decimal):
+            columns[name].add(value)
+    return [codes for codes in columns.values() if merged_codes(sorted(codes))]
 
 
 def _problem_with_text(cells: Mapping[str, Sequence[str]]) -> str | None:

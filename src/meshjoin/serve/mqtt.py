@@ -5,15 +5,14 @@ broker acknowledged, and it is written only after the acknowledgement. So an out
 a crash of the base can repeat a few reports, which their ids give away, but cannot lose one. If the store is
 wiped, the windows of the reports that were still waiting are reported afresh: see `cursors`.
 
-Only MQTT 5 tells a refusal from an acknowledgement, so no older version is spoken. A report goes alone until
-the broker has taken one on its topic, since others that were on their way would overtake it if it is refused.
+Only MQTT 5 tells a refusal from an acknowledgement, so no older version is spoken. Reports go one at a time,
+since any that were already on their way would overtake one that is refused.
 """
 
 import logging
 import threading
 import time
 from contextlib import suppress
-from itertools import takewhile
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import Any
@@ -41,17 +40,14 @@ class Publisher:
         self._broker, self._results = broker, results
         self._cursor = run_folder / BROKER_NAME
         self.acknowledged = Cursors.of_run(run_folder).broker or 0
-        self._answers = SimpleQueue[tuple[int, ReasonCode]]()
-        self._welcome = set[
-            str
-        ]()  # queries whose reports the broker has taken, since a connection or a refusal
+        self._answers = SimpleQueue[ReasonCode]()
         self._client = client = Client(
             CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}", protocol=MQTTProtocolVersion.MQTTv5
         )
         client.username_pw_set(broker.user, broker.password)
         client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
         client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
-        client.on_publish = lambda _client, _data, sent, reason, _more: self._answers.put((sent, reason))
+        client.on_publish = lambda _client, _data, _id, reason, _more: self._answers.put(reason)
         if broker.tls:
             client.tls_set()
 
@@ -83,33 +79,24 @@ class Publisher:
             if not (batch and self.connected):
                 stop.wait(POLL_S)
             else:
-                welcome = list(takewhile(lambda report: report.query in self._welcome, batch))
-                is_taken = self._deliver(welcome or batch[:1], stop)
+                is_taken = all(self._deliver(report, stop) for report in batch)
                 self._save()
                 stop.wait(0 if is_taken else AFTER_REFUSAL_S)
         self._client.disconnect()
         self._client.loop_stop()
 
-    def _deliver(self, reports: list[Report], stop: threading.Event) -> bool:
-        """The client sends them again after each reconnection, until the broker has answered."""
-        sent, answers = {}, dict[int, ReasonCode]()
-        for report in reports:
-            topic = f"{self._broker.prefix}/reports/{report.query}"
-            sent[self._client.publish(topic, self._results.as_json(report), AT_LEAST_ONCE).mid] = (
-                topic,
-                report,
-            )
-        while len(answers) < len(sent) and not stop.is_set():
+    def _deliver(self, report: Report, stop: threading.Event) -> bool:
+        """The client sends it again after each reconnection, until the broker has answered."""
+        topic = f"{self._broker.prefix}/reports/{report.query}"
+        self._client.publish(topic, self._results.as_json(report), AT_LEAST_ONCE)
+        while not stop.is_set():
             with suppress(Empty):
-                answers.update([self._answers.get(timeout=POLL_S)])
-        for number, (topic, report) in takewhile(lambda each: each[0] in answers, sent.items()):
-            if (reason := answers[number]).is_failure:
-                log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
-                self._welcome.clear()
-                return False
-            self.acknowledged = report.report
-            self._welcome.add(report.query)
-        return True
+                if (reason := self._answers.get(timeout=POLL_S)).is_failure:
+                    log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
+                    return False
+                self.acknowledged = report.report
+                return True
+        return False
 
     def _save(self) -> None:
         with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
@@ -119,7 +106,6 @@ class Publisher:
         if reason.is_failure:
             log("mqtt refused", logging.ERROR, broker=self._broker.host, reason=str(reason))
         else:
-            self._welcome.clear()
             log("mqtt connected", broker=self._broker.host, after=self.acknowledged)
 
     def _on_disconnect(

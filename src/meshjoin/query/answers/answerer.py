@@ -23,7 +23,7 @@ from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sandbox.tables import partials_table
 from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.scope import Scopes
-from meshjoin.query.sql.statement import read_statement
+from meshjoin.query.sql.statement import read_select
 
 ANSWER_LIMIT_S = 15.0
 """Of the sandbox's processor time, for one window. Admission aims at a third of this."""
@@ -36,7 +36,7 @@ class Answerer:
         self.joins = tuple(Join(block, deployment) for block in query.blocks)
         self.sandbox = Sandbox(deployment)
         self._deployment = deployment
-        self.tree = read_statement(query.sql, in_ms=query.select not in query.sql).tree
+        self.tree = read_select(query.select)
         self.scopes = Scopes(self.tree, deployment)
         self._prepared = self.sandbox.prepare(query.select)
         self.schema: pa.Schema = self._prepared.schema

@@ -13,6 +13,7 @@ is true of the whole statement. A use of a sensor table that no rule covers need
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 
 from sqlglot import exp
 from sqlglot.errors import SqlglotError
@@ -63,20 +64,15 @@ def as_refusals(sql: str) -> Iterator[None]:
         raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
-def _statement(sql: str, sandbox: Sandbox) -> Statement:
-    """As written, if DuckDB binds that. It binds any `=`, though, and fails only when that is run."""
-    if (statement := read_statement(sql)).text != sql:
-        written = read_statement(sql, in_ms=False)
-        if not any(test.find(exp.Interval) for test in written.tree.find_all(exp.EQ, exp.NEQ)):
-            with suppress(QueryError):
-                sandbox.prepare(written.select, sql)
-                return written
-    return statement
+def _binds(sandbox: Sandbox, select: str) -> bool:
+    with suppress(QueryError):
+        return bool(sandbox.prepare(select))
+    return False
 
 
 def _plan(sql: str, deployment: Deployment) -> Query:
     sandbox = Sandbox(deployment)
-    statement = _statement(sql, sandbox)
+    statement = read_statement(sql, partial(_binds, sandbox))
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     inner = statement.tree.find_all(exp.Query, exp.Window)

@@ -3,20 +3,22 @@
 DuckDB can neither add an interval to a number nor compare the two. So where `ts` and an interval meet
 in one sum or comparison, the interval's text is replaced by its milliseconds. That gives a meaning only
 to what had none: an interval beside a timestamp, as in `epoch_ms(ts) + INTERVAL 1 HOUR`, is left alone.
-A name does not tell a type, so planning first asks DuckDB whether the text has a meaning as it is.
+A name does not tell a type, so DuckDB is asked whether each interval has a meaning as it is.
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from decimal import Decimal
 
 from sqlglot import exp
 from sqlglot.tokens import Token, TokenType
 
-from meshjoin.query.model import fold_case
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.sql.dialect import call_name
 
 UNITS_MS = {"MILLISECOND": 1, "SECOND": 1000, "MINUTE": 60_000, "HOUR": 3_600_000, "DAY": 86_400_000}
+
+MOST_BESIDE_TS = 40  # DuckDB is asked about each
 
 _LITERAL = re.compile(
     rf"INTERVAL\s*(?:(?P<bare>[0-9]+)|'\s*(?P<quoted>-?[0-9]+)\s*'|'\s*(?P<inner>-?[0-9]+(\.[0-9]+)?))"
@@ -30,20 +32,44 @@ _TRANSPARENT = (
 )
 
 
-def in_milliseconds(sql: str, tokens: list[Token], parse: Callable[[str], exp.Expr]) -> str:
+def in_milliseconds(
+    sql: str, tokens: list[Token], parse: Callable[[str], exp.Expr], binds: Callable[[str], bool]
+) -> str:
     """The statement with those intervals replaced. Each is padded to its old length, so no place moves.
 
     sqlglot records the place of a number but not of an interval, so all are first replaced on trial.
+    DuckDB binds any `=`, and fails only when that is run, so there it is not asked.
     """
     starts = (token.start for token in tokens if token.token_type == TokenType.INTERVAL)
     literals = [literal for start in starts if (literal := _LITERAL.match(sql, start))]
     if not literals:
         return sql
-    numbers = parse(_replaced(sql, literals)).find_all(exp.Literal)
-    places = [number.meta.get("start", -1) for number in numbers if _is_beside_ts(number)]
-    return _replaced(
-        sql, [each for each in literals if any(each.start() <= at < each.end() for at in places)]
-    )
+    numbers = [
+        number for number in parse(_replaced(sql, literals)).find_all(exp.Literal) if _is_beside_ts(number)
+    ]
+    chosen, equated = _among(literals, numbers), _among(literals, list(filter(_is_equated, numbers)))
+    if len(chosen) > MOST_BESIDE_TS:
+        raise QueryError.at(
+            sql, chosen[-1].start(), f"at most {MOST_BESIDE_TS} intervals may stand beside ts"
+        )
+    if chosen == equated or binds(_replaced(sql, equated)):
+        return _replaced(sql, equated)
+    for literal in [each for each in chosen if each not in equated]:
+        if binds(_replaced(sql, others := [each for each in chosen if each is not literal])):
+            chosen = others
+    return _replaced(sql, chosen)
+
+
+def _among(literals: list[re.Match[str]], numbers: Sequence[exp.Expr]) -> list[re.Match[str]]:
+    places = [number.meta.get("start", -1) for number in numbers]
+    return [each for each in literals if any(each.start() <= at < each.end() for at in places)]
+
+
+def _is_equated(number: exp.Expr) -> bool:
+    """Whether it is one side of `=` or `<>`, alone or with other constants."""
+    test = number.find_ancestor(exp.EQ, exp.NEQ)
+    sides = test.iter_expressions() if test else ()
+    return any(not side.find(exp.Column) and any(part is number for part in side.walk()) for side in sides)
 
 
 def _replaced(sql: str, literals: list[re.Match[str]]) -> str:

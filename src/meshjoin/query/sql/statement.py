@@ -6,6 +6,7 @@ it serves only to find what can be pushed down, as far as `pushdown.fidelity` tr
 """
 
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -41,7 +42,8 @@ class Statement:
     advance_ms: int
 
 
-def read_statement(sql: str, in_ms: bool = True) -> Statement:
+def read_statement(sql: str, binds: Callable[[str], bool] = lambda _: False) -> Statement:
+    """`binds` says whether DuckDB takes a SELECT as it is."""
     cursor = _Cursor(sql)
     for word in ("CREATE", "QUERY"):
         cursor.expect(word)
@@ -56,9 +58,14 @@ def read_statement(sql: str, in_ms: bool = True) -> Statement:
     def parse_again(text: str) -> exp.Query:
         return _parse(text, [token for token in _tokenize(text) if start <= token.start < end])
 
-    text = in_milliseconds(sql, tokens, parse_again) if in_ms else sql
+    text = in_milliseconds(sql, tokens, parse_again, lambda each: binds(each[start:end]))
     tree = tree if text == sql else parse_again(text)
     return Statement(name, text, text[start:end], tree, size_ms, advance_ms)
+
+
+def read_select(select: str) -> exp.Query:
+    """That of a statement which has been read."""
+    return _parse(select, _tokenize(select))
 
 
 def _tokenize(sql: str) -> list[Token]:
