@@ -16,8 +16,9 @@ from meshjoin.verify.question import Question
 from meshjoin.verify.values import beyond
 from tests.outside.outages import SLACK_MS, Outage, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
-from tests.outside.terms import Term, Terms, lacked_at
+from tests.outside.terms import Term, Terms
 from tests.outside.truth import Answers, Fate, Match, Matches
+from tests.outside.wipes import never_made_good, rows_differ, told_twice
 
 CATCH_UP_MS = 600_000
 
@@ -57,6 +58,7 @@ class Check:
             self._check_history(history, is_final=False)
         self._outages = Outages(record)
         self._check_history(record.reports, is_final=True)
+        self._check_repeats()
         self._check_the_archive()
         self._check_streams()
         self._check_sheets()
@@ -81,11 +83,11 @@ class Check:
     def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
         question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
-        owed = term.owed_starts_ms
         if wipe:
             seen = [report for report in self._lost.values() if self._terms.of(report) is term]
-            lacked = lacked_at(wipe, term, firsts, seen, self._record.events["report"])
-            owed = term.owed_after(wipe, firsts, self._outages.due_ms, lacked)
+            taken = never_made_good(wipe, term.owed_starts_ms, seen, firsts, is_final)
+            self._demand(not taken, Promise.NOT_LOST, f"{question.name}: a wipe took the windows {taken}")
+        owed = term.owed_after(wipe, firsts, self._outages.due_ms) if wipe else term.owed_starts_ms
         if not is_final:
             owed = owed[: len(firsts)]
         unlike = sorted(set(firsts) ^ set(owed))
@@ -117,8 +119,7 @@ class Check:
         self._demand(counted, Promise.IN_ORDER, f"{where}: revisions do not count up from 0")
         whole = first["window_start_ms"] + term.question.size_ms == end_ms <= at_ms
         self._demand(whole, Promise.IN_ORDER, f"{where}: of the wrong size, or reported before its end")
-        due_ms = self._outages.due_ms(max(end_ms, self._outages.installed_ms))  # it may be reported afresh
-        self._demand(at_ms <= due_ms, Promise.ON_TIME, f"{where}: came at {at_ms}")
+        self._demand(at_ms <= self._outages.due_ms(end_ms), Promise.ON_TIME, f"{where}: came at {at_ms}")
         final = all(report["status"] != "complete" for report in revisions[:-1])
         self._demand(final, Promise.NOT_LOST, f"{where}: something follows complete")
         failures = [report["failure"] for report in revisions if report["failure"] is not None]
@@ -214,6 +215,17 @@ class Check:
                 self.counts["holes that a revision dropped"] += 1
             holed |= _named_as(report, "hole")
             self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
+
+    def _check_repeats(self) -> None:
+        """A wipe excuses no second first report, and a window that was complete keeps its rows."""
+        wipes = [loss for loss in self._outages.store_losses if loss.kind == "wipe"]
+        for earlier, later in told_twice([*self._record.lost_histories(), self._record.reports], wipes):
+            self._demand(False, Promise.IN_ORDER, f"{_where(later[0])}: is a second first report")
+            if earlier[-1]["status"] == "complete":
+                differ = rows_differ(earlier, later, self._record.rows)
+                self._demand(
+                    not differ, Promise.NOT_LOST, f"{_where(later[-1])}: was complete with other rows"
+                )
 
     def _check_the_archive(self) -> None:
         """Against all that was seen of it along the way."""

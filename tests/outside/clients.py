@@ -86,13 +86,12 @@ class Watcher:
         self._connect(threading.Event(), follow=False)
 
     def _connect(self, over: threading.Event, lines: int | None = None, follow: bool = True) -> None:
-        said = self._last
         cursor = {"after": self._last} if self._restless else {}
         headers = {} if self._restless else {"Last-Event-ID": str(self._last)}
         for report in islice(self._api.stream(headers, query=self._query, follow=follow, **cursor), lines):
             if report:
                 self._last = report["report"]
-                self._pen.note("report", client=self._name, only=self._query, said=said, report=report)
+                self._pen.note("report", client=self._name, only=self._query, report=report)
             if over.is_set():
                 return
 

@@ -50,8 +50,6 @@ class Outages:
             for e in record.events["outage"]
         ]  # fmt: skip
         self.store_losses = [o for o in self.all if BASE in o.nodes and o.kind in LOSES_LOG]
-        wipes = [o for o in self.store_losses if o.kind == "wipe" and o.surely_from_ms <= as_of_ms]
-        self.installed_ms = max((wipe.latest_ms + INSTALL_MS for wipe in wipes), default=0)
         self.all += [
             o._replace(kind="crash", earliest_ms=o.earliest_ms - o.back_ms)
             for o in self.store_losses

@@ -6,7 +6,7 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
 
     outage   a fault. It began between `start_ms[0]` and `start_ms[1]`, and ended within `end_ms`
     order    a change to a query: when it was sent and answered, the answer, and the query afterwards
-    report   an event of the stream, which `client` got it, and the number that it `said` as it connected
+    report   an event of the stream, and which `client` got it
     listed   a page of the archive, as the client that downloads rows got it
     rows     a digest of a report's rows, each time that they were downloaded
     gone     a report that had been listed, and was not there when its rows were asked for

@@ -5,7 +5,7 @@ request was sent and the moment when it was answered.
 """
 
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
@@ -37,58 +37,19 @@ class Term:
     def owed_starts_ms(self) -> list[int]:
         return list(range(self.from_ms, self.until_ms - self.question.size_ms + 1, self.question.advance_ms))
 
-    def owed_after(
-        self,
-        wipe: Outage,
-        firsts_ms: list[int],
-        due_ms: Callable[[int], int],
-        lacked_ms: Collection[int] = (),
-    ) -> list[int]:
+    def owed_after(self, wipe: Outage, firsts_ms: list[int], due_ms: Callable[[int], int]) -> list[int]:
         """Of the store that followed the wipe, which has reported `firsts_ms`. It goes on from the first
         window that had no report: one that was not yet due, and at the latest one that had not ended.
-        A query that was dropped by the end of the wipe need not go on. Before all those come the windows
-        that the clients `lacked` the last word on."""
-        size_ms, again = self.question.size_ms, [ms for ms in self.owed_starts_ms if ms in lacked_ms]
-        firsts_ms = [ms for ms in firsts_ms if ms not in lacked_ms]
-        from_ms = min(firsts_ms, default=math.inf)
+        A query that was dropped by the end of the wipe need not go on."""
+        size_ms, from_ms = self.question.size_ms, min(firsts_ms, default=math.inf)
         open_ms = [ms for ms in self.owed_starts_ms if due_ms(ms + size_ms) >= wipe.earliest_ms]
         owed = [ms for ms in open_ms if ms >= from_ms or ms + size_ms > wipe.surely_from_ms]
-        owed = [ms for ms in owed if ms not in lacked_ms]
-        has_ended = self.is_dropped and self.stopped_ms <= wipe.latest_ms
-        return sorted(again + (owed[: len(firsts_ms)] if has_ended else owed))
+        return owed[: len(firsts_ms)] if self.is_dropped and self.stopped_ms <= wipe.latest_ms else owed
 
     def give_way_to(self, successor: "Term") -> None:
         """It still owes the windows that start before its successor's first, so no moment is left out."""
         starts_ms = [start_ms for start_ms in self.owed_starts_ms if start_ms < successor.from_ms]
         self.until_ms = starts_ms[-1] + self.question.size_ms if starts_ms else self.from_ms
-
-
-def lacked_at(
-    wipe: Outage, term: Term, firsts_ms: list[int], seen: list[Event], heard: list[Event]
-) -> set[int]:
-    """The windows that are owed afresh, given the term's lost reports that any client had `seen`.
-
-    One must come if no client had seen it, or the last that they had of it waited for a source. It may, if
-    that was incomplete for another reason, came just before the wipe, or followed where a watcher had said
-    it was. All this is in the record, so none of it depends on how quick the clients were.
-    """
-
-    def is_before(report: Event) -> bool:
-        return report["reported_at_ms"] < wipe.surely_until_ms
-
-    watched = [event for event in heard if event["only"] in ("", term.question.name)]
-    places = {event["client"]: 0 for event in watched}
-    places |= {event["client"]: event["said"] for event in watched if is_before(event["report"])}
-    said = min(places.values(), default=0)
-    last = {r["window_start_ms"]: r for r in sorted(seen, key=lambda r: r["report"]) if is_before(r)}
-    must = {ms for ms in term.owed_starts_ms if ms not in last and ms <= max(firsts_ms, default=-1)}
-    must |= {ms for ms, r in last.items() if any(each["cause"] != "hole" for each in r["missing"])}
-    may = {
-        ms
-        for ms, r in last.items()
-        if r["missing"] or r["report"] > said or r["reported_at_ms"] >= wipe.earliest_ms
-    }
-    return must | may.intersection(firsts_ms)
 
 
 class Terms:
