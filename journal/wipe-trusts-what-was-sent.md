@@ -9,10 +9,10 @@ A client that had asked only for `/status` or `/latest` lost every window so far
 
 **Fix.** The clients' cursor moves only by what a client says: the `after` or `Last-Event-ID` of a request (`serve/cursors.py`). Rows count as had once their client has gone past the report, since an
 answer that holds them may not arrive either. `Client.watch` and the console say where they are by reopening the stream, at most once a second, once a batch has been taken. Each open stream holds the cursor
-where it began, so one that is cut off or frozen loses nothing to a quicker client. What was sent only decides how far back to go: without bound for what no client was sent, and within two bounds for
+where it began, but only for as long as the service has it open: see what is still open, below. What was sent only decides how far back to go: without bound for what no client was sent, and within two bounds for
 the rest (`emulator/readers.py`). A client of `/latest` gets the revisions that were to come. A dropped query goes on to its end only if a reader was behind with it.
 
-**Test.** `tests/stories/test_wiped_readers.py`, `tests/serve/test_cursors.py`. `tests/outside` records what each watcher said, and allows no complete window again that all of them were past.
+**Test.** `tests/stories/test_wiped_readers.py`, `tests/serve/test_cursors.py`. `tests/outside` demands the windows that no client had seen, and [counts every repeat as a breach](checker-excused-repeats.md).
 
 **Cost.** A watching client makes up to one request a second, and a quiet stream carries a comment every second, not every five. `clients.cursor` has a new form; an old one counts as 0. `run.json` may have `outlived_wipe`.
 A stream that is never reopened brings back, for every client, the windows since it began, and one whose source has since gone or lost its log [comes again as incomplete](lost-store-takes-back-complete-windows.md).
@@ -38,6 +38,9 @@ Two other designs were worked through, and not built.
 Still open, each with a test that is expected to fail:
 
 - A client that is behind another and has no stream open: `test_a_client_that_is_behind_another_misses_no_window_in_a_wipe`.
+  So is a frozen or cut-off watcher once the base has crashed, since a restart forgets the streams: `test_a_frozen_watch_that_is_behind_another_misses_no_window_in_a_crash_and_then_a_wipe`.
+  So is any client between closing one stream and opening the next, though [no longer `Client.watch`](watch-hung-up-on-its-reports.md) when it reopens its own. A hold that outlasts its stream for a while would narrow both, and has not been tried.
+- A client that is caught up gets a window twice, because another reader was behind or had not said how far it had got: `test_a_client_that_is_caught_up_gets_no_window_twice_in_a_wipe`.
 - A silent client that lacks a window beyond the bounds: `test_a_client_that_has_long_been_silent_misses_no_window`.
 - A query that nobody has followed by the wipe: `test_a_client_that_first_follows_the_reports_after_a_wipe_misses_no_window`, `tests/stories/test_base_disk.py::test_a_window_that_was_incomplete_at_a_wipe_is_still_revised`.
   The contract holds `run` and `simulate` alike to the sentence above. Its referee accepts earlier windows "unless they were due before the wipe", and no report of a query that was dropped before the wipe's end.

@@ -5,8 +5,11 @@ from contextlib import closing
 
 import pytest
 
+from meshjoin.cli.query import _watched
 from meshjoin.serve import client as stock
+from meshjoin.serve import cursors
 from meshjoin.serve.cursors import BROKER_NAME, CLIENTS_NAME, Cursors
+from meshjoin.serve.errors import Unreachable
 from tests.known_issues import known_issue, promised
 from tests.serve.meshes import PATIENCE_S, WARMUP_S, VirtualMesh, eventually
 
@@ -79,7 +82,8 @@ def test_a_client_of_the_latest_reports_gets_the_revisions_that_were_to_come_and
         assert again == {start_ms: "complete" for start_ms, status in had.items() if status == "incomplete"}
 
 
-def test_a_client_that_has_had_nothing_yet_is_a_reader_of_a_query_that_exists(tmp_path):
+def test_a_client_that_has_had_nothing_yet_is_a_reader_of_a_query_that_exists(tmp_path, monkeypatch):
+    monkeypatch.setattr(cursors, "MOST_NAMES_LENGTH", 0)  # as once a client has made up a great many
     with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as client:
         assert list(client.reports("nonsense")) == list(client.reports("flood", after=10**15)) == []
         assert eventually(lambda: Cursors.of_run(mesh.folder).clients.said) == {"flood": 0}
@@ -162,3 +166,90 @@ def test_a_request_without_a_token_or_for_no_reports_is_no_sign_of_a_reader(tmp_
         assert mesh.http("GET", "/api/v1/reports", token="").status_code == 401
         assert mesh.http("GET", "/api/v1/status").is_success
     assert not Cursors.of_run(mesh.folder).has_reader("flood")
+
+
+def test_a_watch_that_lags_gets_all_that_it_was_sent_before_the_run_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr(stock, "SAY_EVERY_S", 0)
+    with closing(VirtualMesh(tmp_path / "run")) as mesh:
+        mesh.advance(WARMUP_S + 50)
+        client, got = mesh.client(), []
+        watched = client.watch(patience_s=1)
+        got.append(next(watched))
+        mesh.advance(120)
+        published = client.latest(limit=100)
+        eventually(lambda: Cursors.of_run(mesh.folder).at_best("flood") == published[-1].report)
+    with client, pytest.raises(Unreachable):
+        got.extend(watched)
+    assert len(got) > 3 and got == published
+
+
+def test_a_watch_holds_its_place_while_it_reopens_its_stream(tmp_path, monkeypatch):
+    monkeypatch.setattr(stock, "SAY_EVERY_S", 0)
+    with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as client:
+        mesh.advance(WARMUP_S + 50)
+        opened, open_stream, were_open = [], client._stream, []
+
+        def spied(query, after):
+            were_open.append(sum(each.gi_suspended for each in opened))
+            opened.append(open_stream(query, after))
+            return opened[-1]
+
+        monkeypatch.setattr(client, "_stream", spied)
+        with closing(client.watch()) as watched:
+            for _ in range(3):
+                next(watched)
+                mesh.advance(30)
+        assert were_open[:2] == [0, 1] and set(were_open[1:]) == {1}
+        assert not any(each.gi_suspended for each in opened)
+
+
+@pytest.mark.parametrize("path", ["stream?follow=false&", "reports?"])
+def test_a_client_that_came_before_its_query_misses_no_window_in_a_wipe(tmp_path, path):
+    with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as client:
+        assert mesh.http("GET", f"/api/v1/{path}query=later").is_success
+        assert client.submit(client.query("flood").sql.replace("flood", "later", 1)).admitted
+        mesh.advance(WARMUP_S + 170)
+        first = client.latest("later", limit=100)[0]
+        wipe(mesh)
+        assert next(client.reports("later")).window_start_ms == first.window_start_ms
+
+
+def test_the_command_that_watches_one_query_speaks_for_no_other(tmp_path):
+    with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as client:
+        assert client.submit(client.query("flood").sql.replace("flood", "other", 1)).admitted
+        mesh.advance(WARMUP_S + 170)
+        of_another = client.latest("other", limit=2)[0].report
+        with closing(_watched(client, "flood", of_another, rows=False)) as watched:
+            assert next(watched)[0].follows_in_query < of_another
+    assert Cursors.of_run(mesh.folder).clients.said == {"flood": of_another}
+
+
+@known_issue("a wipe repeats windows for a client that is caught up")
+@pytest.mark.parametrize("other_is", ["behind", "silent"])
+def test_a_client_that_is_caught_up_gets_no_window_twice_in_a_wipe(tmp_path, other_is):
+    with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as other, mesh.client() as client:
+        mesh.advance(WARMUP_S + (50 if other_is == "behind" else 170))
+        with closing(other.watch()) as watched:
+            next(watched)
+            mesh.advance(120 if other_is == "behind" else 5)
+            had = list(client.reports())
+            wipe(mesh)
+        starts_ms = [
+            r.window_start_ms for r in (*had, *client.reports(after=had[-1].report)) if not r.revision
+        ]
+        assert set(starts_ms) == set(range(1000 * WARMUP_S, starts_ms[-1] + 1, 30_000))
+        promised(len(starts_ms) == len(set(starts_ms)), starts_ms)
+
+
+@known_issue("clients share one cursor")
+def test_a_frozen_watch_that_is_behind_another_misses_no_window_in_a_crash_and_then_a_wipe(tmp_path):
+    with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as slow, mesh.client() as quick:
+        mesh.advance(WARMUP_S + 50)
+        with closing(slow.watch()) as frozen:
+            first = next(frozen)
+            mesh.strike_base("crash", 10)
+            mesh.advance(120)
+            passed_ms = {report.window_start_ms for report in quick.reports(after=first.report)}
+            wipe(mesh)
+        starts_ms = {report.window_start_ms for report in slow.reports(after=first.report)}
+        promised(passed_ms <= starts_ms, (sorted(passed_ms), sorted(starts_ms)))

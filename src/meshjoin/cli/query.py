@@ -104,7 +104,7 @@ def watch(
     with connect(run) as mesh:
         query = mesh.query(name).name if name else ""
         if after is None:
-            after = max((report.report for report in mesh.latest()), default=0)
+            after = max((report.report for report in mesh.latest(query)), default=0)
         for report, added in islice(_watched(mesh, query, after, rows), count):
             if as_json:
                 print_json(report.model_dump() | ({"data": added} if rows else {}))
@@ -169,11 +169,14 @@ def _watched(
 
 
 def _is_kept(mesh: Client, number: int) -> bool:
-    """The number that a watch starts after may be of another query."""
+    """The number that a watch starts after may be of another query, whose readers it must not speak for."""
     from meshjoin.serve.client import patiently
 
-    first = patiently(lambda: next(mesh.reports(after=number - 1), None), WATCH_PATIENCE_S)
-    return first is not None and first.report == number
+    try:
+        patiently(lambda: mesh.report(number), WATCH_PATIENCE_S)
+    except NotFound:
+        return False
+    return True
 
 
 def _caveat(decision: Decision) -> str:

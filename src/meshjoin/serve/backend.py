@@ -19,6 +19,7 @@ from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Notice, QueryRecord, Report
+from meshjoin.query.statements import NAME
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
@@ -116,7 +117,10 @@ class Backend:
             self.cursors.note_glance(query)
 
     def _can_be_read(self, query: str) -> bool:
+        """A query may be submitted after its reader has come."""
         if query == EVERY_QUERY or self.cursors.knows(query):
+            return True
+        if NAME.fullmatch(query) and self.cursors.has_room_for(query):
             return True
         return any(query.lower() == each.name.lower() for each in self.archive.queries())
 

@@ -9,7 +9,7 @@ with Client.for_run("runs/tonight") as mesh:
 import json
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -118,6 +118,9 @@ class Client:
             yield from page
             after = page[-1].report
 
+    def report(self, number: int) -> schemas.Report:
+        return self._get(schemas.Report, f"/reports/{number}")
+
     def latest(self, query: str = "", limit: int = 1) -> list[schemas.Report]:
         return self._get(list[schemas.Report], "/latest", query=query, limit=limit)
 
@@ -127,24 +130,32 @@ class Client:
         """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`.
 
         A report counts as taken once the next is asked for. The stream is then soon reopened after it, which
-        tells the base that a wipe need not bring its window back.
+        tells the base that a wipe need not bring its window back. The old stream is kept until the new one
+        has spoken: if the run has ended, what it has already been sent is all that there will be.
         """
         heard_s = time.monotonic()
         while time.monotonic() - heard_s <= patience_s:
-            said, said_s = after, time.monotonic()
+            said, said_s, stream = after, time.monotonic(), self._stream(query, after)
             try:
-                with closing(self._stream(query, after)) as batches:
-                    for lines in batches:
-                        for line in lines:
-                            if line.startswith("data: "):
-                                report = schemas.Report.model_validate_json(line.removeprefix("data: "))
-                                yield report
-                                after = report.report
-                            heard_s = time.monotonic()
-                        if after != said and heard_s - said_s >= SAY_EVERY_S:
-                            break
+                lines = next(stream, None)
+                while lines is not None:
+                    for line in lines:
+                        if line.startswith("data: "):
+                            report = schemas.Report.model_validate_json(line.removeprefix("data: "))
+                            yield report
+                            after = report.report
+                        heard_s = time.monotonic()
+                    if after != said and heard_s - said_s >= SAY_EVERY_S:
+                        lines, said_s = _first_word(fresh := self._stream(query, after)), time.monotonic()
+                        if lines:
+                            stream.close()
+                            said, stream = after, fresh
+                            continue
+                    lines = next(stream, None)
             except (httpx.TransportError, Unreachable):
                 time.sleep(RECONNECT_S)
+            finally:
+                stream.close()
         raise Unreachable(self._url)
 
     def matches(self) -> list[schemas.Matches]:
@@ -265,6 +276,15 @@ def patiently(read: Callable[[], T], patience_s: float = PATIENCE_S) -> T:
             return read()
         time.sleep(RECONNECT_S)
     return read()
+
+
+def _first_word(stream: Iterator[list[str]]) -> list[str]:
+    """The first lines that hold a report or a keep-alive. There are none if the stream ends before that."""
+    with suppress(httpx.TransportError, ApiError):
+        for lines in stream:
+            if any(line.startswith(("data: ", ":")) for line in lines):
+                return lines
+    return []
 
 
 def _override(is_asked: bool) -> dict[str, bool]:

@@ -16,6 +16,7 @@ from meshjoin import disk
 
 BROKER_NAME, CLIENTS_NAME = "mqtt.cursor", "clients.cursor"
 EVERY_QUERY = ""
+MOST_NAMES_LENGTH = 20_000  # of all together. Beyond it, a name is noted only if a query has it
 
 Numbers = dict[str, int]  # of reports, by the name of the query that was asked for, in lower case
 
@@ -78,6 +79,10 @@ class ClientCursors:
 
     def knows(self, query: str) -> bool:
         return query.lower() in self._said or query.lower() in self._glanced
+
+    def has_room_for(self, query: str) -> bool:
+        with self._lock:
+            return sum(map(len, (query, *self._said, *self._glanced))) <= MOST_NAMES_LENGTH
 
     def note_said(self, query: str, after: int) -> None:
         self._raise(self._said, query, after)
