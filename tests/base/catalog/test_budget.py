@@ -182,7 +182,8 @@ def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(su
         f"FROM (FROM rain QUALIFY ts = max(ts) OVER (PARTITION BY node)) r JOIN soil s {NEAR}",
         f"FROM (FROM rain QUALIFY rank() OVER (PARTITION BY node ORDER BY ts) <= 1) r JOIN soil s {NEAR}",
         f"FROM (FROM rain QUALIFY ts >= max(ts) OVER (PARTITION BY node)) r JOIN soil s {NEAR}",
-        f"FROM (FROM rain QUALIFY lead(ts) OVER (PARTITION BY node) IS NULL) r JOIN soil s {NEAR}",
+        "FROM (FROM rain QUALIFY lead(ts) OVER (PARTITION BY node ORDER BY ts) IS NULL) r, soil s "
+        "WHERE ST_DWithin(r.pos, s.pos, 200)",
         f"{PAIRS} FROM p WHERE gauge = 1",
         f"{PAIRS} FROM p WHERE abs(gauge_ts - probe_ts) < 5000",
         f"{PAIRS} SELECT gauge, median(mm) FROM p WHERE mm > 0 GROUP BY gauge",
@@ -211,7 +212,8 @@ def test_a_subquery_over_a_table_function_is_priced_like_any_other(submit):
         f"FROM (SELECT DISTINCT {COLUMNS} FROM rain r JOIN soil s {NEAR}) WHERE mm >= 0",
         f"{PAIRS}, wet AS (FROM p WHERE mm > 0) SELECT gauge FROM wet WHERE saturation > 0",
         f"{PAIRS} SELECT n.x, p.mm FROM nodes n JOIN p ON n.node = p.gauge",
-        f"FROM (FROM rain QUALIFY row_number() OVER (PARTITION BY node) > 1) r JOIN soil s {NEAR}",
+        "FROM (FROM rain QUALIFY row_number() OVER (PARTITION BY node ORDER BY ts) > 1) r "
+        f"JOIN soil s {NEAR}",
         f"FROM (FROM rain QUALIFY mm = lag(mm) OVER (PARTITION BY node ORDER BY ts)) r JOIN soil s {NEAR}",
         f"FROM (SELECT pos, max(mm) FROM rain GROUP BY node, pos, floor(ts / 1000)) r JOIN soil s {NEAR}",
         f"FROM (SELECT pos, sum(mm) OVER w FROM rain WINDOW w AS (PARTITION BY node)) r JOIN soil s {NEAR}",
