@@ -12,3 +12,6 @@ for the round that had already ended, and each trip took 10 to 25 s.
 **Test.** `tests/base/test_scheduler.py::test_a_few_sources_that_send_no_batches_are_asked_for_the_latest_round_too`, and the saved trial.
 
 **Cost.** One more round's readings in such an answer, which a later batch may repeat. With this alone, two of seven seeds of the air still had one late report.
+
+**A regression.** Gauges whose bursts outgrow small relays send no batches either. Asking them for two rounds at once made the older window late, with each of five seeds
+(`tests/planner/test_admission.py::test_a_lesser_burst_that_those_small_relays_are_admitted_for_is_reported_on_time`). A table whose answers show a burst is now left out of the rule.

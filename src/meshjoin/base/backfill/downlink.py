@@ -42,6 +42,7 @@ DELIVERING_TRIES = 60  # between the frames of a branch whose queue is draining,
 LONGEST_QUEUED_MS = 45_000
 
 PARENT_WAIT_MS = 30_000  # for its answer. A loss that is not reported is rarer than a long queue
+BURST_SWELL = 4  # times the usual size of an answer. Noise alone may double it
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -203,6 +204,10 @@ class Downlink:
                     )
                 )
         return outgoing
+
+    def is_bursting(self, station: int) -> bool:
+        """By the size of its table's latest answers."""
+        return self._swell[self._deployment.stations[station].kind] > BURST_SWELL
 
     def note_frame(self, now_ms: int, neighbour: int) -> None:
         self._delivered_ms[neighbour] = now_ms
