@@ -1,0 +1,20 @@
+# Trial 120: the base took its air for jammed, and began to ask 357 sources too late
+
+**How it showed.** At `d6f6853`, 18 reports of the windows to 720 s named up to 65 reachable sources. No other promise was broken. With seeds 1 and 2 of the air it holds, and with seed 3 the
+windows to 1170 and 1200 s are late, in 51 reports. That incident was not traced.
+
+**Found by.** The saved trial.
+
+**Cause.** The base started again at 687 s, with several of its neighbours out of reach, and a partition of 251 nodes healed at 716 s. Parked batches and the answers to a full roll call then kept the base's air over 80% busy.
+
+- The round to 720 s of 357 sources never came. It was most likely with node 16, which sent long packets to the base from 722 to 747 s, over a link that delivered 17 of 46 full frames.
+- Batches of earlier rounds came over 40 s late, some of them several times, so from 732 s the base judged the waves jammed and asked only a few.
+  That verdict lasts [while batches keep coming](trial-6071.md), and *any* batch counts. The last late one came at 744 s, but the timely wave of 750 s kept the verdict alive.
+- So 73 sources were asked at 759 s, and over 200 only at 767.6 s, with 12 s left. Meanwhile 90 parent orders went out. The last answers were about a second late.
+
+**Fix.** None is in yet. One was built: a jam is over once no more *late* batches come. Switched on at 720 s, the crowd is asked from 745 s, and the window is complete at 754 s.
+But in that run the lost batch also arrived by itself, so it does not prove the mend.
+
+**Test.** The saved trial.
+
+**Tried and failed.** Nothing else. Not tried: a relay that leaves a link which works, but too slowly for its wave; a brief roll call after a restart; and [replay](lateness.md).
