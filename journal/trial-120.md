@@ -18,6 +18,6 @@ But in that run the lost batch also arrived by itself, so it does not prove the 
 **Test.** The saved trial.
 
 **Tried and failed.** Whole runs show no gain. With that mend, the second of [641](trial-641.md) and that of [246379](trial-246379.md), seeds 1 and 2 of the air still hold,
-and seed 3 is late at four ends of windows, in 64 reports, where it was at two.
+and seed 3 is late at four ends of windows, in 64 reports, where it was at two. With the first mend of 641 as well, seed 1 is late in 13 reports, and seed 3 in 61.
 
 Not tried: a relay that leaves a link which works, but too slowly for its wave; a brief roll call after a restart; and [replay](lateness.md).
