@@ -14,4 +14,5 @@ The format of a scenario folder fixes the type, so there it is a warning.
 **Cost.** A column of true numbers that has both 2.5 and 2.50 must be written evenly. Whole numbers, such as 5 and 5.0, are exempt.
 
 **Independent check.** A table with `1.10` alone still matched station 1.1. Going by the column's name made true numbers text, as a second check found.
-Now a column is text if it holds only the codes of a column of the stations in which two would merge.
+Now a column is text if it is named like a column of the stations in which two codes would merge, or mostly holds those codes.
+A third check had shown that it may list other stations too.

@@ -42,6 +42,7 @@ def test_an_order_that_follows_the_parentheses_counts_matches(depth):
         ("last_value(ts) OVER (ORDER BY ts) - first_value(ts) OVER (ORDER BY ts) > INTERVAL 5 SECONDS", True),
         (f"(SELECT bool_and(ts + INTERVAL 1 DAY = DATE '1970-01-02') FROM {DAYS})", True),
         (f"(SELECT max(year(ts + INTERVAL 1 DAY)) FROM {DAYS}) + (ts < INTERVAL 1 DAY)::INT", 1971),
+        (f"(SELECT bool_and(ts = DATE '1969-12-31' + INTERVAL 1 DAY) FROM {DAYS})", True),
         ("ts - lag(ts) OVER (ORDER BY ts) = INTERVAL 10 SECONDS", True),
     ],
 )

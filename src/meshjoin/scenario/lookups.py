@@ -41,7 +41,7 @@ def read_lookups(
             raise ScenarioError.at(path, None, problem)
         columns = [
             [cell or None for cell in column]
-            if any({*column} <= {"", *each} for each in codes) and "." in "".join(column)
+            if _holds_codes(name, column, codes)
             else typed_column(path, name, column, may_round)
             for name, column in cells.items()
         ]
@@ -49,13 +49,20 @@ def read_lookups(
     return lookups
 
 
-def _codes_that_numbers_would_merge(stations: Sequence[Station]) -> list[set[str]]:
+def _codes_that_numbers_would_merge(stations: Sequence[Station]) -> dict[str, set[str]]:
     """Of each text column that has both 1.1 and 1.10. A table's column of those codes must be text too."""
     columns = defaultdict(set)
     for name, value in (each for station in stations for each in station.static.items()):
         if isinstance(value, str) and isinstance(typed([value])[0], int | Decimal):
             columns[name].add(value)
-    return [codes for codes in columns.values() if merged_codes(sorted(codes))]
+    return {name.lower(): codes for name, codes in columns.items() if merged_codes(sorted(codes))}
+
+
+def _holds_codes(name: str, cells: Sequence[str], codes: Mapping[str, set[str]]) -> bool:
+    """It may also list stations that are not in the mesh."""
+    given = set(cells) - {""}
+    is_theirs = name.lower() in codes or any(2 * len(given & each) > len(given) for each in codes.values())
+    return is_theirs and "." in "".join(given)
 
 
 def _problem_with_text(cells: Mapping[str, Sequence[str]]) -> str | None:

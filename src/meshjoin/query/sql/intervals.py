@@ -25,6 +25,7 @@ _LITERAL = re.compile(
     rf"\s*(?P<unit>{'|'.join(UNITS_MS)})S?(?(inner)\s*'|\b)",
     re.IGNORECASE,
 )
+_ARITHMETIC = (exp.Paren, exp.Add, exp.Sub, exp.Neg)
 # Through these, a number of milliseconds stays one, or is compared with one.
 _TRANSPARENT = (
     *(exp.Paren, exp.Add, exp.Sub, exp.Neg, exp.Abs, exp.Min, exp.Max, exp.Window),
@@ -66,10 +67,11 @@ def _among(literals: list[re.Match[str]], numbers: Sequence[exp.Expr]) -> list[r
 
 
 def _is_equated(number: exp.Expr) -> bool:
-    """Whether it is one side of `=` or `<>`, alone or with other constants."""
+    """Whether it is one side of `=` or `<>`, alone or with other numbers."""
     test = number.find_ancestor(exp.EQ, exp.NEQ)
     sides = test.iter_expressions() if test else ()
-    return any(not side.find(exp.Column) and any(part is number for part in side.walk()) for side in sides)
+    own = next((list(side.walk()) for side in sides if any(part is number for part in side.walk())), [])
+    return bool(own) and all(part.is_number or isinstance(part, _ARITHMETIC) for part in own)
 
 
 def _replaced(sql: str, literals: list[re.Match[str]]) -> str:
