@@ -13,11 +13,12 @@ The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
 """
 
 import marshal
+import os
 import sqlite3
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -61,6 +62,38 @@ def require_own_log(path: Path) -> None:
                 f"{log_path} belongs to another store than {path.name}, and would spoil it. If that is a "
                 f"backup, move {log_path.name} and {path.name}-shm away too. Nothing has been changed"
             )
+
+
+class StoreWatch:
+    """Notices that a store or its log has been deleted, replaced or written over since the last look."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._handle: int | None = None  # kept, as closing one drops all this process's locks on the file
+        self._inodes: set[tuple[str, int]] = set()
+        self._count = -1
+
+    def is_disturbed(self) -> bool:
+        inodes, count = set(), -1
+        with suppress(FileNotFoundError):
+            for path in (str(self._path), f"{self._path}-wal"):
+                inodes.add((path, os.stat(path).st_ino))
+                if self._handle is None:
+                    self._handle = os.open(path, os.O_RDONLY)
+        if self._handle is not None:
+            head = os.pread(self._handle, _FIRST_PAGE.size, 0).ljust(_FIRST_PAGE.size, b"\0")
+            file_format, commits = _FIRST_PAGE.unpack(head)
+            count = commits if file_format == _WITH_A_LOG else -1
+        if count < self._count or not self._inodes <= inodes:
+            return True
+        self._inodes, self._count = inodes, count
+        return False
+
+    def forget(self) -> None:
+        """This process must not have the store open."""
+        if self._handle is not None:
+            os.close(self._handle)
+        self._handle, self._inodes, self._count = None, set(), -1
 
 
 def connect(path: Path | str, **options: Any) -> sqlite3.Connection:

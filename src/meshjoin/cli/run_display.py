@@ -1,6 +1,8 @@
 """What the operator sees of a run: its clock, its results as they come, and a summary."""
 
+import sqlite3
 from collections import Counter, defaultdict
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -55,6 +57,12 @@ class RunDisplay:
         if now_ms >= self._clock_line_due_ms and not self._console.is_terminal:
             self._clock_line_due_ms += CLOCK_LINE_EVERY_MS
             self._say(self._progress.tasks[0].description)
+        # What cannot be read now, as on a full disk, is shown the next time.
+        with suppress(sqlite3.OperationalError), self._archive.visit() as has_store:
+            if has_store:
+                self._show_results()
+
+    def _show_results(self) -> None:
         self._show_admissions()
         self._show_joins()
         windows: dict[tuple[int, bool], list[Report]] = defaultdict(list)

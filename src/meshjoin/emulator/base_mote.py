@@ -12,6 +12,7 @@ from itertools import dropwhile
 from typing import Any
 
 from meshjoin.base.store import NUMBERS_PER_MS, CatalogCopy, Store
+from meshjoin.base.store_file import StoreWatch, require_own_log
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
@@ -54,6 +55,8 @@ class BaseMote(Mote):
         self._folder = folder
         self._backups = Backups(folder.store_path, scenario.longest_back_ms, durably=folder.can_be_resumed)
         self._deployment = scenario.deployment
+        self._watch = StoreWatch(folder.store_path)
+        self._is_starting = False  # from a boot until the next backup
 
     def start(self, device: Device) -> None:
         super().start(device)
@@ -77,8 +80,19 @@ class BaseMote(Mote):
         self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))
         return stored
 
+    def is_store_disturbed(self) -> bool:
+        """By hand, in a live run. Nothing may open it then until the base has died and its log is checked."""
+        return self._folder.can_be_resumed and self._watch.is_disturbed()
+
+    def accept_store(self) -> None:
+        """As it is now, while the base is not writing. Raises UnreadableStore if its log is another's."""
+        if self.is_store_disturbed():
+            require_own_log(self._folder.store_path)
+        self._watch.forget()
+
     def note_restore(self, at_ms: int) -> None:
         """While the base is down. If its store is not as it was left, that is recorded as a rollback."""
+        self.accept_store()
         archive, losses = self._folder.insist(self._own_archive), self.losses
         if not losses.is_restore(found := self._folder.insist(archive.progress)):
             return
@@ -115,6 +129,7 @@ class BaseMote(Mote):
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
             self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+        self._watch.forget()
         self.losses.disowned.append(self._folder.insist(self._numbers_lost))
         self.losses.seen = self._folder.insist(self._folder.archive().progress)
         self._folder.write_ahead()
@@ -155,6 +170,7 @@ class BaseMote(Mote):
         self.note_restore(self._agenda.now_ms - 2)  # so that it is over
         lacking = self.confirmed.lacking_in(self.note_changes())
         self._ungiven = list(self.orders)
+        self._is_starting = True
         super()._boot()
         if lacking:
             self.device.call("restore", self._agenda.now_ms, *lacking)
@@ -169,7 +185,12 @@ class BaseMote(Mote):
             self.device.call(order.action, self._agenda.now_ms, *order.arguments)
 
     def _back_up(self) -> None:
-        if not self.powered or self.device.come_to_rest():
+        is_at_rest = not self.powered or self.device.come_to_rest()
+        if is_at_rest and (self._is_starting or not self.powered):  # SQLite itself may remove the log then
+            self._is_starting = False
+            if self.is_store_disturbed():
+                self.accept_store()
+        if is_at_rest and not self.is_store_disturbed():
             if self._folder.insist(self._backups.update, self._agenda.now_ms):
                 with suppress(sqlite3.OperationalError):
                     self._note_progress()

@@ -149,6 +149,26 @@ def test_machines_that_return_at_other_addresses_keep_their_logs(cluster, live, 
     assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
 
 
+@pytest.mark.parametrize("address", ["other", "c"])
+@pytest.mark.parametrize(("whole", "new"), ["ab", "ba"])
+def test_an_empty_disk_at_its_old_address_does_not_cost_a_share_its_logs(
+    cluster, live, run, whole, new, address
+):
+    address = new if address == "other" else address
+    kept, wiped = (1, 2) if whole == "a" else (2, 1)
+
+    def cut_off():
+        for machine in "ab":
+            cluster.cut_power(machine)
+        shutil.rmtree(cluster.disk(new))
+        cluster.disk(whole).rename(cluster.disk(address))
+
+    script(live, (15, then_heard(live, cut_off)), (25, then_heard(live, cluster.up.update, [whole, address])))
+    assert sorted(outages(run)) == [("crash", str(kept)), ("wipe", str(wiped))]
+    assert logged_s(run, kept) == saved_s(run, kept)
+    assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
+
+
 def test_a_wipe_whose_confirmation_is_lost_does_not_take_the_next_lifes_readings(cluster, run, monkeypatch):
     """The wipe and the boot wait for one call. The reply to the call that boots the node never comes."""
     live = LiveRun(line(faults=[fault("wipe", 15, 16, 2)]), run, replace(FAST, machines=Fleet()))

@@ -107,6 +107,17 @@ class Archive:
                     "run's own store, a backup of it or nothing, and resume the run"
                 )
 
+    @contextmanager
+    def visit(self) -> Iterator[bool]:
+        """Whether there is a store. Inside, this thread reads it at one moment, and leaves nothing open:
+        a connection that outlives the base keeps in force the index of a log that may be gone."""
+        with self._snapshot() as db:
+            self._local.visited = db
+            try:
+                yield db is not None
+            finally:
+                self._local.visited = None
+
     def progress(self) -> tuple[int, int]:
         """The latest time that the store has seen, and the version of its catalog."""
         sql = "SELECT max(written_ms), (SELECT CAST(data AS INT) FROM state WHERE key = ?) FROM clock"
@@ -357,6 +368,8 @@ class Archive:
         """This thread's connection, once the base has made its store. Raises UnreadableStore.
 
         Another file may take the store's place. No number is used twice, so the caches stay true."""
+        if visited := getattr(self._local, "visited", None):
+            return visited
         try:
             inode = self._path.stat().st_ino
         except FileNotFoundError:

@@ -63,6 +63,10 @@ class Fleet:
     def marks_beside(self, host: RayHost) -> list[str]:
         return [other.mark for other in self._hosts if other is not host and other.mark]
 
+    def note_vacated(self, address: str) -> None:
+        for host in self._hosts:
+            host.bystanders -= {address}
+
 
 def _places() -> dict[str, Place]:
     """By address. A machine that was started with no CPUs has asked to be left out."""

@@ -38,6 +38,7 @@ from meshjoin.emulator.processes.whereabouts import SUFFIX, note_away
 
 HEARTBEAT_S = 0.2
 LOOK_FOR_A_MACHINE_EVERY_S = 1.0
+MOST_SEARCHES = 3  # of a machine where they break off, before it counts as lacking the logs
 START_WITHIN_S = CLOSE_WITHIN_S = 120
 
 log = logging.getLogger(__name__)
@@ -63,6 +64,9 @@ class Cluster(Protocol):
     def marks_beside(self, host: "RayHost") -> list[str]:
         """Of the disks of the other shares."""
 
+    def note_vacated(self, address: str) -> None:
+        """A share's disk has turned up elsewhere, so whatever machine has that address is a new one."""
+
 
 class RayHost:
     _actor: Any  # None while the share has no machine
@@ -85,6 +89,8 @@ class RayHost:
         """The machines that were there before its own last answered, and so are no replacements for it."""
         self._note = share.node_folder / f"{folder}{SUFFIX}"
         self._failures = Counter[str]()  # by address, since the share last had a working machine
+        self._searches_left: dict[str, int] = {}  # by Ray's node, since then too
+        self._is_searching = False
         self.mark: str | None = None
         """Of the disk that has its logs."""
         self._trouble: Trouble | None = None
@@ -154,7 +160,7 @@ class RayHost:
         disk.sync(self._share.node_folder)
 
     def _open(self, place: Place) -> None:
-        self.address, self._may_begin = place.address, place.may_begin
+        self.address, self._ray_node, self._may_begin = place
         there = NodeAffinitySchedulingStrategy(place.ray_node, soft=False)
         self._actor = _RemoteActor.options(scheduling_strategy=there).remote()
         share = replace(self._share, node_folder=self._folder)
@@ -172,9 +178,12 @@ class RayHost:
         except ActorUnavailableError:  # the connection broke, but the actor may well be alive
             self._note_silence()
         except RayTaskError as error:
-            if not self._failures[self.address]:
-                log.warning("Machine %s cannot host nodes: %s", self.address, _reason(error))
-            self._failures[self.address] += 1
+            if self._is_searching:
+                self._searches_left[self._ray_node] = 0
+            else:
+                if not self._failures[self.address]:
+                    log.warning("Machine %s cannot host nodes: %s", self.address, _reason(error))
+                self._failures[self.address] += 1
             self._lose()
         except RayError:
             self._lose()
@@ -184,14 +193,18 @@ class RayHost:
 
     def _take(self, reply: str | list[Notice]) -> None:
         if isinstance(reply, str):
+            self._is_searching = False
             if reply != self.mark:
                 self._report(Trouble.EMPTY_DISK)
+            elif self.address != self.home:
+                self._cluster.note_vacated(self.home)
             if (reply, self.address) != (self.mark, self.home):  # a disk may come back at a new address
                 self.mark, self.home = reply, self.address
                 disk.if_there_is_room(self._note_whereabouts)
         else:
             self.bystanders = self._seen_before_call
             self._failures.clear()
+            self._searches_left.clear()
             self._audits += (c for c in self._unconfirmed[: self._in_call] if isinstance(c, Audit))
             audited = {notice.node for notice in reply if isinstance(notice, Saved)}
             self._audits = [audit for audit in self._audits if audit.node not in audited]
@@ -217,13 +230,24 @@ class RayHost:
             if now_s >= self._next_call_s:
                 self._next_call_s = now_s + LOOK_FOR_A_MACHINE_EVERY_S
                 if places := self._cluster.places_for(self):
-                    self._open(min(places, key=lambda place: self._failures[place.address]))
+                    self._try_one_of(places)
         elif self._trouble is Trouble.LOST:  # the call that should have opened this actor broke off
             self._lose()
         elif now_s >= self._next_call_s or (self._unconfirmed and self._trouble is None):
             self._next_call_s, self._in_call = now_s + HEARTBEAT_S, _safe_to_repeat(self._unconfirmed)
             self._seen_before_call = self._cluster.addresses()
             self._call = self._actor.exchange.remote(*self._numbered_commands(self._in_call))
+
+    def _try_one_of(self, places: list[Place]) -> None:
+        """New logs are begun only once every free machine has been searched for the old ones."""
+        left = {place.ray_node: self._searches_left.get(place.ray_node, MOST_SEARCHES) for place in places}
+        self._searches_left, self._is_searching = left, len(places) > 1 and any(left.values())
+        if self._is_searching:
+            place = max(places, key=lambda place: left[place.ray_node])
+            left[place.ray_node] -= 1
+            self._open(place._replace(may_begin=False))
+        else:
+            self._open(min(places, key=lambda place: self._failures[place.address]))
 
     def _numbered_commands(self, most: int | None = None) -> tuple[int, list[Command], int]:
         return self._confirmed, self._unconfirmed[:most], self._notices_seen

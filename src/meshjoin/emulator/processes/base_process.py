@@ -8,13 +8,13 @@ import logging
 import os
 import signal
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any
 
 from meshjoin import disk
+from meshjoin.base.store_file import StoreWatch
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.processes.children import attach
@@ -44,7 +44,7 @@ class BaseProcess:
         self._setup = setup
         self._handle = BaseHandle(setup.deployment, setup.store_path, setup.scenario_folder)
         self._unstarted = setup.service
-        self._store_files: set[tuple[str, int]] = set()
+        self._watch: StoreWatch | None = None  # while the store is open
 
     def respond(self, method: str, now_ms: int, *args: Any) -> Answer:
         """The result of a poll is the service's requests to the emulator. That of a timer is whether the
@@ -64,7 +64,7 @@ class BaseProcess:
             self._handle.emulator.resolve(*args)
         elif method == "close":
             self._base.close()
-            self._store_files.clear()
+            self._watch = None
         elif method != "prolong":
             deliver(self._base, method, now_ms, args)
             result = self._base.is_stuck
@@ -80,14 +80,15 @@ class BaseProcess:
             return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0)
 
         self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
-        self._store_files = _files_of(setup.store_path)
+        self._watch = StoreWatch(setup.store_path)
+        self._watch.is_disturbed()  # its first look
         if now_ms == 0:
             self._start_service()
 
     def _die_if_the_store_is_gone(self, now_ms: int) -> None:
         """SQLite would go on committing to a file that nobody else can find. To the emulator this is a crash,
         after which it makes good the loss. Each confirmation takes an event, so none gets past."""
-        if not self._store_files <= _files_of(self._setup.store_path):
+        if self._watch and self._watch.is_disturbed():
             log.warning("At %.0f s, the base's store was moved or deleted. The base restarts.", now_ms / 1000)
             os.kill(os.getpid(), signal.SIGKILL)
 
@@ -97,15 +98,6 @@ class BaseProcess:
         if self._unstarted and self._base.catalog_version is not None:
             self._handle.start(self._unstarted)
             self._unstarted = None
-
-
-def _files_of(store_path: Path) -> set[tuple[str, int]]:
-    """The inodes of the store and its log. While they are open, no other file can have them."""
-    files = set()
-    for path in (str(store_path), f"{store_path}-wal"):
-        with suppress(FileNotFoundError):
-            files.add((path, os.stat(path).st_ino))
-    return files
 
 
 if __name__ == "__main__":

@@ -166,6 +166,7 @@ class LiveRun:
     def _write_folder(self) -> Summary:
         folder = self.world.folder
         folder.insist(partial(self._log.write, with_accounts=True))
+        self.world.base.accept_store()
         self.world.base.note_changes()
         folder.write_ahead()
         folder.write_log = lambda: None
@@ -288,7 +289,7 @@ class LiveRun:
                 pass
             if time.monotonic() >= progress_at_s:
                 self.world.folder.insist(disk.require_room, self.world.folder.path)
-                if progress:
+                if progress and not self.world.base.is_store_disturbed():
                     disk.if_there_is_room(partial(progress, agenda.now_ms))
                 progress_at_s = time.monotonic() + PROGRESS_EVERY_S
             awaited: Account = "idle"

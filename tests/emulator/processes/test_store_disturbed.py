@@ -1,0 +1,56 @@
+"""A part of the store is deleted or replaced under the running base, with the operator's display on."""
+
+import shutil
+
+import pytest
+
+from meshjoin.base.errors import UnreadableStore
+from meshjoin.cli.run_display import RunDisplay
+from meshjoin.emulator.processes.driver import LiveRun, Options
+from tests.emulator.processes.test_restored_by_hand import (
+    assert_ends_with_every_window,
+    assert_has_every_window,
+    back_up,
+    with_a_late_query,
+)
+
+
+def live_through(act, scenario, run):
+    live = LiveRun(scenario, run, Options(200))
+    display = RunDisplay(scenario.deployment, run)
+
+    def disturb():
+        display.show_time_and_results(200_000)
+        live.world.base.device.come_to_rest()
+        act()
+
+    live.world.agenda.at(160_000_000, back_up, run)
+    live.world.agenda.at(200_000_000, disturb)
+    live.run(display.show_time_and_results)
+    return live
+
+
+@pytest.mark.parametrize("parts", ["base.sqlite-wal", "base.sqlite-*"])
+def test_a_log_that_is_deleted_is_made_good(tmp_path, parts):
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    live = live_through(lambda: [part.unlink() for part in run.glob(parts)], scenario, run)
+    assert live.failures == 0
+    assert_has_every_window(scenario, run)
+
+
+@pytest.mark.parametrize("how", ["rm", "cp", "mv"])
+def test_a_log_that_is_left_without_its_store_stops_the_run_and_nothing_is_spoilt(tmp_path, how):
+    scenario, run, left = with_a_late_query(), tmp_path / "run", {}
+    store, log, backup = run / "base.sqlite", run / "base.sqlite-wal", run.with_suffix(".sqlite")
+
+    def act():
+        left.update({log: log.read_bytes()} | ({} if how == "rm" else {store: backup.read_bytes()}))
+        store.unlink() if how == "rm" else {"cp": shutil.copyfile, "mv": shutil.move}[how](backup, store)
+
+    with pytest.raises(UnreadableStore, match="that is gone" if how == "rm" else "belongs to another store"):
+        live_through(act, scenario, run)
+    assert log.read_bytes().startswith(left.pop(log)) and not (run / "failures.log").exists()
+    assert {path: path.read_bytes() for path in run.glob("base.sqlite")} == left
+    for part in run.glob("base.sqlite-*"):
+        part.unlink()
+    assert_ends_with_every_window(scenario, run)
