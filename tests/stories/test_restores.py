@@ -109,6 +109,21 @@ def test_reports_that_a_client_was_told_to_discard_come_again_if_a_backup_brings
     assert mesh.verdict(operated=True).violations == ()
 
 
+@known_issue("kill-after-renumbering")
+def test_so_they_do_if_the_run_was_killed_just_after_they_had_been_given_new_numbers():
+    mesh = in_a_storm()
+    backup, reader = backup_of(mesh.run_to(600)), Reader(mesh, None)
+    mesh.run_to(620).simulation.inject(Fault(620_000, 630_000, "rollback", (0,), 220_000))
+    replaced = backup_of(mesh.run_to(760))
+    reader.read()
+    restore(mesh, backup)
+    mesh.simulation.world.base._publish_again()  # all that the killed run did
+    assert mesh.run_to(860) and reader.read() == mesh.reports()
+    restore(mesh, replaced)
+    mesh.run_to(1_100)
+    promised(reader.read() == mesh.reports(), "a client lacks reports that the store has")
+
+
 def test_but_not_an_earlier_wipe():
     mesh = in_a_storm()
     mesh.run_to(400).fault("wipe", 0, for_s=10)
