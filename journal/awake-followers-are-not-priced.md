@@ -3,6 +3,8 @@
 **How it showed.** A [drawn workload](drawn-workloads.md) on 900 nodes had a total over a join with no filter, and a
 listing that filters only the gauges. It was priced at 277 days, and lasted 111, or 124 with no rain.
 
+**Found by.** The drawn workloads of the tests.
+
 **Cause.** Each query was priced by itself for who is awake. But a node that is awake serves every query.
 
 **Fix.** A source that leads in any query counts as awake in all. That workload is now priced at 98 days.

@@ -3,6 +3,8 @@
 **How it showed.** One reading of 0.0 made `100 // mm` fail. No later window was reported, and an earlier incomplete one
 was never completed.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The publisher answered any failure by suspending the query, which gave up every window that it owed.
 
 **Fix.** A failure belongs to one report, which is incomplete, brings no rows and has the reason in `failure`. Revisions

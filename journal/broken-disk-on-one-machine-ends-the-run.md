@@ -3,6 +3,8 @@
 **How it showed.** A machine came back from a power cut unable to write `MESHJOIN_STATE`. The medium ended, with the base and
 all the other nodes.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Any exception in a machine's actor was fatal. A disk that broke under running nodes would have counted against
 their programs.
 

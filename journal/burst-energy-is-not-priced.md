@@ -3,6 +3,8 @@
 **How it showed.** It rained for half of the history and half of the run, the gauges sampled 20 times faster when it
 did, and the admitted query did not last the season.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The energy forecast took every sensor at its usual rate.
 
 **Fix.** For each table that can burst, the cluster with most to carry home is priced at its burst in every round in

@@ -3,6 +3,8 @@
 **How it showed.** The README's join, in ten-minute windows over 8 gauges and 8 probes, had 4.6 million rows once the
 gauges sampled 20 times faster. The storm's window could not be answered.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The base's budget counted each table's readings at the usual rate. It also let a narrow listing have more
 rows than a window may.
 

@@ -3,6 +3,8 @@
 **How it showed.** Twelve gauges behind four relays sampled 50 times faster for five minutes. The round was priced at 21 s
 of 30, and 10 of 12 windows were late, even after [a late wave was let arrive](late-wave-is-lost.md).
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** A burst's readings were priced twice over, but with no times, which off the grid take more bits than the values.
 
 **Fix.** They are priced with their times, and the dearest cluster's for half as much again. With 28 gauges:

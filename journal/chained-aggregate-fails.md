@@ -3,6 +3,8 @@
 **How it showed.** An independent check found that `SELECT node, mm.sum() ... GROUP BY node` failed in every window that
 excluded a node, once ties were judged. `mm.first()` had always been admitted, though `first(mm)` is refused.
 
+**Found by.** An independent check.
+
 **Cause.** DuckDB's parser takes `mm` there for the name of a schema, and leaves it to the binder to make it an
 argument. The checks read the parser's tree.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In a storm too large for the air, with no fault, revisions named late sources as `unreachable`.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The base gave up its only neighbour after seven lost tries, and heard it again a moment later. Every node
 behind it was remembered as having been out of reach.
 

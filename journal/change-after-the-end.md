@@ -3,6 +3,8 @@
 **How it showed.** By reading, in an independent check of [planning beside the loop](parser-hangs-base.md). With
 `--keep-serving`, such a request got 201 and changed the store of a finished run.
 
+**Found by.** An independent check.
+
 **Cause.** Only the guard asked whether the run had ended, as the request came in. Planning, and waiting for others'
 texts, now lies between that and the commit.
 

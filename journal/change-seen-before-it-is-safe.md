@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check read the queries after a submission was committed, and before the emulator's copy had it. On a full disk that can last long.
 
+**Found by.** An independent check.
+
 **Cause.** Only the request that made a change waited until it was safe. Readers do not wait, so that a full disk cannot block them.
 
 **Fix.** Before each change the service notes the queries, the version of the tables and the questions. Until the change is safe, readers are shown those (`serve/unconfirmed.py`). They still never wait.

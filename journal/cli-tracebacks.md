@@ -4,6 +4,8 @@
 date in the year 1 in an import. Fuzzing every option found more: a malformed address, a damaged run folder, and options
 that were found wrong only after `--force` had deleted the earlier run.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The client encoded and checked some things itself, and let its libraries' errors through. Names went into the
 path as they were, so `..` reached another endpoint.
 

@@ -3,6 +3,8 @@
 **How it showed.** In a storm, a query with windows of an hour was green until its first window, on the word of a text
 that had been dropped.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The newest window of that name was held fresh for as long as the new text's windows last.
 
 **Fix.** An earlier text's window expires by its own length, and never gives the all clear for another text.

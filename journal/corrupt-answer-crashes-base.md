@@ -3,6 +3,8 @@
 **How it showed.** For one rare kind of join DuckDB returns bytes that are not text. The base died when it revised that
 window, and the other queries got no more reports.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The sandbox passed its answers on unchecked, and any exception but `QueryFailed` in an answer was raised
 again on the base's loop.
 

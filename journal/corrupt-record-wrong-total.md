@@ -3,6 +3,8 @@
 **How it showed.** One bit of a saved reading was flipped in a gauge's flash. The gauge reported the gap as a pause, in which nothing was saved, and
 the base did not exclude it.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** `Log.hole_at` skipped a record that failed its checksum, and looked only at whether the next one was a boot.
 
 **Fix.** A hole is a pause only between two intact neighbours. One with a damaged, erased or misplaced record in it counts as a reboot does.

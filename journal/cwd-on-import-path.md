@@ -2,6 +2,8 @@
 
 **How it showed.** With a `numpy.py` in the folder where `meshjoin run` was typed, the base's process executed it.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** `python -m` and the `python -c` of `multiprocessing` put the working folder first on the import path. Ray does the
 same for every worker, with the folder of the process that joins it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One byte of a time was changed in the index of the readings. The chunk was passed over, and a listing was served with fewer rows than its report stated.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The store had one sum of checksums, which only `--resume` could afford to check. A row that damage hides is never read, so no checksum of its own can help.
 
 **Fix.** Each table has a sum, and so has each index of times. The queries, lookup tables and questions are checked whenever they are read, and the state whenever the base starts or the operator's copy is made.

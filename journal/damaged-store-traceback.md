@@ -2,6 +2,8 @@
 
 **How it showed.** A run was resumed on a store with one page overwritten. It rewrote its folder, and ended in SQLite's traceback.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** Only the store's first page was checked, and no reader expected damage.
 
 **Fix.** `--resume` first has SQLite check every page, read-only. Damage that is found then, or later by a reader, is one line that names the file and says what to do. Readings and answers

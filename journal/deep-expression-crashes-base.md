@@ -2,6 +2,8 @@
 
 **How it showed.** `WHERE x::INT::INT...` in `queries.sql` ended the whole run with a `RecursionError`.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Only parentheses were limited, and only planning caught the error. The chain is printed as nested `CAST`s,
 and the cost model parsed that again. Whether any pass overflowed also depended on how deep its caller was, so a text
 could pass once and fail after a restart.

@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, no window was ever complete.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A roll call fills such air, so its echo came after the base had stopped waiting for it. The base called again, and the new call's echo
 stood behind the old one's copies.
 

@@ -4,6 +4,8 @@
 DuckDB gives one row. An independent check found the same of `1 month` and `30 days`, and of `0.0` and `-0.0` inside a
 list.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** DuckDB keeps the first of several equal values, so a late reading can change the spelling. The base tells old
 rows from new ones by what they show.
 

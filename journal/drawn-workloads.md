@@ -19,6 +19,8 @@ repeated with the first such query forced in. The second batch is of fresh seeds
 All but two of the first refusals were for energy, which an operator can override. Of the 36 that would have fitted, half
 had under 240 days. No window failed. Nothing was refused for air time first.
 
+**Found by.** An independent check.
+
 **Cause.**
 
 | seed | what broke | why |

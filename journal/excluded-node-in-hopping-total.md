@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check planted that bug in `Dossier.partials`, and the fast tests passed.
 
+**Found by.** An independent check.
+
 **Cause.** The only hopping query among the tests of evidence asked for flags, and no test excluded a source whose share
 of a pane had come.
 

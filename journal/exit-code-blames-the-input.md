@@ -4,6 +4,8 @@
 exited with 2. `query replace` of a file with one unknown name replaced the queries before it, left out those after it
 without a word, and exited with 2, which promises that nothing has changed.
 
+**Found by.** An independent check.
+
 **Cause.** Only 409 counted as a refusal, and any other failure ended the file.
 
 **Fix.** 507 is a refusal too. After a file's first statement, whatever the base turns away is that statement's

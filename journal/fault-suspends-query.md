@@ -3,6 +3,8 @@
 **How it showed.** Leaving the excluded probe out made a count zero, and a division by it failed. The probe returned
 with every reading, and nothing more was reported.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** As in [bad-window-ends-query](bad-window-ends-query.md): the failure was blamed on the query.
 
 **Fix.** The window is reported with the reason and the excluded node, stays open, and is completed when the node

@@ -3,6 +3,8 @@
 **How it showed.** After a rollback of the base's store, a client of `/stream?query=` that applied the rule on `follows`
 kept the lost reports, and appended their windows again.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** `follows` names the report before it of any query. Only the first report after a loss shows the gap, and that
 may be another query's.
 

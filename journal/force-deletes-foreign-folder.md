@@ -3,6 +3,8 @@
 **How it showed.** An independent check lost a folder of another tool, which had a `run.json`, and a scenario that lay inside
 a run's folder.
 
+**Found by.** An independent check.
+
 **Cause.** Any folder with a file of that name was removed whole.
 
 **Fix.** `run.json` must hold a run's keys, and every name in the folder must be one that a run writes. Otherwise nothing is

@@ -2,6 +2,8 @@
 
 **How it showed.** A second run with `--force` removed the first one's store and logs, and both then wrote to one folder.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Only `--resume` looked at the lock. That lock was on `resume.log`, which a simulation never has, and which is gone
 while a run only serves its console.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading: a node's plan remembers partners, the predicates that a reading passed, and the latest
 operand of each source, and none of it counts toward its RAM.
 
+**Found by.** The author, by reading.
+
 **Cause.** All of it is a pure function of the plan on flash and of tuples that are charged. It only spares the emulator
 the time of working it out again, and a port to a real node would leave it out.
 

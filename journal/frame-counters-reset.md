@@ -2,6 +2,8 @@
 
 **How it showed.** `rejected_frames_total` and `repeated_frames_total` did, though no counter should.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** They were kept only in the base's memory.
 
 **Fix.** They are stored as each round begins, and the status and the metrics show what is stored.

@@ -3,6 +3,8 @@
 **How it showed.** The run gave the machine up and ended. On waking, the machine obeyed the closing call that had waited for
 it.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** That call deleted the logs, though nobody was left to take its reply.
 
 **Fix.** As in [logs-deleted-before-they-are-home](logs-deleted-before-they-are-home.md): the call that deletes is made only

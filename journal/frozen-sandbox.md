@@ -2,6 +2,8 @@
 
 **How it showed.** After SIGSTOP to the sandbox's workers, a summary was shown as running and never reported again.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A worker's only limit was on processor time, which one that stands still does not use. The base waited on its
 pipe for ever.
 

@@ -3,6 +3,8 @@
 **How it showed.** The disk of the run folder was full for ten seconds. The medium died of its first write, and took every
 process with it.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Only the base expected a write to fail. The medium's log, backups, Parquet files and process ids did not, nor did
 a node's flash file, which was written through a memory map.
 

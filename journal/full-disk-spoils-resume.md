@@ -4,6 +4,8 @@
 was cut short resumed at an earlier time. An independent check also found that `run.json`, the key, the tokens and the final
 records were never synced.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Further entries were appended after the torn one. Entries had no checksum, nothing was synced, and nothing said
 how long the log ought to be.
 

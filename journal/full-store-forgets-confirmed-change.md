@@ -2,6 +2,8 @@
 
 **How it showed.** After a rollback to a full disk the API answered 404 for a confirmed query. If the base was then killed, the query was gone for good.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The API started once the lost changes had been *given* to the base. Without room they only waited in its memory, and the emulator [forgot them](repeated-change-lost-on-a-full-disk.md).
 
 **Fix.** The service starts only once the lost changes are committed. A change through the API also first carries out any scheduled order that waits for room, so it cannot overtake one.

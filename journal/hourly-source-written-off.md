@@ -2,6 +2,8 @@
 
 **How it showed.** It slept for 27 minutes across the end of an hour, and stayed excluded from that hour's total for far longer than 600 s after its return.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A node that should speak unasked, and has been silent for 22 minutes, is GONE. Nothing was sent to it, as it would announce its return.
 But this one had nothing to say until the next hour.
 

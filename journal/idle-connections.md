@@ -3,6 +3,8 @@
 **How it showed.** 1,100 connections that said nothing used up the base's open files. No operator got through, and once
 the base crashed. Slow headers, slow bodies and a viewer's streams did the same.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The web server accepts without limit, and waits for a request for ever.
 
 **Fix.** Operators, viewers and connections with no token each have a share of the open files. When one is full, its

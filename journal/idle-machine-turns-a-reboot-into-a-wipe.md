@@ -3,6 +3,8 @@
 **How it showed.** A third machine joined while all was well. When a working one lost power for a few seconds, its nodes
 moved at once, with empty flash.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Any machine without a share counted as a replacement.
 
 **Fix.** A replacement is a machine whose address was first seen after the lost one last answered. The medium looks at the

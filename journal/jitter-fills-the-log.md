@@ -3,6 +3,8 @@
 **How it showed.** With no fault, a gauge whose samples were up to 3 ms off the grid overwrote the start of a 40-minute
 window before the window had closed. The count was never complete.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The timer writes a blank record when a period passes with no sample, so a sample that is 1 ms late takes two
 records. Admission counted one.
 

@@ -4,6 +4,8 @@
 [corrupt-answer-crashes-base](corrupt-answer-crashes-base.md). Corruption that happened to be valid would have been
 published.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The screening allowed kinds of table by name, but any type of join. DuckDB has this syntax to test its own
 joins.
 

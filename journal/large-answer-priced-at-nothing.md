@@ -3,6 +3,8 @@
 **How it showed.** A `LEFT JOIN`, a `DISTINCT` of every column and a join through `WITH` each had 4.7 million rows in
 steady weather. All were admitted, and no window of theirs could be answered.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Admission took the answer of any summary or `DISTINCT` query to be empty, and saw no join through `WITH`, a
 subquery or `FULL JOIN`.
 

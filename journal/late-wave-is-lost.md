@@ -3,6 +3,8 @@
 **How it showed.** On 221 nodes with a slow radio, 33 of 35 windows named healthy nodes, a cheap query's too. So did
 admitted summaries on a long road, fast sampling off the grid, and a burst.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Five faults fed each other.
 
 - A wave went unacknowledged however late it was, and was forgotten when the next round ended.

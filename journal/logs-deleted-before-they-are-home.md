@@ -2,6 +2,8 @@
 
 **How it showed.** The medium's disk was full as a run ended. Every saved reading was gone from every machine.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The call that handed the flash files over also deleted them.
 
 **Fix.** Handing over deletes nothing. The medium writes and syncs the files, and only then tells the machine to discard its

@@ -2,6 +2,8 @@
 
 **How it showed.** Under 40 queries, a gauge one hop from an idle base slept for 14 hours. Its log was a few packets, but 600 s after its return most of its 67,000 windows were incomplete.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Any word from a source, even of the present round, made all its windows wait to be judged again, 400 in 2 s. Only what those 400 lacked was asked for, so each
 window needed two turns or more. Windows that had left memory also came back only an hour's worth in each round.
 

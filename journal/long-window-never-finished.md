@@ -3,6 +3,8 @@
 **How it showed.** A gauge slept through a two-hour window: 100 minutes of rain, a freeze, and dry weather. Once it was back, the older readings never
 came.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** An answer goes from the newest to the oldest, and is cut when it is full. The dry stretch was answered by its bounds, which leave it
 lacking. So the next request ended where the last had.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In 21 of 30 large trials the tree had a loop. In trial 641 the rounds of 83 nodes circled for minutes.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** An order counted as delivered unless a broken link was reported, and took any route. When a link was turned round and one of its two orders was lost, each end sent to the other.
 
 **Fix.** Parents go down the new tree itself, and every node on the way takes the one before it, so [no loss can close a loop](../docs/protocol.md#changing-the-tree). The last node of each branch

@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent check, windows that a client had seen `complete` were reported again after a rollback, incomplete and with fewer rows.
 
+**Found by.** An independent check.
+
 **Cause.** The base has one disk. A rollback takes a report together with the readings behind it, and the window is owed again within a deadline of the return, from the nodes' logs.
 
 **Fix.** None is possible with one disk. Take a window that was complete, whose source has lost its log and whose report the rollback has taken. Its readings are then in no flash and not in the

@@ -4,6 +4,8 @@
 log go round. While that record was the next to be overwritten, the lap that followed it passed for a pause, so a summary
 would not have excluded the source. No fault of the emulator loses a write once it has been synced.
 
+**Found by.** An independent check.
+
 **Cause.** Such a record is known by [being older than the oldest](corrupt-record-wrong-total.md). When it is itself the
 oldest, the flash holds just what a true pause after that record would leave.
 

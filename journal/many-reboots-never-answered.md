@@ -2,6 +2,8 @@
 
 **How it showed.** A probe rebooted 120 times while it was cut off. The rows of its saved readings never came, although it was back for good.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Only readings were charged to an answer's room, not holes or bounds. The link refused the packet, and no caller looked.
 
 **Fix.** Every fact is charged at the size that it takes in a queue. A reply, a wave or other facts that the link refuses take a detour, and a detour

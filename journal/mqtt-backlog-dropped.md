@@ -2,6 +2,8 @@
 
 **How it showed.** With the broker away, the run ended with exit code 0, and a finished run could not be resumed.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The publisher lives in the base's process, which ends with the run.
 
 **Fix.** The command itself sends what is left, from the store. If the broker takes nothing for 30 s, it says so and

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check loaded the table `a,,b`. It was confirmed, and had two columns. `nodes.csv` lost such a column too.
 
+**Found by.** An independent check.
+
 **Cause.** Each reader passed over blank names, so that a comma at the end of a line would do no harm. Only the importer looked for values under them.
 
 **Fix.** The one function that reads CSV rows refuses a value in a column with no name, in every file and in an upload. Any number of

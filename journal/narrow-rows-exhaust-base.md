@@ -2,6 +2,8 @@
 
 **How it showed.** A listing of one truth value took the base past 1.5 GB when its window was revised.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The sandbox limited an answer by Arrow's bytes, in which a truth value is one bit. The base then made Python
 objects of all the rows at once, to compare them.
 

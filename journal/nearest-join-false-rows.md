@@ -3,6 +3,8 @@
 **How it showed.** While the nearest probe slept, each gauge was paired with the next. The window ended complete with
 both pairs.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The engine and the verifier both took any join without a side for an inner join, and overlooked its other
 parts.
 

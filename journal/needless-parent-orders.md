@@ -2,6 +2,8 @@
 
 **How it showed.** In trials 120 and 940012, 540 reminders went out during a wave after a restart, and 486 of them came back as urgent. Dispatches took 30 to 50% of the base's air.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A restarted base reminded every node of its parent. Any broken link made all the orders that had crossed it in the last minute owed again, delivered or not. And one orphan made every owed parent urgent.
 
 **Fix.** Only an orphan is served at once. Parents that merely improve the tree go in lots, each when the one before has been answered, and only one in a round while a crowd is lacking. An answered order is

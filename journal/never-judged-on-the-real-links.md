@@ -3,6 +3,8 @@
 **How it showed.** Only one of the base's twelve neighbours on the map could hear it. The query ran on, and that node
 lasted 161 days of 180.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The queries of `queries.sql` come before any link is known, and nothing judged them again.
 
 **Fix.** Once most of the mesh has been surveyed, the desk judges again whatever it admitted on the map: all together,

@@ -3,6 +3,8 @@
 **How it showed.** After `scenario import`, which leaves no history, such a join was admitted with no warning and did
 not last the season.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Admission shared the planner's first guess, that a filter passes a tenth of the time and a join matches a
 twentieth. The planner soon learns better, but an admission stands.
 

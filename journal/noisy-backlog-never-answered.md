@@ -2,6 +2,8 @@
 
 **How it showed.** A gauge with noisy values and uneven times slept for an hour, on nodes with 2 KB of RAM or frames of 20 bytes. Its rows never came.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A piece could have 256 values, however many bits they took, and an answer's size took no account of the frame's.
 
 **Fix.** A piece is cut until its code fits an answer, and an answer is a quarter of the queue and of the longest packet at most. With the fact that

@@ -2,6 +2,8 @@
 
 **How it showed.** In drawn trial 940112 the base restarted with a new edition half spread. It had to ask hundreds of sources one by one, and named reachable ones.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A restarted base knew only the edition that its neighbours held, and not even that one if its first plan thinned readings otherwise or was written afresh.
 
 **Fix.** The plan is a log, so the earlier editions are its beginnings. The base works out the last five, from its neighbours' log, the stored one, and the one that was last rewritten, which it now stores too.

@@ -2,6 +2,8 @@
 
 **How it showed.** If the base was rolled back just after it had published, a report "had changed", or a query's windows were "not the owed ones".
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Only the streams told the checker which reports a store had lost. One that had been downloaded and not yet streamed looked like a kept report that could not be read again. And if the watcher of one query was ahead of the others, the chain of `follows` broke, and its reports were judged as a history of their own.
 
 **Fix.** The client that downloads notes each page that it is given, and the lost histories are built from all that any client saw. A report that follows one which nobody saw comes after the newest that somebody did. So more lost reports are judged than before, and none fewer.

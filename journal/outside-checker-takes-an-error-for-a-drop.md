@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. After a wipe a dropped query may be gone, and any answer without a `state` passed for that, a 500 too.
 
+**Found by.** The author, by reading.
+
 **Cause.** The operator noted the answer's body, and not its status.
 
 **Fix.** Only a 404 says that a query is gone. Any other failure ends the record, and so fails the check.

@@ -2,6 +2,8 @@
 
 **How it showed.** `test_so_too_with_summaries_and_a_base_that_is_rolled_back` failed now and then, with "the checker did not notice when we spoil reports that were later lost". Nothing was wrong in the system.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** That doctor doubled the rows of lost reports, but only rows that had been downloaded. A client that was 200 s behind had none, so the doctor changed nothing. Another doctor could likewise pick a total whose excluded nodes had saved no reading.
 
 **Fix.** The first plants a false row whether or not rows were fetched, and puts the counts right, so that only the truth can tell. The second picks a total that lacks a saved reading. Every doctor must change the record.

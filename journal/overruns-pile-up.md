@@ -3,6 +3,8 @@
 **How it showed.** By reading, after the fix for [bad-window-ends-query](bad-window-ends-query.md). Such a query is no
 longer suspended, and takes 15 s for each window, however often they come.
 
+**Found by.** The author, by reading.
+
 **Cause.** Each window that waits for its answer holds its readings in memory, and nothing bounded the queue.
 
 **Fix.** After three overruns in a row, a query that is 40 windows behind has some windows failed untried, with that

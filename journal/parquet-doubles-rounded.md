@@ -3,6 +3,8 @@
 **How it showed.** 8.04 in a `DECIMAL(5,1)` column became 8.0, so `mm > 8` found nothing in a complete window. So it was
 with `ts` and `node`, in `history/`, and with the values of a live storm.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Arrow's cast from a double to a decimal rounds. Only its casts from decimals and text refuse.
 
 **Fix.** A floating-point number stands for the shortest decimal that it prints as, and that must fit exactly. A storm's

@@ -3,6 +3,8 @@
 **How it showed.** With 32 `JOIN`s that had no `ON`, no other query got a report. A preview or a question about the past
 did the same.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** sqlglot backtracks, so its time doubled with each such join, and with each nested `ARRAY[` or type. It runs
 on the base's loop. Other passes there had no limit either: the number of requests to the sandbox, each of up to 3 s;
 DuckDB's tree of nested `CASE x`; a long `x` written out for each item of `x IN (...)`; the naming of thousands of

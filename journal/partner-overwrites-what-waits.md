@@ -4,6 +4,8 @@
 after longer than a log lasts, with its storm intact. Its probes had been within reach throughout, and no longer had
 their side of it.
 
+**Found by.** The author, while mending another bug.
+
 **Cause.** A pair waits on its missing source alone, so a dormant partner was not asked until that source had answered.
 
 **Fix.** Once two thirds of a log could have been filled since a window began, the partners of its missing sources are

@@ -3,6 +3,8 @@
 **How it showed.** In an independent check, two workers were killed in mid-answer. The window was reported as failed and
 final. So were those that [a run of overruns](overruns-pile-up.md) had passed over.
 
+**Found by.** An independent check.
+
 **Cause.** A failed window was tried again only if more readings came.
 
 **Fix.** A crash, an untried window and an error that nobody foresaw leave the report not final. The window is tried again

@@ -3,6 +3,8 @@
 **How it showed.** With one gauge asleep, `percentile_cont(0.5) WITHIN GROUP (ORDER BY mm)` gave the median of the
 others as a true row. The revision added the right one, and the window ended complete with two medians.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The engine listed what makes a summary, and trusted all else. DuckDB's parser turns `percentile_cont` into
 `quantile_cont`, so the name that was written is in no catalog.
 

@@ -3,6 +3,8 @@
 **How it showed.** `FROM rain r CROSS JOIN (SELECT 50 AS cap) t UNPIVOT (mm FOR what IN (mm, cap)) WHERE mm > 8` counted
 nothing in dry weather.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** DuckDB applies the `UNPIVOT` to the whole join, so `mm` is no longer the gauge's column. sqlglot hangs it on
 the last table, and prints it back in the same place, so the check of fidelity saw no difference.
 

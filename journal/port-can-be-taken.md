@@ -3,6 +3,8 @@
 **How it showed.** After a crash of the base another user's process took the port. The console sent it the token, and
 the base could not come back.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The run held the port with `SO_REUSEADDR`, so that the base could listen on it. That lets everyone do so.
 
 **Fix.** The run holds it with `SO_REUSEPORT` alone, which Linux shares only with the same user. It listens for a moment

@@ -3,6 +3,8 @@
 **How it showed.** A gauge logged two hours of rain, rebooted once, and then read dry. A question about those hours lacked rows whose readings were
 all in its log.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The same as in [long-window-never-finished](long-window-never-finished.md): bounds on the newest stretch left the end of the request where
 it was.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent check, confirmed questions got 404 after a rollback or a wipe of the base.
 
+**Found by.** An independent check.
+
 **Cause.** The emulator's copy held only queries and lookup tables.
 
 **Fix.** It holds the questions too, as they were asked or cancelled. They come back under their ids. An answer that the store has lost is fetched again, if the batteries can

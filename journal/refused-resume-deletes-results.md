@@ -3,6 +3,8 @@
 **How it showed.** An independent check resumed a run whose store was of another version. The refusal said that nothing had
 been changed, but `rows/` was gone, and `run.json` rewritten.
 
+**Found by.** An independent check.
+
 **Cause.** The store was first read after the folder had been made ready for the new run.
 
 **Fix.** The lock, the store, the log, the scenario and the whereabouts of the nodes' logs are all checked before the folder

@@ -2,6 +2,8 @@
 
 **How it showed.** A text was refused for want of budget, a lighter one was confirmed under its name, and the other queries were dropped. After a rollback the refused text ran, and its windows were `complete`.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The emulator worked out orders from the store, and the base judged them again, beside other queries and on another view of the mesh. So any decision could come out the other way.
 
 **Fix.** The emulator keeps a copy of the catalog's records, and a store that lacks some is given them back in one commit, with their ids, times and decisions. The catalog has a

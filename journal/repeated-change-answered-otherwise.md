@@ -3,6 +3,8 @@
 **How it showed.** In an independent check a pause took effect, its answer was lost, and the repeat met a full disk. It got 507, "Nothing has changed", so the client
 took the query for running. A table that was sent twice took effect twice, and the only answer that the client got named a later window than the one from which it applied.
 
+**Found by.** An independent check.
+
 **Cause.** A drop or a pause committed even if it changed no record. Every load made a new version of the table.
 
 **Fix.** A change that changes nothing commits nothing. The newest version of a table, loaded again, gets the answer that it got before.

@@ -2,6 +2,8 @@
 
 **How it showed.** The base returned from a rollback to a full disk, and then crashed. A confirmed query never came back. The same could happen to a scheduled submission or drop.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The emulator forgot its orders a second after it had given them, whether or not the base had been able to store them.
 
 **Fix.** The copy of the catalog is never forgotten, and is compared with the store at every start. A scheduled order is kept until the store shows it, and is given once in each life of the base.

@@ -3,6 +3,8 @@
 **How it showed.** By reading. A replaced query runs until its last window ends, which for a long hopping window is
 hours. Meanwhile another was admitted into the flash that it held, and the query plan no longer fitted the nodes.
 
+**Found by.** The author, by reading.
+
 **Cause.** Admission counted only the queries that had no end.
 
 **Fix.** A text whose end is still to come counts for memory, air and the base's time. It does not count for energy, as

@@ -2,6 +2,8 @@
 
 **How it showed.** Each text took most of a round by itself. While both ran, every window was incomplete.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The old text runs until its last window ends, and was left out of its replacement's judgement.
 
 **Fix.** It counts for memory and air, as any text that is ending does, and not for energy. Since that passes, and a late

@@ -3,6 +3,8 @@
 **How it showed.** The query ran and had rows, and its stream and its list of reports stayed empty. So would its MQTT
 topic have.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The catalog compares names without case. Reports carried the new text's spelling, and filters and topics
 compared it exactly.
 

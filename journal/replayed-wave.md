@@ -3,6 +3,8 @@
 **How it showed.** With a deadline of 10 s, four rounds fit the 20 s for which a frame stays fresh. Someone without the key replayed frames that the
 air had lost, and false rows were called complete.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The two bits of the round's number were read against the parent's clock. So were all other times that are sent by their low bits.
 
 **Fix.** Every such time is read against the second in which the frame was sealed, which is authenticated. A relative wave is never sealed four rounds

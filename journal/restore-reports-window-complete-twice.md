@@ -2,6 +2,8 @@
 
 **How it showed.** A replacement was confirmed, and its windows were reported. A backup was restored, and the same windows came again as `complete`, with no rows.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The emulator repeated lost changes only after a fault that it had injected itself. An operator's own repetition applies from two minutes later.
 
 **Fix.** The emulator's copy of the catalog is part of `resume.log`, and every start of the base is given what its store lacks. The API confirms a change only once that copy has it, so

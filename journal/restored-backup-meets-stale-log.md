@@ -2,6 +2,8 @@
 
 **How it showed.** The run was killed, a backup was copied over `base.sqlite`, and the run was resumed. The store was then corrupt, or the backup was ignored in silence.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A kill leaves `base.sqlite-wal`, and SQLite applies it to whatever file has the store's name.
 
 **Fix.** Each commit raises a count in the file's first page. Before anything opens the store, `--resume` compares the file's count and format with the log's, and refuses a log

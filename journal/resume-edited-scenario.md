@@ -3,6 +3,8 @@
 **How it showed.** A threshold in `tables/` and a catchment in `nodes.csv` were edited between Ctrl-C and `--resume`.
 Complete reports then gave other rows.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Rows are worked out again from the stored readings and the scenario. The fingerprint in `resume.log` listed chosen
 parts of the scenario, and left out static columns, lookup tables, types, the origin and more.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `--resume`, no node process started. The medium and the process that forks the nodes were both
 blocked in `write`.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The medium posted an audit for each node without reading the answers. Both directions of the pipe filled, and each
 side waited for the other. The same blocking write made the medium wait for a frozen host or a base that was starting, and
 made the base wait for ever for a planner that died before it had read the deployment.

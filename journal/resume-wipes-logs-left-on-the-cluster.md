@@ -3,6 +3,8 @@
 **How it showed.** After SIGKILL and `--resume`, all nodes booted with empty flash, and lost the readings that they had not
 yet sent.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A flash file that was not in the run folder was taken to be lost.
 
 **Fix.** The run folder holds a note of where each share's logs are, until they come home. `--resume` is refused, with the

@@ -3,6 +3,8 @@
 **How it showed.** A gauge logged a storm while cut off, and then lost power for longer than the base keeps a window
 open. It returned with every reading, and its windows had had their last revision.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The base gave a window up once a running log would have wrapped past it. A log with no power does not wrap.
 
 **Fix.** No window is given up. An old one whose sources are out of reach leaves memory, its evidence stays in the

@@ -3,6 +3,8 @@
 **How it showed.** With no fault: `HAVING avg(mm) > 12.7` when every reading was 12.7, `ST_DWithin` with a distance of
 16 digits, and grouping sets that spelt one column as both `zone` and `r.zone`.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** With no groups, or beside a `sum`, a `count` or another `avg`, DuckDB's optimiser turns `avg` into a rounded sum over a
 count, which can differ from the true quotient in the last digit. `ST_DWithin` squares its distance as a double, and the
 nodes exactly. And the rewriting over partials gave every column its table's name, though DuckDB takes two spellings in

@@ -2,6 +2,8 @@
 
 **How it showed.** `test_so_too_with_summaries_and_a_base_that_is_rolled_back` failed by itself, twice in 78 runs.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A kill can leave a commit whole in SQLite's write-ahead log, but unknown to the log's index. The emulator's backup copied it, and the next
 base wrote over it. The backup's log then had a break in its chain of checksums, and a restore stopped there.
 

@@ -3,6 +3,8 @@
 **How it showed.** A join over `(SELECT DISTINCT * FROM rain)`, or a filter on a `WITH` that joins, had 4.7 million rows
 in each window. It was admitted, and no window could be answered. So was a plain join that began with `FROM`.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** For pricing, only a subquery that picks from one table was merged into its reader. The rest were tables of
 unknown size, and were left out. Where `FROM` comes first, the parser hangs the joins on the first table.
 

@@ -3,6 +3,8 @@
 **How it showed.** An independent check traced a run's system calls. `run.json`, `api.json`, `mesh.key` and `mqtt.cursor`
 were never synced, and `resume.log` was deleted before the records that replace it were.
 
+**Found by.** An independent check.
+
 **Cause.** Only the store, the flash files and the audit trail's contents were ever synced.
 
 **Fix.** Small files are replaced through one function, which syncs the draft and then the folder, and clears a draft that a

@@ -3,6 +3,8 @@
 **How it showed.** An independent check submitted joins of 600 probes with each other. Admission took 7 s with a plain
 condition, and 29 s with ten. No other query gets a report meanwhile.
 
+**Found by.** An independent check.
+
 **Cause.** Each condition is tried for each pair on the snapshots of the past season. For a client's request that is
 now done beside the loop: see [parser-hangs-base](parser-hangs-base.md). A query of `queries.sql` was still planned and
 judged on the loop, at its time in `schedule.csv`, so that a seed gives one run.

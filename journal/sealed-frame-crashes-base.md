@@ -2,6 +2,8 @@
 
 **How it showed.** A status with a value of 2^63, a hole with a span of 2^54 s, and a beacon with the highest stamp each stopped the base.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A Golomb code has no width, and only the numbers that size a loop were bounded. A plan's stamp fitted its 32 bits, but the base's next one
 did not.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two villages had 2.1 million rows each in a burst. A window may have four million.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** Admission counts one cluster in a burst. Every other limit of the base is at least twice its budget, but a
 narrow listing of pairs was admitted right up to its limit of rows.
 

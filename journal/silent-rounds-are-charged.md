@@ -3,6 +3,8 @@
 **How it showed.** One half-hourly total on 48 nodes, with no fault, drew 0.126 mW at its hottest radio, against a price of
 0.001. It was admitted on batteries of 6,000 J, and lasted 152 days of 180.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The base's accounts charged every round as if the whole mesh had spoken. The planner saw relays wear that did
 not, and moved paths off them every three minutes. The orders were nearly all that the mesh sent. `meshjoin status` and
 later admissions believed the same accounts.

@@ -3,6 +3,8 @@
 **How it showed.** A listing on nodes of 1,536 bytes was admitted and did not last. Flags and totals on such nodes took
 four times their price, margin included.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Under 2 KB a node keeps no batch to code the next one against. Worse, a batch that outgrows a node goes up in
 parts, and its tuples are joined only at the base. Admission priced neither.
 

@@ -3,6 +3,8 @@
 **How it showed.** A dear query ran by an override and was dropped. What it left of a relay just covered idling. A new
 query was admitted with no warning, and the relay died within the season.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Admission set a whole season against a whole battery, whatever the base's own accounts said.
 
 **Fix.** It sets what is left of the season against what is left of each battery, and spares worn nodes in its trees. A

@@ -2,6 +2,8 @@
 
 **How it showed.** A viewer's 40 unread downloads took 1 GB.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A CSV or Parquet file was made whole before it was sent. Any download also keeps its window's rows while it
 lasts, and an unread page of JSON stays in its connection's buffer.
 

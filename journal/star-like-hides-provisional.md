@@ -3,6 +3,8 @@
 **How it showed.** `SELECT * SIMILAR TO 'y|kind', catchment, sum(mm) ... GROUP BY ALL` published a firm total without a
 sleeping gauge.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A summary's key is found by its place in the select list. Only a bare star, `COLUMNS` and `unnest` were known
 to shift that place. So the key was looked for in another column, and matched nothing that the gauge could change.
 

@@ -3,6 +3,8 @@
 **How it showed.** Whoever made `/var/tmp/meshjoin` first could swap a run's folder for one of symbolic links, which the
 nodes followed.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Nothing checked whose the state folder was, and it was made with the default mode.
 
 **Fix.** It is made with mode 0700, and refused if another user owns it, or a link to it, or can write to it. It is then used

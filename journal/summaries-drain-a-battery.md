@@ -3,6 +3,8 @@
 **How it showed.** Four five-minute summaries for each probe were admitted on 900 nodes, and the first battery lasted
 117 days of 180.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The forecast spread a window's bits over its rounds, and then counted only the one round in which the window
 ends. So it priced a tenth of them.
 

@@ -3,6 +3,8 @@
 **How it showed.** With no fault, 39 half-hourly summaries were admitted, and made the flood warning beside them 207 s
 late.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Admission checked the air for the mean round, which has a 60th of the rows of the round in which they fall
 due. Besides, a wave that outlasts its round is lost, and asking for its sources makes the next one later.
 

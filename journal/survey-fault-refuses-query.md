@@ -4,6 +4,8 @@
 the second judgement refused a query that fitted. Two smaller flaws lay beside it: a base that lost its store before the
 survey never judged again, and `meshjoin run` said "Admitted" and never took it back.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The second judgement took the survey's counts for the links' quality. It knew only the queries that the store
 held as the base started, before any were restored. The display showed each query once.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A trial with hundreds of late reports and three false sums was counted as merely late.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The line gave the first problem that the verifier had found.
 
 **Fix.** It gives a false or lacking row first, and lateness last.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check replaced a 30-second query by an hourly one, and then changed the table that the first one read. Until the hour, its windows were `complete` by the old table.
 
+**Found by.** An independent check.
+
 **Cause.** Loading a table admitted anew only the newest text of each name.
 
 **Fix.** It also renews each replaced text that reads the table and owes a window from two minutes on. Its successors are renewed after it, so they take over when they would have.

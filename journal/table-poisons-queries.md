@@ -4,6 +4,8 @@
 scheduled one ended the run. Half of a surrogate pair in a value did the same. Deep nesting and very long numbers gave
 500 at once.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The screening of a query uses the empty name for whatever is not a column, and found it among the columns.
 Arrow cannot hold half a character, and every query's sandbox is given every table. The reader of GeoJSON caught only
 JSON's own errors.

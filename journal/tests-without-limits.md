@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. No test had a time limit. The trials that are known to be late could be late in any number of reports, or be mended, and nobody would be told.
 
+**Found by.** The author, by reading.
+
 **Cause.** pytest's defaults, and an expected failure that was declared at run time.
 
 **Fix.** A test is ended after 30 minutes, with the stack of every thread. Expected failures are strict. A trial that is still late is allowed its present number of late reports, and nothing else.

@@ -3,6 +3,8 @@
 **How it showed.** With 900 nodes, each has a five-minute join of gauge, probe and gauge that is refused for the base's
 time. In the trial's own weather it takes under a second.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** Admission prices the worst weather, in which such a query is wanted. Seed 2047 has no history, so every
 reading is taken to pass: on such a window the answer fails, as it needs more than 512 MB. So does that of 2082. On the
 wettest day of its history, with no burst, that one took 5.0 s, which is the whole budget. The estimate, 15 s without

@@ -3,6 +3,8 @@
 **How it showed.** Two saturated probes tied as the wettest of a catchment. The row named one while a gauge of another
 catchment slept, and the other once it woke.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A row was firm if no excluded node could take part in it. But DuckDB chooses its join order by the sizes of
 the tables, and a tie goes to whichever row it meets first. So any reading can change any row that depends on the order
 of rows, which includes the last digit of a sum of doubles.

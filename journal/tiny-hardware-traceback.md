@@ -3,6 +3,8 @@
 **How it showed.** `payload_bytes = 3`, `ram_bytes = 128` and `flash_bytes = 32` did. Fuzzing every file found more:
 figures too large for the store or the clock, very long numbers, deep nesting, and names that differ only in case.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A setting only had to be positive.
 
 **Fix.** Each has bounds, and is refused with its file and line before anything is written.

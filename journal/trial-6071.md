@@ -3,6 +3,8 @@
 **How it showed.** After the mends of [relative waves](wave-of-another-plan.md), [long answers](many-reboots-never-answered.md) and the
 [roll call](dense-mesh-never-settles.md), the saved trial `6071-full` failed: 14 reports of the window to 2040 s named up to 29 reachable sources.
 
+**Found by.** The saved trials.
+
 **Cause.** Not those mends. A rehearsal aims this trial's last fault, so other frames gave it another partition, from 1928 to 2013 s. Batches that had
 queued behind its repair came over 40 s late, and at 2057 s the base judged the waves jammed. By 2063 s the queues were empty, and 37 reachable sources
 were lacking. But the verdict stood for two rounds, so none was asked before the deadline. That rule is older than the mends, and was the known issue

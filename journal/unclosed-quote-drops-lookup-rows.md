@@ -4,6 +4,8 @@
 alarm. Every CSV file was read this way, an import's too. `PUT /tables` also made 0.0004 into 0, and warned only the
 base's own log.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Python's CSV reader is lenient by default, and ends an open quote at the end of the file.
 
 **Fix.** The one reader is strict, and names the line where the quote opens. Two stray quotes make a well-formed cell,

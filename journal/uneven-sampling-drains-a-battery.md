@@ -3,6 +3,8 @@
 **How it showed.** With samples up to 300 ms late and no fault, an admitted query drained a battery before the season's
 end. With samples on time it lasted three times as long.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Three readings were priced at 15 bits. Their times cost nothing only on the sampling grid, and off it the
 three take 55.
 

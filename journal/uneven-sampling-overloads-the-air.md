@@ -3,6 +3,8 @@
 **How it showed.** With samples up to 300 ms late and no fault, an admitted query was always late, and so was a cheap
 one beside it.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** As in [uneven-sampling-drains-a-battery](uneven-sampling-drains-a-battery.md): a reading's time was priced at
 nothing.
 

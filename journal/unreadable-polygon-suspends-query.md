@@ -3,6 +3,8 @@
 **How it showed.** With positions of four numbers, or `true` for a number, every window of the queries that read the
 table failed.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The check of a position was looser than the library that later parses it.
 
 **Fix.** A position is two or three finite numbers. See also [table-poisons-queries.md](table-poisons-queries.md).

@@ -4,6 +4,8 @@
 in a CSV file. The console cut numbers to ten digits, and rounded integers above 2^53. A large `UHUGEINT` became -1.
 GeoJSON overwrote a query's column `window_status`, and CSV had two of that name.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Decimals went through doubles, in the service, the client and the browser. Arrow has no unsigned integer of
 128 bits. The files' own column was not a reserved name.
 

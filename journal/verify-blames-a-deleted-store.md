@@ -2,6 +2,8 @@
 
 **How it showed.** `base.sqlite` was deleted while the base was down. Every window came again, exactly, and the verifier found them all late. A backup that is restored by hand does the same.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** The verifier allows for a loss of the store only where a fault is on record, and the emulator recorded only those that it had injected.
 
 **Fix.** The emulator notes the latest time that it has seen in the store, also in `resume.log`. If a base starts on a store that ends earlier, that goes into `outages.csv` as a rollback to where the store ends.

@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT NULL AS n FROM rain` was answered rightly, and the verifier said that `n` had the wrong type.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** Such a column has no type. The run writes it as text, and the verifier allowed text only where the truth is text.
 
 **Fix.** A column whose true type is `NULL` may be written as any type. Its values are compared as before.

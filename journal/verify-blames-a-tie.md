@@ -3,6 +3,8 @@
 **How it showed.** In dry weather all probes tie for the wettest. The engine named one, the verifier another, and the
 run was called inexact.
 
+**Found by.** Not recorded. It came up among the mends that followed `fc189c9`.
+
 **Cause.** A tie goes to the row that DuckDB meets first. The engine sorts a table by `node` and `ts`, and the verifier
 sorted it by `ts` and `node`. Under a join the order also follows from DuckDB's plan, and so from the sizes of the
 tables, which differ because the engine lacks the readings that stayed at home.

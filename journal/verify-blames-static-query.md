@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT count(*) FROM nodes` was admitted and rightly answered, and `verify` said that it had no true answer. An independent check found it.
 
+**Found by.** An independent check.
+
 **Cause.** The verifier refused to work out the truth of such a query, though the engine takes it.
 
 **Fix.** The rule is deleted. Such a query is judged like any other.

@@ -2,6 +2,8 @@
 
 **How it showed.** The base raised once, in a run with no faults. Both commands exited with 0.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The emulator lists the restart in `outages.csv`, and the verifier excused it like a power cut. The tests' live mesh ignored the run's exit code too.
 
 **Fix.** The verifier has a ninth promise, "no program fails", which it reads from `run.json`. A test's live mesh must end with no `failures.log`, and with the exit code of an interrupted run.

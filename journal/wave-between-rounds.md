@@ -3,6 +3,8 @@
 **How it showed.** Two relays missed a change of the round from 30 s to 20 s. The outer one closed rounds at 400 s and 430 s for a child that had the
 new plan. The inner one read the second as the round of 420 s, and vouched for the gauge with no results.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A relative wave's number is its end divided by the round's length, which rounds down.
 
 **Fix.** Only a round that the plan has is sent as a relative wave: see [the argument](../docs/protocol.md#why-a-relative-wave-is-never-misread).

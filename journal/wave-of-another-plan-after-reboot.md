@@ -3,6 +3,8 @@
 **How it showed.** A relay slept through a change of the round from 30 s to 20 s. Its child took the new plan and rebooted. The relay read the child's
 relative wave as the next round of the old plan, and a wrong total was called complete.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The parent's context outlives the child's memory of what it has sent.
 
 **Fix.** A boot begins an era, as a change of the round's length does. Waves are full until no context from before it could be in turn, whatever its

@@ -3,6 +3,8 @@
 **How it showed.** A relay was paused while a new query changed the round from 30 s to 20 s. When it woke, it took its child's relative wave for the
 next round of the old plan.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** A relative wave names its round by two bits, and its plan and context not at all. The parent guessed all three from its own clock.
 
 **Fix.** The parent works the round out from the authenticated second in which the wave was sealed. A boot or a change of the round's length begins an

@@ -3,6 +3,8 @@
 **How it showed.** A new query shortened the round from 20 s to 15 s. Someone without the key replayed a relative wave that a relay had missed, while
 it was still fresh, and a wrong total was called complete.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The parent did not notice that the wave was older than the context against which it was read.
 
 **Fix.** A wave is read only if it was sealed a round or more after its context's round ended, and a new era has only rounds that end after it began:

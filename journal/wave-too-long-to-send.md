@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, the round of 180 noisy gauges was lost at a relay, and each had to be asked by itself.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** Relays joined batches by an estimate, which is under half the truth for a few noisy readings, and knows nothing
 of the totals that the join will find. The link refused the result, and a batch cannot be split.
 

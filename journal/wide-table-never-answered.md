@@ -2,6 +2,8 @@
 
 **How it showed.** With 33 columns, a gauge that had slept could never be asked for its readings. With 34 and uneven sample times, no row ever came.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** The decoder's limit on columns, and its limit of 64 tables, were known nowhere else.
 
 **Fix.** A scenario that exceeds either is refused, with its file and line.

@@ -3,6 +3,8 @@
 **How it showed.** In an independent check, three windows reached no client: they were reported within 2 s before a wipe. Reports that waited for the MQTT broker were lost in the same way,
 and a window that a client held as incomplete was never revised.
 
+**Found by.** An independent check.
+
 **Cause.** A query went on from the last report in the wiped store. What matters is the last word that reached a reader.
 
 **Fix.** What outlives a wipe is the nodes' logs, and what the readers know. The service keeps a cursor for the broker and one for its clients, each written only after a report has been handed over

@@ -2,6 +2,8 @@
 
 **How it showed.** In two records of an independent check, 523 owed windows were never reported, though the nodes held their readings.
 
+**Found by.** The audit of `fc189c9`.
+
 **Cause.** After a wipe the queries were submitted as new ones, which owe nothing of the past.
 
 **Fix.** The emulator notes each query's last reported window as the wipe strikes, as an operator's client knows it, and gives that back with the catalog. Each text goes on from the next window, also one
