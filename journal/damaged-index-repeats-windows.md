@@ -13,3 +13,5 @@ notices a report that an index hides as soon as another follows it.
 **Test.** `tests/base/test_store_file.py::test_an_index_that_hides_the_last_report_does_not_make_the_base_go_on_from_an_earlier_one`, and the one after it
 
 **Cost.** Each report writes one more row, and reads one for each query that has ever reported. The table is part of the schema's version 4.
+
+**Independent check.** Damage could also end a search early, so that no report followed. A page that is not full must now reach the query's last report in `newest`.

@@ -65,7 +65,13 @@ def test_a_backup_makes_good_a_later_loss(kind, restored_s):
     mesh.run_to(600).simulation.inject(Fault(600_000, 612_000, kind, (0,), 300_000))
     restore(mesh.run_to(restored_s), backup)
     assert_has_every_window(mesh)
-    assert unnumbered(mesh.reports()[: len(kept)]) == unnumbered(kept)
+    reports, never_lost = mesh.reports(), [r for r in kept if kind == "rollback" and r.reported_at < 299_000]
+    assert unnumbered(reports[: len(kept)]) == unnumbered(kept) and reports[: len(never_lost)] == never_lost
+    assert never_lost or kind == "wipe"
+    assert reports[len(kept) - 1].report > kept[-1].report
+    assert [(r.follows, r.follows_in_query) for r in reports] == [
+        (n, n) for n in (0, *(r.report for r in reports[:-1]))
+    ]
 
 
 class Reader:

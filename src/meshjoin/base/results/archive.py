@@ -171,12 +171,14 @@ class Archive:
 
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
+        newest = self._select(f"SELECT report FROM newest WHERE true {_of(query)}", _given(query))
         page = self._reports(
             f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
         )
         for report in page:
             self._require((report.follows if query is None else report.follows_in_query) <= after, "a report")
             after = report.report
+        self._require(len(page) == limit or all(number <= after for (number,) in newest), "the last report")
         return page
 
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
