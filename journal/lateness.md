@@ -41,7 +41,7 @@ faults the three now end within three minutes: two hold, and one is late. Of the
 - **Trial 641: two round trips in harsh air.** A source answers "nothing within this band", a partner's readings make that too little, and the second trip takes another 15 s.
 - **A base with no survey while windows are due** (trial 1047 with other air, drawn seed 8). The hellos of 900 nodes take half the air for minutes.
 
-Both saved trials were already in `tests/lab/still_failing/`, and stay there. Trials 12055 and 1227 have left it.
+Both saved trials were already in `tests/lab/still_failing/`, and stayed there until the mends that [trial 120](trial-120.md) and [trial 641](trial-641.md) tell of. Trials 12055 and 1227 have left it.
 
 ## Tried, and not kept
 

@@ -21,3 +21,5 @@ But in that run the lost batch also arrived by itself, so it does not prove the 
 and seed 3 is late at four ends of windows, in 64 reports, where it was at two. With the first mend of 641 as well, seed 1 is late in 13 reports, and seed 3 in 61.
 
 Not tried: a relay that leaves a link which works, but too slowly for its wave; a brief roll call after a restart; and [replay](lateness.md).
+
+At `2f1e556` it holds. Nothing was done for its cause, so that is luck: two mends for energy had changed the air.

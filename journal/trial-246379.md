@@ -22,3 +22,5 @@ with 10 s to spare. The last had been suspected for a spell at 1330.8 s, was onl
 
 Most of those windows belong to another incident. The district is cut off until 349 s, before it was ever surveyed, and the windows from 357 to 406 s must be fetched while its hellos share the same
 thin chain. So this trial is late with about one seed in three, and a run that holds is luck.
+
+At `2f1e556` that other incident makes three reports late, of the windows to 364, 370 and 371 s. The trial is in `tests/lab/still_failing/`, unchanged, and may have no more.

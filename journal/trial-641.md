@@ -22,3 +22,5 @@
 
 **Tried and failed.** Whole runs show no gain. With seeds 1 to 3 of the air nothing was late before. With both mends, and those tried for [120](trial-120.md) and [246379](trial-246379.md),
 seed 2 was late in 10 reports of the windows to 810 s, which was not traced. The second mend alone leaves the first incident as tight as it was. The share of 30% is a first guess, and needs a measurement on many seeds.
+
+At `2f1e556` it holds. Nothing was done for its cause, so that is luck: two mends for energy had changed the air.

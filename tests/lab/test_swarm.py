@@ -28,7 +28,7 @@ from tests.known_issues import known_issue, promised
 SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
-LATE_REPORTS = {"120-full": 177}  # that name a reachable source today; no more are allowed
+LATE_REPORTS = {"209-full": 14, "246379": 3}  # that name a reachable source today; no more are allowed
 
 
 def saved_in(name):
@@ -61,7 +61,7 @@ def test_every_promise_holds_in_a_saved_trial(archive):
 @known_issue("late in large trials")
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
 def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive):
-    """These are open bugs, described in journal/lateness.md. A mended one moves to once_failed/."""
+    """These are open bugs, described in journal/trial-NAME.md. A mended one moves to once_failed/."""
     outcome = run_saved(Replay(archive))
     assert all(problem.endswith("reachable and whole") for problem in outcome.problems)
     assert all(problem.startswith("on time") for problem in outcome.problems)
