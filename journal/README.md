@@ -84,6 +84,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [chance-failure-called-unreachable](chance-failure-called-unreachable.md) | One link that failed by chance had a whole district called unreachable | A source that was away for under about three seconds, and then misses its deadline, is called `late`. |
 | [change-after-the-end](change-after-the-end.md) | A text that was still being planned as the run ended was confirmed, though the folder was written | None. |
 | [change-seen-before-it-is-safe](change-seen-before-it-is-safe.md) | A reader could see a change that a loss of the store then took back | Each change first reads the latest hundred questions. |
+| [checker-excused-repeats](checker-excused-repeats.md) | The independent check excused windows that a wipe brought twice | A record with a wipe of the base, such as the campaign's third, shows breaches whenever a reader was behind: [that issue is open](wipe-trusts-what-was-sent.md). |
 | [cli-tracebacks](cli-tracebacks.md) | Bad input to a command gave a traceback, and the exit code of a refusal | A file of SQL that is not UTF-8 is refused, where its text used to be changed in silence. |
 | [codes-merge-into-one-number](codes-merge-into-one-number.md) | The codes 1.1 and 1.10 became one value, with no remark | A column of true numbers that has both 2.5 and 2.50 must be written evenly. |
 | [columns-known-by-name](columns-known-by-name.md) | Times and places of rows were guessed from the names of columns | A `node` or `ts` that comes out of `COLUMNS(...)`, a PIVOT, a recursive query or a subquery's arithmetic no longer gets a place or a time. |
@@ -178,6 +179,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [questions-lost-with-the-store](questions-lost-with-the-store.md) | Questions about the past, and their answers, were lost with the store | A lost answer is paid for twice, and [may come back incomplete](lost-store-takes-back-complete-windows.md). |
 | [reachable-called-unreachable](reachable-called-unreachable.md) | Sources whose answers stood in a queue were called unreachable | One ping for each node on the edge of a silent area. |
 | [reachable-sources-named-late](reachable-sources-named-late.md) | Over many hops, losses in spells made one window in ten late, which is mostly mended | Where links have spells, the reports of the first minute after a real failure come at their deadline, and hold up later ones until then. |
+| [reader-before-its-query](reader-before-its-query.md) | A client that came before its query did not count as a reader | `clients.cursor` may hold names that no query ever takes. |
 | [refused-resume-deletes-results](refused-resume-deletes-results.md) | A resume that was refused had already deleted the run's rows | None. |
 | [refused-text-runs-after-lost-store](refused-text-runs-after-lost-store.md) | After a loss of the store, a text that had been refused ran in place of the confirmed one | Each change writes one more row. |
 | [repeated-change-answered-otherwise](repeated-change-answered-otherwise.md) | A change that was sent again, because its answer was lost, could be answered falsely | Loading the same table again no longer makes a new version. |
@@ -236,6 +238,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [tie-changes-firm-row](tie-changes-firm-row.md) | A tie in `arg_max` was broken another way when an unrelated gauge returned, so a row that was not provisional changed | More rows are provisional while a source is missing: all those of `stddev`, of `arg_max` over a join, and the like. |
 | [tiny-hardware-traceback](tiny-hardware-traceback.md) | Settings that no node can run with ended the run with a traceback | A scenario needs 512 bytes of RAM, 512 of flash and a payload of 16. |
 | [trial-120](trial-120.md) | Trial 120: the base took its air for jammed, and began to ask 357 sources too late |  |
+| [trial-209](trial-209.md) | Trial 209: 19 sources were late after a restart, a partition and the return of 16 nodes | None. |
 | [trial-246379](trial-246379.md) | Trial 246379: a relay died with a district's round, and the base waited behind it for 10 s |  |
 | [trial-6071](trial-6071.md) | The base took idle air for jammed, asked nobody for 40 s, and named reachable sources | In a real jam with pauses between its batches, the base now asks in those pauses. |
 | [trial-641](trial-641.md) | Trial 641: a roll call gave no verdict on a district that was really cut off |  |
@@ -254,6 +257,8 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [verify-blames-wipe-after-replacement](verify-blames-wipe-after-replacement.md) | `meshjoin verify` and the base disagreed on what a replaced text owes after a wipe | None. |
 | [verify-passes-a-failed-program](verify-passes-a-failed-program.md) | `verify` and `report` passed a run in which a program had raised an exception | `verify` and `report` print one more line. |
 | [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | None. |
+| [watch-hung-up-on-its-reports](watch-hung-up-on-its-reports.md) | A lagging watcher missed a run's last reports | A watcher has two connections for up to a second, and holds the cursor back for that much longer. |
+| [watch-spoke-for-every-query](watch-spoke-for-every-query.md) | `query watch NAME` set a cursor for every query | None. |
 | [wave-between-rounds](wave-between-rounds.md) | A relay closed a round that its plan does not have, and its parent took that for a true round | A few full waves, from a relay that has missed a change of plan. |
 | [wave-of-another-plan-after-reboot](wave-of-another-plan-after-reboot.md) | A child that had rebooted remembered no change of plan, and its wave was read under the old one | Five full waves after each reboot, with the default deadline. |
 | [wave-of-another-plan](wave-of-another-plan.md) | A relay that missed a change of the round's length read its child's wave under the old plan, and a wrong total was called complete | No byte of the format changes. |
