@@ -76,3 +76,17 @@ The test of a weak relay no longer demands that the two strong ones share its lo
 - The referee compares listings with `USING`, so it misjudges rows that hold a NULL. It also dates a reboot at a crash's end even if a pause outlasts that: pause a node from 340 to 700 s, and crash it from 345 to 350 s.
 - Beside a small partition, the hottest node was on its edge and far from the base. It is probably probing the cut-off nodes in every round.
 - With nodes failing, more windows wait for the deadline than before, because a verdict is withheld whenever some node has just come back.
+
+## What the later mends cost
+
+All the mends for lateness after `3f7c200`, together. Days until the first battery is empty, by the referee, with one seed:
+
+| | `tarrow` | `dry` | `gusty` | `scatter` |
+|---|---|---|---|---|
+| `3f7c200` | 548 | 635 | 336 | 183 |
+| `2f1e556` | 536 | 630 | 302 | 178 |
+
+`scatter` has constant faults, and does not demand the season of 180 days, but it used to last it.
+
+The referee holds on 33 of its 34 scenarios. In `long-valley-damage`, which held before, six first reports name a reachable source. That is open, and has not been traced.
+Whether fresh large trials are late less often than before has not been measured.
