@@ -16,8 +16,7 @@ Nothing is guessed: a wipe or rollback takes the mark along with the readings.
 Two things stay. A pause that skips a tick, but ends within a period of the mark, still shows as a hole from the tick before. It excludes nobody, so the rows are the same. And a source that has really lost its log
 [cannot vouch again](lost-store-takes-back-complete-windows.md).
 
-**Still open** (`mark-ignored-after-a-pause`), found by an independent check. After a pause the mark becomes a blank tick only at the next tick. A source that is asked before then ignores it, and its hole begins at the last tick.
-The mend is to do the same at the start of `Log.vouch`. That changes the air after a pause, so it waits for a run of the saved trials. `test_it_does_between_a_pause_and_the_next_tick` shows the bug.
+A source that was asked between a pause and its next tick [still ignored the mark](mark-ignored-after-a-pause.md).
 
 **Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_store_is_put_back`, and the last five of `tests/node/test_log.py`
 

@@ -11,7 +11,6 @@ from meshjoin.deployment import Column, Hardware, Table
 from meshjoin.emulator.flash import Chip, PowerCut
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.node.log import Log, horizon_ms, record_bytes, saved_times
-from tests.known_issues import known_issue, promised
 
 PERIOD_MS = 10_000
 TABLE = Table("stream", PERIOD_MS, 1, (Column("depth", 5, 2), Column("flow", 5, 0)))
@@ -276,12 +275,11 @@ def test_it_does_though_the_crash_tears_the_next_write(written):
     assert logger.covered(vouched_ms - 20_000, vouched_ms) == [(vouched_ms - 20_000, vouched_ms)]
 
 
-@known_issue("mark-ignored-after-a-pause")
 def test_it_does_between_a_pause_and_the_next_tick():
     logger = Logger().sample(3).vouch(6_000)
     logger.wait(25_000)
     said = logger.log.vouch(1, 36_001, logger.now_ms)
-    promised([stretch[:2] for stretch in said] == [(1, 36_001)], said)
+    assert [stretch[:2] for stretch in said] == [(1, 36_001)]
 
 
 def test_vouching_takes_only_one_place_in_the_ring():

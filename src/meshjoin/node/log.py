@@ -103,12 +103,12 @@ class Log:
         self._append(now_ms, _BOOT, self._no_values)
 
     def append(self, now_ms: int, values: Values | None) -> None:
-        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
-            self._append(self._newest.ts, _BLANK, self._no_values)
+        self._keep_mark_after_a_pause(now_ms)
         self._append(now_ms, _READING if values else _BLANK, values or self._no_values)
 
     def vouch(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
         """As `read`, and the log will cover as much after a crash."""
+        self._keep_mark_after_a_pause(now_ms)
         stretches = self.read(start_ms, end_ms, now_ms)
         if stretches and (last_ms := stretches[-1].end_ms - 1) > self._newest.ts:
             self._write(self._written + 1, last_ms, _MARK, self._no_values)
@@ -156,6 +156,10 @@ class Log:
             else:
                 until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
+
+    def _keep_mark_after_a_pause(self, now_ms: int) -> None:
+        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
+            self._append(self._newest.ts, _BLANK, self._no_values)
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
         self._write(self._written, now_ms, kind, values)
