@@ -22,7 +22,7 @@ from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
-from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.detector import ALIVE, GONE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.health.topology import Topology
@@ -52,6 +52,7 @@ from meshjoin.wire.frame import Frame
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 AWAY_MS = 8_000  # that it may take the base to notice that a node is back
+RETURN_MS = 10_000  # from the end of a round, for a district that was cut off to find its way out
 QUIET_TRIES = 12
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 PAST_HUSH_MS = (
@@ -241,6 +242,7 @@ class Base:
             if self._roll_call.is_isolated or self.past.is_starved(now_ms):
                 self.past.step(now_ms, self._standing(now_ms))
             return True
+        self._reached_ms[self.monitor.reach.reachable] = now_ms
         backlog = partial(self._backlog, now_ms, lacking)
         self._scheduler.step(now_ms, lacking, backlog, self._roll_call.called_ms)
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
@@ -365,11 +367,22 @@ class Base:
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
         is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
-        is_recent = now_ms - self._reached_ms < self._deployment.settings.deadline_ms
-        may_return = is_recent & self.monitor.air.has_spells(now_ms)
+        may_return = self._may_return(now_ms)
         # Links fail by chance too. A node that is heard again at once was never out of reach.
         has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)
         return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due, may_return)
+
+    def _may_return(self, now_ms: int) -> np.ndarray:
+        """A spell could explain its silence, even if it is the first. Or it has yet to speak for itself in
+        this round, or a node has come back that may lead to it."""
+        monitor, detector, end_ms = self.monitor, self.monitor.detector, self._round.end_ms
+        spell_ms = self._deployment.settings.deadline_ms // (1 if monitor.air.has_spells(now_ms) else 2)
+        is_recent = now_ms - np.maximum(self._reached_ms, detector.heard_ms) < spell_ms
+        is_early = now_ms - end_ms < min(
+            RETURN_MS * (1 + monitor.air.is_harsh), self.controller.round_ms // 2
+        )
+        is_early &= bool((detector.state == GONE).any())
+        return is_recent | is_early | (~monitor.reach.cut_off & (detector.returned_ms.max() > end_ms))
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""

@@ -174,7 +174,10 @@ class Scheduler:
     ) -> None:
         """A window that has its last chance gets all the air. While that is taken, others get a trickle."""
         reach, is_hedged = self.monitor.reach, is_last_chance and len(needs) <= FEW_SOURCES
-        since_ms = now_ms - HEDGE_TRIES * self.radio.timing.crowded_ms if is_hedged else 0
+        timing = self.radio.timing
+        # A repeat cannot overtake a request that is sitting out a spell. It only stands in its answer's way.
+        hedge_ms = max(HEDGE_TRIES * timing.crowded_ms, timing.give_up_ms(self.monitor.air.is_harsh))
+        since_ms = now_ms - hedge_ms if is_hedged else 0
         asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
         is_saving = is_last_chance and self._within_reach(lacking.earliest) > 0
         awaited, turns = set(asked), [lacking.earliest, needs]

@@ -45,6 +45,9 @@ class Children:
         self._transport = transport
         self._children: dict[int, _Child] = {}
 
+    def __contains__(self, node: int) -> bool:
+        return node in self._children
+
     def next_end_ms(self, after_ms: int) -> int:
         return min((c.end_ms for c in self._children.values() if c.end_ms > after_ms), default=NEVER)
 

@@ -6,7 +6,7 @@ from meshjoin.deployment import Settings
 from meshjoin.net.link import TRIES, Link
 from meshjoin.net.neighbours import Neighbours
 from meshjoin.net.pools import Memory
-from meshjoin.net.ports import Mac
+from meshjoin.net.ports import NEVER, Mac
 from meshjoin.net.timing import Timing, usual_shape
 from meshjoin.wire import codec
 from meshjoin.wire.bits import Malformed
@@ -44,11 +44,13 @@ class Transport(Link):
         )
         super().__init__(seal, mac, settings.radio.payload_bytes, memory, self.neighbours)
 
-    def deliver(self, now_ms: int, dst: int, message: Message, tries: int = TRIES) -> bool:
+    def deliver(
+        self, now_ms: int, dst: int, message: Message, tries: int = TRIES, expires_ms: int = NEVER
+    ) -> bool:
         """With acknowledgements. False if there is no room for it. Answers give way to batches."""
         data, in_order = codec.encode(message, now_ms), isinstance(message, Enrol)
         gives_way = isinstance(message, Reply | Detour) and Packed not in map(type, message.facts)
-        return self.send(now_ms, dst, data, message, tries, in_order, gives_way=gives_way)
+        return self.send(now_ms, dst, data, message, tries, in_order, expires_ms, gives_way)
 
     def decode(self, now_ms: int, frame: Frame, data: bytes) -> Message:
         """The packet that this frame has completed. Raises Malformed."""

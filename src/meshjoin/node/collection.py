@@ -38,6 +38,7 @@ class Collection:
         self.parent: int | None = None
         self.health_at_ms = NEVER
         self.children = Children(transport)
+        detours.parking.children = self.children
         self.round = Round(transport.memory, now_ms)
         self._transport, self._source, self._detours = transport, source, detours
         self._plan: Fragments | None = None

@@ -1,25 +1,28 @@
 """Batches that have found no way to the base wait here, because their sources would cost far more to ask.
 
 One that has had too many setbacks waits for the next flood, which shows the ways that work. And where a node
-can only send a batch away from the base, it keeps a copy, and goes on trying its failed neighbour, ever more
-rarely: the link may only be in a bad spell. A batch that arrives twice counts once.
+can only send a batch away from the base, it keeps a copy, and goes on trying its failed neighbour: the link
+may only be in a bad spell. After longer than any spell, it only tries each of them briefly, once in a round,
+because the base counts on a district to announce its own return. A batch that arrives twice counts once.
 """
 
+from collections.abc import Container
 from typing import NamedTuple
 
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.messages import COST_STEPS, Fact, Packed, Solicit
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Fact, Packed, Solicit
 
 PARKED_SHARE = 0.25  # of the queue, at most
 RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
+BRIEF_TRIES = 5
 
 
 class _Parked(NamedTuple):
     batch: Packed
-    behind: int | None  # the failed neighbour that it waits for
+    behind: tuple[int, ...]  # the failed neighbours that it waits for, the likeliest first
 
 
 class Parking:
@@ -28,53 +31,62 @@ class Parking:
         self._transport, self._pool = transport, transport.memory.queue
         self._parked: list[_Parked] = []
         self._tried_ms = 0
+        self.children: Container[int] = ()
         self._awaited_ms: dict[int, int] = {}  # since when copies have waited for each neighbour
 
-    def park(self, now_ms: int, fact: Fact, behind: int | None = None) -> None:
+    def park(self, now_ms: int, fact: Fact, behind: tuple[int, ...] = ()) -> None:
         """If there is no room for it, the base will ask."""
         if not isinstance(fact, Packed) or self.useless_ms(fact) <= now_ms:
             return
         held = held_bytes(fact) + sum(held_bytes(each.batch) for each in self._parked)
-        fits = held <= PARKED_SHARE * self._pool.capacity_bytes and (fact, behind) not in self._parked
+        fits = held <= PARKED_SHARE * self._pool.capacity_bytes
+        fits &= all((each.batch, each.behind[:1]) != (fact, behind[:1]) for each in self._parked)
         if fits and self._pool.take(held_bytes(fact)):
             self._parked.append(_Parked(fact, behind))
             self.wake_at_ms = min(self.wake_at_ms, now_ms + RETRY_MS)
 
     def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int) -> bool:
         """If the next hop is farther from the base than this node was by way of a neighbour that has failed.
-        Returns whether any is kept."""
+        A child is, whatever it last advertised: that may have been the cost of a detour. Returns whether any
+        is kept."""
         table, before = self._transport.neighbours.table, len(self._parked)
-        failed = [
+        next_cost = NO_ROUTE if next_hop in self.children else table[next_hop].cost
+        failed = sorted(
             (known.failures, known.cost, node)
             for node, known in table.items()
-            if known.failures and known.cost + COST_STEPS * (known.etx + 0.5) < table[next_hop].cost
-        ]
-        for fact in facts if failed else ():
-            self.park(now_ms, fact, min(failed)[-1])
+            if known.failures and known.cost + COST_STEPS * (known.etx + 0.5) < next_cost
+        )
+        behind = tuple(node for *_, node in failed if node not in self.children)
+        for fact in facts if behind else ():
+            self.park(now_ms, fact, behind)
         return len(self._parked) > before
 
     def on_flood(self) -> list[Fact]:
-        return self._take([each for each in self._parked if each.behind is None])
+        return self._take([each for each in self._parked if not each.behind])
 
     def on_timer(self, now_ms: int) -> list[Fact]:
         """Those whose neighbour is back."""
         transport = self._transport
         failures = {node: known.failures for node, known in transport.neighbours.table.items()}
         self._take([each for each in self._parked if self.useless_ms(each.batch) <= now_ms])
-        back = self._take([e for e in self._parked if e.behind is not None and not failures.get(e.behind)])
-        copies = {(e.behind, e.batch.end_ms) for e in self._parked if e.behind is not None}
+        back = self._take([e for e in self._parked if not all(map(failures.get, e.behind))])
+        copies = {(e.behind, e.batch.end_ms) for e in self._parked if e.behind}
         tried_ms = self._tried_ms
-        self._awaited_ms = {node: self._awaited_ms.get(node, now_ms) for node, _ in copies}
-        for node in sorted({node for node, end_ms in copies if now_ms < end_ms + PACKET_LIFE_MS}):
-            pause_ms = RETRY_MS << max(failures[node] - SPELL_FAILURES, 0)
-            if (awaited_ms := now_ms - self._awaited_ms[node]) > LONGEST_SPELL_MS:
-                pause_ms = awaited_ms // 2
-            if now_ms - tried_ms >= pause_ms and not transport.is_busy(node):
-                transport.deliver(now_ms, node, Solicit(has_route=True))
-                self._tried_ms = now_ms
+        self._awaited_ms = {nodes[0]: self._awaited_ms.get(nodes[0], now_ms) for nodes, _ in copies}
+        for (node, *others), end_ms in sorted(each for each in copies if now_ms < each[1] + PACKET_LIFE_MS):
+            if now_ms - self._awaited_ms[node] > LONGEST_SPELL_MS:
+                for each in (node, *others) if tried_ms < end_ms else ():
+                    self._try(now_ms, each, now_ms + BRIEF_TRIES * transport.timing.try_ms)
+            elif now_ms - tried_ms >= RETRY_MS << max(failures[node] - SPELL_FAILURES, 0):
+                self._try(now_ms, node, NEVER)
         useless_ms = min((self.useless_ms(each.batch) for each in self._parked), default=NEVER)
         self.wake_at_ms = now_ms + RETRY_MS if copies else useless_ms
         return back
+
+    def _try(self, now_ms: int, node: int, expires_ms: int) -> None:
+        if not self._transport.is_busy(node):
+            self._transport.deliver(now_ms, node, Solicit(has_route=True), expires_ms=expires_ms)
+            self._tried_ms = now_ms
 
     def _take(self, leaving: list[_Parked]) -> list[Fact]:
         for each in leaving:

@@ -190,6 +190,7 @@ class Windows:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         ready, waiting = [], []
         is_given_up = ~(standing.reachable | standing.may_return)
+        is_hoped_for = standing.may_return & ~standing.cut_off
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
             is_in_turn = True
@@ -206,6 +207,7 @@ class Windows:
                 else:
                     from_ms = self._examiner.watched_from_ms(window)
                     was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
+                    may_name &= ~is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
                     may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
                     may_name |= from_ms < self.back_ms
                     needs, excuses = window.needs, may_name.tolist()
