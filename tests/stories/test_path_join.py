@@ -82,15 +82,15 @@ def test_where_no_node_has_room_for_a_burst_both_operands_go_on_unjoined(strateg
 
 
 def test_a_sum_overflows_its_path_in_a_burst_and_after_the_storm_is_joined_in_the_mesh_again():
+    """Gauges are held until they have met both probes, so they pile up when the dry one is heard last."""
     mesh = cluster("path", TOTAL, ram_bytes=8_192).run_to(329)
-    went_on, has_overflowed = overflows(mesh), False
-    for end_s in (330, 360):  # the burst's rounds. Whether one overflows depends on the order of its waves
-        mesh.run_to(end_s + 29)
-        if held_further := set().union(*(sources for _, sources in went_on)) & set(GAUGES):
-            has_overflowed = True
-            assert all(mesh.has_reached_base(node, end_s - 30, end_s) for node in (*held_further, WET_PROBE))
-        went_on.clear()
-    assert has_overflowed, "no node overflowed"
+    went_on, link = overflows(mesh), (DRY_PROBE, mesh.parent_of(DRY_PROBE))
+    mesh.set_link(*link, 0)
+    mesh.run_to(330.8).set_link(*link, 1 - mesh.deployment.settings.radio.loss)
+    mesh.run_to(359)
+    held_further = set().union(*(sources for _, sources in went_on))
+    assert held_further & set(GAUGES), "no node overflowed"
+    assert all(mesh.has_reached_base(node, 300, 330) for node in (*held_further & set(GAUGES), WET_PROBE))
     mesh.run_to(539)
     went_on.clear()
     mesh.run_to(719)
