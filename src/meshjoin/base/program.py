@@ -40,7 +40,7 @@ from meshjoin.base.scheduler import Scheduler
 from meshjoin.base.store import CatalogCopy, Store, StoreError
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import Outbox
-from meshjoin.net.timing import Timing, next_multiple
+from meshjoin.net.timing import LONGEST_SPELL_MS, Timing, next_multiple
 from meshjoin.planner.admission import Wear
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
@@ -246,7 +246,9 @@ class Base:
         backlog = partial(self._backlog, now_ms, lacking)
         self._scheduler.step(now_ms, lacking, backlog, self._roll_call.called_ms)
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
-        return is_busy or not self._downlink.is_idle
+        if not is_busy and round_.phase == Phase.REPAIRING and windows.is_worth_revising:
+            windows.revise(now_ms, self._standing(now_ms))
+        return is_busy or windows.is_worth_revising or not self._downlink.is_idle
 
     def _plan(self, now_ms: int) -> None:
         """Takes up the plan that is ready, and begins the next if there is cause."""
@@ -376,7 +378,8 @@ class Base:
         """A spell could explain its silence, even if it is the first. Or it has yet to speak for itself in
         this round, or a node has come back that may lead to it."""
         monitor, detector, end_ms = self.monitor, self.monitor.detector, self._round.end_ms
-        spell_ms = self._deployment.settings.deadline_ms // (1 if monitor.air.has_spells(now_ms) else 2)
+        deadline_ms = self._deployment.settings.deadline_ms
+        spell_ms = LONGEST_SPELL_MS if monitor.air.has_spells(now_ms) else deadline_ms // 2
         is_recent = now_ms - np.maximum(self._reached_ms, detector.heard_ms) < spell_ms
         is_early = now_ms - end_ms < min(
             RETURN_MS * (1 + monitor.air.is_harsh), self.controller.round_ms // 2

@@ -69,6 +69,7 @@ class Windows:
         reports = store.open_reports(min(recent_ms, self._shelf.held_from_ms))
         self._open = dict.fromkeys(map(self._window_of, reports))
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
+        self._unrevised_before = 0  # how many, before the latest turn
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
         self._lacking: tuple[list[tuple], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
@@ -89,6 +90,12 @@ class Windows:
     @property
     def is_answering(self) -> bool:
         return bool(self._answering)
+
+    @property
+    def is_worth_revising(self) -> bool:
+        """The latest revisions are out, they were of most that had their turn, and more are waiting."""
+        has_gained = 2 * (self._unrevised_before - len(self._unrevised)) > REVISED_AT_ONCE
+        return has_gained and bool(self._unrevised) and not self._answering
 
     @property
     def next_deadline_ms(self) -> int | None:
@@ -235,8 +242,17 @@ class Windows:
                 for w in self._waiting_for.get(station, ())
                 if w.latest and node not in w.latest.missing
             }
-        self._seen_version, self._was_cut_off, ready = news.version, standing.cut_off, []
+        self._seen_version, self._was_cut_off = news.version, standing.cut_off
         self._note_retries(now_ms)
+        self.revise(now_ms, standing)
+        is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._open)
+        if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
+            self._change_shelf(now_ms, standing)
+        return self._backlog(standing)
+
+    def revise(self, now_ms: int, standing: Standing) -> None:
+        """Only so many at a time, because the loop also serves the radio and the deadlines."""
+        ready, self._unrevised_before = [], len(self._unrevised)
         for window in self._next_to_judge():
             self._judge(window, standing)
             is_held = any(standing.reachable[station] for station in window.needs)
@@ -244,10 +260,6 @@ class Windows:
             if not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS:
                 ready.append(window)
         self._publish(now_ms, ready, standing)
-        is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._open)
-        if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
-            self._change_shelf(now_ms, standing)
-        return self._backlog(standing)
 
     def _backlog(self, standing: Standing) -> Needs:
         needs = {  # any answer will show that it is back
