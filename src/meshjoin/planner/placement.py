@@ -28,7 +28,7 @@ DISTANT_RANGES = 3  # partners this many radio ranges apart seldom meet long bef
 BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of what filters would send
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
-SLEEPY_WINDOW_MS = 300_000  # up to which they sleep in any case: in harsh air, waking them costs the season
+SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many of them have readings to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
@@ -145,14 +145,14 @@ def _is_short(query: Query, round_ms: int) -> bool:
 
 def _may_sleep(workload: Workload, query: Query, block: Block, side: int, round_ms: int) -> bool:
     """The lead may wake them all in the window's last round. Then all their earlier readings are fetched."""
-    settings, followers = workload.deployment.settings, int(workload.profile(block).members[side].sum())
+    settings, profile = workload.deployment.settings, workload.profile(block)
+    followers = profile.members[side].sum()
+    if query.size_ms <= SLEEPY_WINDOW_MS and workload.season.shows(profile.join):
+        followers = (profile.passes[side] & ~profile.woken[side]).sum(axis=1).max()
     table = settings.tables[block.tables[side]]
     values = followers * len(table.columns) * (query.size_ms - round_ms) // table.period_ms
     fetching_ms = values * TRIES_PER_FRAME * Timing.of(settings).try_ms / settings.radio.payload_bytes
-    return (
-        query.size_ms <= max(SLEEPY_WINDOW_MS, round_ms)
-        or fetching_ms <= FETCHING_SHARE * settings.deadline_ms
-    )
+    return bool(fetching_ms <= FETCHING_SHARE * settings.deadline_ms)
 
 
 def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, round_ms: int) -> Placement:
