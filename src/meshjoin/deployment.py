@@ -5,6 +5,7 @@ Everything else is learnt over the air. Measured values are integers in units of
 last decimal place: 8.5 in a DECIMAL(5,1) column is 85.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from decimal import Decimal
@@ -12,6 +13,7 @@ from functools import cached_property
 from typing import Any
 
 BASE = 0
+CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
 MAX_NODE_ID = 65_534
 VALUE_MIN, VALUE_MAX = -32_768, 32_767
 NULL_VALUE = VALUE_MIN  # only in a nullable column. To a node, it is a number like any other
@@ -88,6 +90,8 @@ class Settings:
     must_last_season: bool = True
     hardware: Hardware = Hardware()
     radio: Radio = Radio()
+    crowd: int = field(default=0, repr=False)
+    """The nodes in earshot of the base, if the mesh is one crowd. `Deployment` works it out from the map."""
 
     @property
     def finish_ms(self) -> int:
@@ -145,6 +149,16 @@ class Deployment:
     stations: tuple[Station, ...]
     history: Mapping[str, History] = field(default_factory=dict)
     lookups: Mapping[str, Lookup] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        radio, stations = self.settings.radio, self.stations
+        away_m = [math.hypot(each.x - stations[0].x, each.y - stations[0].y) for each in stations[1:]]
+        near = sum(each <= radio.range_m for each in away_m)
+        is_crowd = (
+            near * radio.airtime_us(radio.payload_bytes) > CROWD_US and max(away_m) <= 2 * radio.range_m
+        )
+        if (crowd := near * is_crowd) != self.settings.crowd:
+            object.__setattr__(self, "settings", replace(self.settings, crowd=crowd))
 
     @cached_property
     def index_of(self) -> dict[int, int]:

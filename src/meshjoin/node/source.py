@@ -100,7 +100,8 @@ class Source:
         self.log.append(now_ms, values)
         if values and self._plan and (new := self._plan.followers(self._number, values) & ~self._woken):
             self._woken |= new
-            neighbours = self._transport.neighbours.table
+            # In a crowd each lead would wake each follower, where the base needs one order for each.
+            neighbours = {} if self._transport.timing.is_crowd else self._transport.neighbours.table
             for node in (self._plan.nodes[number] for number in members(new)):
                 if node in neighbours and neighbours[node].etx < WAKING_ETX:
                     self._transport.deliver(now_ms, node, Wake())
