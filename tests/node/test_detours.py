@@ -155,3 +155,13 @@ def test_only_a_step_backwards_leaves_a_copy_and_then_the_batch_leaves_no_other(
         next(sent.message.setbacks for sent in air.said(m.Detour, src=5) if sent.frame.dst == 4) == setbacks
     )
     assert bool(air.said(m.Solicit, src=5)) == bool(copies)
+
+
+def test_a_step_to_a_child_is_backwards_although_the_parent_last_advertised_the_cost_of_a_detour():
+    air = without_parents((0, 2, 5, 4))
+    node = air.programs[5]
+    node._transport.neighbours.table[2].cost = 10 * m.COST_STEPS
+    node.collection.parent = 2
+    node.collection.children.enrol(air.now_ms, 4, 3 * END_MS, 0)
+    air.lose = lambda sent: 2 in sent.frame[:2] and sent.at_ms < END_MS + 10_000
+    assert covered(air.run_to(END_MS + 20_000)) == [5]

@@ -93,6 +93,15 @@ def test_followers_sleep_through_a_long_window_only_if_their_readings_could_be_f
     assert leads == [0, 0, NO_LEAD]
 
 
+@pytest.mark.parametrize(("wet", "lead"), [(None, NO_LEAD), (200, NO_LEAD), (100, 0)])
+def test_nor_does_a_crowd_through_five_minutes_unless_history_shows_that_few_are_wet_before_rain(wet, lead):
+    deployment = deployment_of("base", "rain " + "soil " * 200)
+    soil = np.where(np.arange(200) < (wet or 0), 970, 400)
+    history = {"rain": History([1], [0], ([0],)), "soil": History(np.arange(2, 202), [0] * 200, (soil,))}
+    workload = Workload(replace(deployment, history=history if wet else {}))
+    assert placed(query(size_s=300, within_m=9_000), workload=workload)[0].lead == lead
+
+
 def test_or_if_the_air_is_so_harsh_that_they_would_not_last_the_season_awake():
     workload = Workload(deployment_of("base", "rain " + "soil " * 30))
     queries = queries_of(query(size_s=3_600), deployment=workload.deployment)

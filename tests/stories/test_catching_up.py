@@ -2,6 +2,9 @@
 
 from dataclasses import replace
 
+import pytest
+
+from meshjoin.base.results import windows
 from meshjoin.deployment import Radio
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query
 
@@ -17,6 +20,19 @@ def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
     assert mesh.run_to(400 + away_s).base.windows.incomplete_windows > 60_000
     left = mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
     assert not left
+
+
+@pytest.mark.parametrize("days", [1.5, 5])
+def test_ten_minutes_are_enough_to_revise_days_of_forty_queries(monkeypatch, days):
+    """To scale: each window stands for as many as are revised in one turn."""
+    scaled = round(days * 2_880 * 40 / windows.REVISED_AT_ONCE)
+    monkeypatch.setattr(windows, "REVISED_AT_ONCE", 1)
+    away_s = 30 * (scaled + 2)
+    mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(FLASH_FLOOD)
+    mesh.measure(soil=97.0)
+    mesh.run_to(400).fault("sleep", 2, for_s=away_s)
+    assert mesh.run_to(400 + away_s).base.windows.incomplete_windows >= scaled
+    assert not mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
 
 
 def test_windows_are_revised_under_a_deadline_of_five_seconds():

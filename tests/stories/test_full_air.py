@@ -55,3 +55,24 @@ def test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end():
     mesh.run_to(13_800).measure(rain=9.0)
     late = late_windows(mesh.run_to(14_461))
     promised(not late, late)
+
+
+def test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes_at_their_end():
+    places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
+    for x in range(900, 2340, 180):
+        places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(36)]
+    flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=300)
+    mesh = placed(places, seconds=600).noisy(30).running(flooded)
+    mesh.measure(soil=96.0)
+    mesh.run_to(585).measure(rain=9.0)
+    late = late_windows(mesh.run_to(661))
+    promised(not late, late)
+
+
+def test_a_crowd_that_is_admitted_on_a_slow_radio_settles():
+    dice, places = np.random.default_rng(1), [("base", 0, 0)]
+    places += [("soil" if n % 3 else "rain", *dice.integers(-85, 85, 2).tolist()) for n in range(80)]
+    mesh = placed(places, seconds=240, radio=Radio(bitrate=5_000)).noisy(30)
+    mesh.running(query(within_m=60), until_s=1).measure(rain=7.0, soil=93.0)
+    late = late_windows(mesh.run_to(540))
+    promised(not late, late)

@@ -82,3 +82,16 @@ def test_a_probe_that_was_dormant_when_it_was_lost_is_not_named_by_a_later_query
     mesh.run_to(400).fault("sleep", 4, for_s=1_900)
     assert mesh.run_to(500).base.desk.submit(mesh.simulation.now_ms, wet).admitted
     assert not named_after(mesh, 2_300)
+
+
+@pytest.mark.parametrize("back_s", [1_805, 1_856])
+@pytest.mark.parametrize("loses_its_way_out", [False, True])
+def test_a_district_that_was_written_off_is_in_the_first_report_after_its_return(back_s, loses_its_way_out):
+    wet = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8")
+    mesh = columns_of("base", "relay relay", "relay relay", "rain rain", "rain", seconds=1_920).running(wet)
+    mesh.measure(rain=9.0)
+    way_out = next(relay for gauge in (5, 6) if (relay := mesh.parent_of(gauge)) in (3, 4))
+    mesh.run_to(305).fault("partition", 5, 6, 7, for_s=back_s - 305)
+    if loses_its_way_out:
+        mesh.fault("crash", way_out)
+    assert not named_after(mesh, back_s + 2)

@@ -7,7 +7,7 @@ import numpy as np
 
 from meshjoin.deployment import Deployment, Radio, Station
 from tests.known_issues import known_issue, promised
-from tests.stories.mesh import Mesh, deployment_of, line_of, query, summary
+from tests.stories.mesh import Mesh, deployment_of, query
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 
@@ -24,31 +24,21 @@ def late_windows(mesh):
 
 
 @known_issue("long-window-join-is-late")
-def test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes_at_their_end():
+def test_a_crowd_that_sleeps_in_harsh_air_is_fetched_when_the_rain_comes_at_the_end_of_five_minutes():
     places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
     for x in range(900, 2340, 180):
         places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(36)]
     flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=300)
-    mesh = placed(places, seconds=600).noisy(30).running(flooded)
-    mesh.measure(soil=96.0)
-    mesh.run_to(585).measure(rain=9.0)
-    late = late_windows(mesh.run_to(661))
-    promised(not late, late)
-
-
-@known_issue("reachable-sources-named-late")
-def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds():
-    wet, late = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8"), []
-    for seed in range(1, 9):
-        mesh = line_of("base", *["rain"] * 14, seconds=1_560).in_air(burst_ms=3_000, burst_from_ms=300_000)
-        mesh.running(wet, seed=seed).measure(rain=9.0)
-        late += late_windows(mesh.run_to(1_861))
+    mesh = placed(places, seconds=660).noisy(30).in_air(burst_ms=3_000, burst_from_ms=240_000)
+    mesh.running(flooded).measure(soil=96.0)
+    mesh.run_to(885).measure(rain=9.0)
+    late = late_windows(mesh.run_to(961))
     promised(not late, late)
 
 
 @known_issue("crowd-jams-its-own-air")
-def test_a_crowd_that_is_admitted_on_a_slow_radio_settles():
-    dice, places = np.random.default_rng(1), [("base", 0, 0)]
+def test_a_crowd_that_lies_three_hops_from_the_base_settles_on_a_slow_radio():
+    dice, places = np.random.default_rng(1), [("base", -570, 0), ("relay", -380, 0), ("relay", -190, 0)]
     places += [("soil" if n % 3 else "rain", *dice.integers(-85, 85, 2).tolist()) for n in range(80)]
     mesh = placed(places, seconds=240, radio=Radio(bitrate=5_000)).noisy(30)
     mesh.running(query(within_m=60), until_s=1).measure(rain=7.0, soil=93.0)

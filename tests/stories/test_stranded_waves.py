@@ -3,7 +3,9 @@
 import pytest
 
 from meshjoin.wire.messages import Detour, Packed, Solicit
+from tests.known_issues import promised
 from tests.stories.mesh import columns_of, line_of, summary
+from tests.stories.test_still_late import late_windows
 
 WET = summary("wet", "SELECT count(*) AS n FROM rain WHERE mm > 8")
 
@@ -43,3 +45,22 @@ def test_nor_does_the_node_behind_it_go_on_trying_it_every_few_seconds():
     said = mesh.run_to(900).transcript()
     mesh.run_to(1_500)
     assert sum(isinstance(message, Solicit) and frame.dst == 2 for frame, message in said) < 20
+
+
+def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds():
+    wet, late = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8"), []
+    for seed in range(1, 9):
+        mesh = line_of("base", *["rain"] * 14, seconds=1_560).in_air(burst_ms=3_000, burst_from_ms=300_000)
+        mesh.running(wet, seed=seed).measure(rain=9.0)
+        late += late_windows(mesh.run_to(1_861))
+    promised(not late, late)
+
+
+def test_the_very_first_spell_is_not_taken_for_a_failure_although_a_probe_fails_in_it():
+    mesh = line_of("base", *["rain"] * 3).running(WET)
+    mesh.measure(rain=9.0)
+    mesh.run_to(329).set_link(2, 3, 0)
+    mesh.set_link(3, 2, 0)
+    mesh.run_to(349).set_link(2, 3, 1)
+    mesh.set_link(3, 2, 1)
+    assert mesh.run_to(390).story_of(300) == [(1, {})]

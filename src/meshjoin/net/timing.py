@@ -18,7 +18,10 @@ DETOUR_REST_MS = 5_000  # when every neighbour has failed
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
 CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
-CROWD_TRIES, CROWD_FLOOD_TRIES = 5, 12  # in which all of a crowd can send a frame. In a flood, most keep quiet
+CROWD_TRIES, CROWD_FLOOD_TRIES = (
+    5,
+    12,
+)  # in which all of a crowd can send a frame. In a flood, most keep quiet
 CROWD_SURVEY_TURNS = 8  # full frames from each node, that take as long as its short ones of the survey
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
 

@@ -9,6 +9,7 @@ because the base counts on a district to announce its own return. A batch that a
 from collections.abc import Container
 from typing import NamedTuple
 
+from meshjoin.net.neighbours import SHUNNED_MS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
@@ -76,7 +77,8 @@ class Parking:
         for (node, *others), end_ms in sorted(each for each in copies if now_ms < each[1] + PACKET_LIFE_MS):
             if now_ms - self._awaited_ms[node] > LONGEST_SPELL_MS:
                 for each in (node, *others) if tried_ms < end_ms else ():
-                    self._try(now_ms, each, now_ms + BRIEF_TRIES * transport.timing.try_ms)
+                    if not transport.neighbours.has_failed(end_ms + SHUNNED_MS, each):  # in this very round
+                        self._try(now_ms, each, now_ms + BRIEF_TRIES * transport.timing.try_ms)
             elif now_ms - tried_ms >= RETRY_MS << max(failures[node] - SPELL_FAILURES, 0):
                 self._try(now_ms, node, NEVER)
         useless_ms = min((self.useless_ms(each.batch) for each in self._parked), default=NEVER)

@@ -14,7 +14,6 @@ from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
 from tests.base.offline import END_MS, MIDDLE_MS, START_MS, Offline
-from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
 from tests.stories.test_slow_answers import ByHand
 
@@ -172,19 +171,6 @@ def test_a_source_that_speaks_of_the_present_is_asked_for_all_its_absence_at_onc
     monkeypatch.setattr(windows, "REVISED_AT_ONCE", 2)
     base.take_log(OTHER, 870_000, 900_000)
     assert base.step()[OTHER][:2] == (START_MS, 600_000)
-
-
-@known_issue("long-absence-caught-up-slowly")
-def test_ten_minutes_are_enough_to_revise_a_day_and_a_half_of_forty_queries(tmp_path, monkeypatch):
-    """To scale: 12 windows stand for 172,800, and one turn for the 300 that ten minutes can have."""
-    monkeypatch.setattr(windows, "REVISED_AT_ONCE", windows.REVISED_AT_ONCE * 300 * 12 // 172_800)
-    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
-    for node in (GAUGE, PROBE):
-        base.take_log(node, START_MS, 600_000)
-    base.step(cut_off=[OTHER], after_ms=600_000, end_ms=600_000)
-    base.take_log(OTHER, START_MS, 600_000)
-    base.step()
-    promised(not base.windows.incomplete_windows, base.windows.incomplete_windows)
 
 
 def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(shelved, monkeypatch):
