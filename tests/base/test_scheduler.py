@@ -263,7 +263,7 @@ def test_a_few_sources_behind_suspects_are_asked_without_waiting_for_those_to_be
 
 
 def test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_may_be_in_a_spell(base):
-    base.scheduler.monitor.air.is_harsh = True
+    base.scheduler.monitor.air.is_harsh = base.downlink.is_harsh = True
     base.run_to(END_S + 5).lack(FEW[:1], deadline_s=END_S + 22)
     times_s = [at_s for at_s, _ in base.run_to(END_S + 22).requests()]
     assert len(times_s) > 1 and min(np.diff(times_s)) > 7

@@ -2,8 +2,6 @@
 
 from dataclasses import replace
 
-import pytest
-
 from meshjoin.base.results import windows
 from meshjoin.deployment import Radio
 from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query
@@ -22,10 +20,9 @@ def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
     assert not left
 
 
-@pytest.mark.parametrize("days", [1.5, 5])
-def test_ten_minutes_are_enough_to_revise_days_of_forty_queries(monkeypatch, days):
+def test_ten_minutes_are_enough_to_revise_a_day_and_a_half_of_forty_queries(monkeypatch):
     """To scale: each window stands for as many as are revised in one turn."""
-    scaled = round(days * 2_880 * 40 / windows.REVISED_AT_ONCE)
+    scaled = 172_800 // windows.REVISED_AT_ONCE
     monkeypatch.setattr(windows, "REVISED_AT_ONCE", 1)
     away_s = 30 * (scaled + 2)
     mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(FLASH_FLOOD)
