@@ -95,3 +95,13 @@ def test_a_district_that_was_written_off_is_in_the_first_report_after_its_return
     if loses_its_way_out:
         mesh.fault("crash", way_out)
     assert not named_after(mesh, back_s + 2)
+
+
+@pytest.mark.parametrize("back_s", [1_825, 1_855])
+def test_so_is_a_gauge_that_started_again_in_its_sleep_and_has_never_had_a_route(back_s):
+    wet = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8")
+    mesh = line_of("base", "relay", "rain", seconds=1_920).running(wet)
+    mesh.measure(rain=9.0)
+    mesh.run_to(305).fault("sleep", 2, for_s=back_s - 305)
+    mesh.run_to(320).fault("crash", 2, for_s=20)
+    assert not named_after(mesh, back_s + 2)

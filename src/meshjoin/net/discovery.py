@@ -74,8 +74,9 @@ class Discovery:
         is_needed = len(before) < ENOUGH_COPIES  # or the base knows enough ways to it already
         return self._is_introduced and is_needed and self._neighbours.heard(MOST_LISTED) != before
 
-    def solicit(self, now_ms: int) -> None:
-        if now_ms >= self._rested_ms:
+    def solicit(self, now_ms: int, batch_ms: int = 0) -> None:
+        """At least once for each round that has a batch, as the base counts on a source to speak up."""
+        if now_ms >= self._rested_ms or batch_ms > self._rested_ms - SOLICIT_REST_MS:
             self._solicit(now_ms)
 
     def advertise(self, now_ms: int, wait_tries: float = 1) -> None:

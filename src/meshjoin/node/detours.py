@@ -120,7 +120,8 @@ class Detours:
             next_hop = neighbours.last_resort(now_ms, even_if_failed=was_rested)
         if next_hop is None:
             if was_rested:
-                self._discovery.solicit(now_ms)
+                ends_ms = (each.fact.end_ms for each in self._evidence if isinstance(each.fact, Packed))
+                self._discovery.solicit(now_ms, max(ends_ms, default=0))
             self._is_rested, self.wake_at_ms = True, now_ms + DETOUR_REST_MS
             return
         self._put_batches_first(now_ms)
