@@ -167,10 +167,12 @@ def test_an_operators_table_may_not_merge_two_codes(tmp_path):
 
 
 def test_a_column_of_the_stations_codes_keeps_its_spelling_and_no_other_becomes_text(tmp_path):
-    (tmp_path / "limits.csv").write_text("gauge,level\n1.10,1.1\n2,10.2\n")
+    (tmp_path / "limits.csv").write_text("station,level\n1.10,1.1\n2,10.2\n")
     names = "Office", "1.1", "1.10", "2"
     stations = [Station(n, "rain", 0, 0, {"station": name, "level": "low"}) for n, name in enumerate(names)]
     rows = read_lookups(tmp_path, (), stations=stations)["limits"].rows
     assert rows == (("1.10", Decimal("1.1")), ("2", Decimal("10.2")))
     (tmp_path / "limits.csv").write_text("station,gauge\n1.10,1.10\n3.4,3.4\n3.5,2\n")
-    assert read_lookups(tmp_path, (), stations=stations)["limits"].rows[0] == ("1.10", "1.10")
+    assert read_lookups(tmp_path, (), stations=stations)["limits"].rows[0] == ("1.10", Decimal("1.1"))
+    (tmp_path / "limits.csv").write_text("station,level\n2,1.1\n1,2\n")
+    assert read_lookups(tmp_path, (), stations=stations)["limits"].rows[0] == ("2", Decimal("1.1"))

@@ -25,7 +25,7 @@ FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
 def read_lookups(
     folder: Path, sensor_tables: Collection[str], may_round: bool = True, stations: Sequence[Station] = ()
 ) -> dict[str, Lookup]:
-    codes = _codes_that_numbers_would_merge(stations)
+    coded = _columns_of_codes(stations)
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
     lookups = {}
     for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
@@ -41,7 +41,7 @@ def read_lookups(
             raise ScenarioError.at(path, None, problem)
         columns = [
             [cell or None for cell in column]
-            if _holds_codes(name, column, codes)
+            if name.lower() in coded
             else typed_column(path, name, column, may_round)
             for name, column in cells.items()
         ]
@@ -49,20 +49,13 @@ def read_lookups(
     return lookups
 
 
-def _codes_that_numbers_would_merge(stations: Sequence[Station]) -> dict[str, set[str]]:
-    """Of each text column that has both 1.1 and 1.10. A table's column of those codes must be text too."""
+def _columns_of_codes(stations: Sequence[Station]) -> set[str]:
+    """The text columns that have both 1.1 and 1.10. A table's column of the same name must be text too."""
     columns = defaultdict(set)
     for name, value in (each for station in stations for each in station.static.items()):
         if isinstance(value, str) and isinstance(typed([value])[0], int | Decimal):
             columns[name].add(value)
-    return {name.lower(): codes for name, codes in columns.items() if merged_codes(sorted(codes))}
-
-
-def _holds_codes(name: str, cells: Sequence[str], codes: Mapping[str, set[str]]) -> bool:
-    """It may also list stations that are not in the mesh."""
-    given = set(cells) - {""}
-    is_theirs = name.lower() in codes or any(2 * len(given & each) > len(given) for each in codes.values())
-    return is_theirs and "." in "".join(given)
+    return {name.lower() for name, codes in columns.items() if merged_codes(sorted(codes))}
 
 
 def _problem_with_text(cells: Mapping[str, Sequence[str]]) -> str | None:

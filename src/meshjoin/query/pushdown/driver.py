@@ -74,6 +74,7 @@ def _plan(sql: str, deployment: Deployment) -> Query:
     sandbox = Sandbox(deployment)
     statement = read_statement(sql, partial(_binds, sandbox))
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
+    sandbox.check_codes(prepared, statement.text)
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     inner = statement.tree.find_all(exp.Query, exp.Window)
     is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)

@@ -16,6 +16,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
+from meshjoin.query.sandbox.codes import check_casts, pointed_codes
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import screen
@@ -113,6 +114,18 @@ class Sandbox:
             raise _placed(listing.select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
             raise _placed(listing.select, statement, 0, failure.reason) from None
+
+    def check_codes(self, prepared: Prepared, statement: str) -> None:
+        """Raises QueryError."""
+        tables = self._tables(prepared.tables, self.no_readings, None)
+        codes = pointed_codes(self._static.get(name, self.nodes) for name in sorted(tables))
+        try:
+            if any(codes.values()):
+                check_casts(prepared.tree, json.loads(ask("bind", prepared.select, tables)), codes)
+        except Refusal as refusal:
+            raise _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem) from None
+        except QueryFailed as failure:
+            raise _placed(prepared.select, statement, 0, failure.reason) from None
 
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""

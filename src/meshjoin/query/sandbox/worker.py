@@ -13,6 +13,8 @@ import resource
 import signal
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import duckdb
@@ -66,22 +68,19 @@ class Engine:
         [(tree,)] = self._db.execute(sql, [select]).fetchall()
         return str(tree)
 
+    def bind(self, select: str, tables: dict[str, pa.Table]) -> str:
+        """The plan, which shows the casts that DuckDB adds."""
+        sql = "SELECT json_serialize_plan(?, skip_null := true, skip_empty := true)"
+        with self._reading(tables):
+            [(plan,)] = self._db.execute(sql, [select]).fetchall()
+        return str(plan)
+
     def run(self, select: str, tables: dict[str, pa.Table]) -> pa.Table:
         db = self._db
         if [statement.type for statement in db.extract_statements(select)] != [duckdb.StatementType.SELECT]:
             raise duckdb.PermissionException("a query must be a single SELECT")
-        try:
-            self._polygons.offer(tables.values())
-            for name, table in tables.items():
-                db.from_arrow(table).create(_quoted(name))  # joins run up to four times faster on a copy
-            db.execute("BEGIN TRANSACTION READ ONLY")
-            try:
-                answer = self._answer(select)
-            finally:
-                db.execute("ROLLBACK")
-        finally:
-            for name in tables:
-                db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
+        with self._reading(tables):
+            answer = self._answer(select)
         try:
             answer.validate(full=True)
         except pa.ArrowInvalid as error:
@@ -93,6 +92,22 @@ class Engine:
         if len(answer) > ANSWER_ROWS:
             raise OverflowError(f"it has more than {ANSWER_ROWS:,} rows in one window")
         return answer
+
+    @contextmanager
+    def _reading(self, tables: dict[str, pa.Table]) -> Iterator[None]:
+        db = self._db
+        try:
+            self._polygons.offer(tables.values())
+            for name, table in tables.items():
+                db.from_arrow(table).create(_quoted(name))  # joins run up to four times faster on a copy
+            db.execute("BEGIN TRANSACTION READ ONLY")
+            try:
+                yield
+            finally:
+                db.execute("ROLLBACK")
+        finally:
+            for name in tables:
+                db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
 
     def _answer(self, select: str) -> pa.Table:
         """A column that Parquet or JSON might not hold, such as an interval or a date, comes as text."""
