@@ -199,3 +199,27 @@ def test_a_request_for_rows_that_is_never_answered_is_soon_given_up(mesh):
         page.route("**/rows?*", lambda route: held.append(route))
         with page.expect_event("requestfailed", lambda request: "/rows?" in request.url, timeout=60_000):
             page.locator("button.query").click()
+
+
+@pytest.mark.parametrize("is_opened_late", [False, True])
+def test_windows_whose_revisions_a_rollback_took_are_filled_in_again(mesh, client, is_opened_late):
+    def open_console():
+        page.goto(mesh.access.console_url)
+        page.click("button.query")
+
+    def shows_every_window():
+        starts_ms = {report.window_start_ms for report in client.reports()}
+        expect(page.locator(".timeline.large > *")).to_have_count(len(starts_ms))
+
+    mesh.advance(WARMUP_S + 100)
+    with browsing(mesh) as page:
+        is_opened_late or open_console()
+        mesh.rain()
+        mesh.cut_off(1, for_s=500)
+        mesh.advance(800)
+        is_opened_late and open_console()
+        shows_every_window()
+        assert sum(report.revision > 0 for report in client.reports()) > 10
+        mesh.strike_base("rollback", for_s=20)
+        mesh.advance(700)
+        shows_every_window()

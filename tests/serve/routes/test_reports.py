@@ -142,3 +142,7 @@ def test_a_download_of_the_rows_that_a_revision_adds_does_not_pass_for_the_windo
     first, last = revised
     assert said(last, "report") == {"complete-added-rows"}
     assert (said(last, "window"), said(first, "report")) == ({"complete"}, {"incomplete"})
+
+
+def test_a_stream_tells_a_proxy_not_to_hold_its_events_back(mesh):
+    assert mesh.http("GET", "/api/v1/stream?follow=false").headers["X-Accel-Buffering"] == "no"

@@ -11,6 +11,8 @@ import { state } from "./state.js";
 export const KEPT_WINDOWS = 120;
 
 const byQuery = new Map();
+const replaced = new WeakMap(); // for a revision, the report that was held before it
+const forgotten = new Set(); // the keys of windows of which a lost revision was all that was held
 
 export const keyOf = (report) => `${report.query_id}/${report.window_start_ms}`;
 
@@ -19,16 +21,22 @@ export function remember(report, isNewest = false) {
   if (!byQuery.has(report.query)) byQuery.set(report.query, new Map());
   const windows = byQuery.get(report.query);
   const known = windows.get(keyOf(report));
-  if (known ? report.report > known.report : report.revision === 0 || isNewest) {
+  if (known ? report.report > known.report : forgotten.delete(keyOf(report)) || report.revision === 0 || isNewest) {
+    replaced.set(report, known);
     windows.set(keyOf(report), report);
   }
   if (windows.size > KEPT_WINDOWS) windows.delete(keyOf(windowsOf(report.query)[0]));
 }
 
-// The base has lost these reports with its store, and may report their windows afresh.
+// The base has lost these reports with its store, and may report their windows afresh. It still has the earlier ones.
 export function forgetBetween(after, before) {
-  for (const windows of byQuery.values())
-    for (const [key, { report }] of windows) if (after < report && report < before) windows.delete(key);
+  for (const windows of byQuery.values()) {
+    for (let [key, report] of windows) {
+      while (report && after < report.report && report.report < before) report = replaced.get(report);
+      if (report) windows.set(key, report);
+      else if (windows.delete(key)) forgotten.add(key);
+    }
+  }
 }
 
 // The last word on each, oldest first.

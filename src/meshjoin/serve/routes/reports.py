@@ -162,7 +162,8 @@ class _Stream(StreamingResponse):
 
     def __init__(self, backend: Backend, after: int, query: str, follow: bool) -> None:
         events = _events(backend, after, query.lower() or None, follow)
-        super().__init__(events, media_type="text/event-stream")
+        unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
+        super().__init__(events, headers=unbuffered, media_type="text/event-stream")
         self._cursors, self._place = backend.cursors, (query, after)
 
     async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
