@@ -17,9 +17,18 @@ Meshes of 100, 150 and 200 such nodes settled by their fourth call, though not e
 
 **Independent check.** Other crowds of 90 to 150 settled, also at 30% loss and after a crash of the base. The fix does not cure a crowd that jams its
 own air. One of 200, and one of 70 at 5,000 bit/s, stayed late for as long as they ran, and 100 nodes that rebooted together took five minutes to
-settle. To count stale frames as busy air cut the 200's calls from 44 to 11, but left it late, and was not kept. This is the known
-issue `crowd-jams-its-own-air`: `tests/stories/test_still_late.py::test_a_crowd_that_is_admitted_on_a_slow_radio_settles`.
+settle. To count stale frames as busy air cut the 200's calls from 44 to 11, but left it late, and was not kept. 
 
 **Tried and failed.** In such a crowd the survey overruns its time, and the first roll call stands behind it. With a survey that sent one frame at a time,
 and a call that waited for it, 70 nodes at 5,000 bit/s had a tree and a plan after 105 s. But they stayed late, as did 80, and two crowds of 60. So it was
 not kept. What fills the air from then on is the round itself: a level's time assumes that its nodes do not share the air, so there are as many NACKs as waves, and many batches go on late.
+
+**A second fix, for a crowd around the base.** Every time in the protocol counts in tries, and a try assumed clear air. With 80 nodes at 5,000 bit/s, the survey's frames waited 48 s and came stale, so every node
+solicited and every other answered, which booked the air for 160 s. Now the map says whether the mesh is one crowd (`Deployment`), and if so a try is a fifth of the time that a frame from each node takes, and the survey eight times that time.
+The tree stays the shortest, since a relay saves no air there and each order costs some. Leads leave the waking to the base: 27 of them sent hundreds of frames where 53 orders do. No other mesh changes.
+
+Of four crowds of 80 at 5,000 bit/s, three were on time throughout. One was late in three windows when rain first woke it, and then settled. A crowd of 200 at the usual rate was on time. Reports take 10 to 45 s there.
+The test is `tests/stories/test_full_air.py::test_a_crowd_that_is_admitted_on_a_slow_radio_settles`. With the same times and a searched tree, two crowds of 80 were late in five and seven windows of eight.
+
+**Still open.** All nodes share one try, and so long a one would break the deadline of a deep mesh. So a crowd farther out is as it was. This is the known issue `crowd-jams-its-own-air`:
+`tests/stories/test_still_late.py::test_a_crowd_that_lies_three_hops_from_the_base_settles_on_a_slow_radio`.

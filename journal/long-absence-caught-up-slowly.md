@@ -10,8 +10,9 @@ window needed two turns or more. Windows that had left memory also came back onl
 **Fix.** The dossier keeps which time its news is about (`base/evidence/news.py`), and a window is judged again only for news of its own time. So the whole absence is asked for at once.
 The next hour comes down from the shelf as soon as the last is done.
 
-**Still open.** The base revises 400 windows in a turn, and has about 260 turns in ten minutes. So more than about 100,000 windows still take longer. The limit was not raised, because revising
-runs on the loop that serves the radio and the deadlines. `test_ten_minutes_are_enough_to_revise_a_day_and_a_half_of_forty_queries` shows it, to scale.
+**A second limit.** The base revised 400 windows in a turn, and had about 260 turns in ten minutes, so more than about 100,000 windows still took longer. The 400 stay, because revising
+runs on the loop that serves the radio and the deadlines. But while a turn clears most of its windows, the next now follows at the next step, 200 ms later, if its answers are out and no wave or live window needs the loop.
+`test_ten_minutes_are_enough_to_revise_a_day_and_a_half_of_forty_queries` shows it, to scale, and five days, which is all that a log holds, passed once too. That is in virtual time. With real processes the processor is then the limit, and that was not measured.
 
 **Test.** `tests/stories/test_catching_up.py::test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes`, and in `tests/base/results/test_windows.py`,
 `test_a_source_that_speaks_of_the_present_is_asked_for_all_its_absence_at_once` and `test_the_next_slice_does_not_wait_for_the_next_round`.

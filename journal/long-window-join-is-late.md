@@ -9,12 +9,13 @@ window, and has one deadline in which to fetch them.
 
 **Fix.** In a window of over five minutes, followers sleep only if those readings would take under a fifth of the
 deadline to fetch. For 72 probes that is up to 9.5 minutes, and such a window is home in 39 s. The story's takes 5 s.
-**Still open:** in shorter windows they sleep in any case. With rain in the last 15 s of five minutes, 144 probes
-on a road were just in time, and 192 were late.
+In shorter windows they slept in any case. With rain in the last 15 s of five minutes, 144 probes
+on a road were just in time, and 192 were late. The rule now holds there too, but counts only the most followers that history shows passing their own predicate while dormant, or all if there is no history.
+For the example's digest that is 95 of 587, so they still sleep. **Still open:** harsh air, and a history that misleads.
 
 **Test.** `tests/stories/test_full_air.py::test_a_join_in_a_long_window_is_on_time_when_the_rain_comes_at_its_end`, and one
-in `tests/planner/test_placement.py`. What is open:
-`tests/stories/test_still_late.py::test_a_crowd_that_sleeps_through_five_minutes_is_fetched_when_the_rain_comes_at_their_end`.
+in `tests/planner/test_placement.py`. For five minutes, another in each. What is open:
+`tests/stories/test_still_late.py::test_a_crowd_that_sleeps_in_harsh_air_is_fetched_when_the_rain_comes_at_the_end_of_five_minutes`.
 
 **Cost.** The followers of such a join speak in every round, which admission prices. If they nearly always pass their predicate, it may now refuse a join that it used to admit.
 

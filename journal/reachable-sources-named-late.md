@@ -1,4 +1,4 @@
-# Over many hops, losses in spells made one window in ten late, which is mostly mended
+# Over many hops, losses in spells made one window in ten late
 
 **How it showed.** On a line of 14 gauges with 15% loss in spells of 3 s, and no fault, reports named gauges as unreachable.
 
@@ -11,8 +11,8 @@ the air harsh. A failed probe was taken as final, and the report went out with m
 In the first four minutes of such air, with 40 seeds, the first two took the late windows from 29 to 19 and then to 10. The third took them from 42 to 18 with 120 other seeds.
 
 **Test.** One each in `tests/node/test_detours.py`, `tests/stories/test_stranded_waves.py` and `tests/base/test_scheduler.py`.
-What is open: `tests/stories/test_still_late.py::test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds`.
+The story is `tests/stories/test_stranded_waves.py::test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds`.
 
 **Cost.** Where links have spells, the reports of the first minute after a real failure come at their deadline, and hold up later ones until then. Some requests go to nodes behind a dead one.
 
-**Tried and failed.** Asking through suspects only once spells are known: no gain, as the trouble comes before that. **Still open:** a probe that fails in the very first spell is believed, and a spell can outlast the time that is left.
+**Tried and failed.** Asking through suspects only once spells are known: no gain, as the trouble comes before that. What was left is mended in [first-spell-is-believed](first-spell-is-believed.md).

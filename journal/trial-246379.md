@@ -8,7 +8,7 @@
 suspected, it asked [straight through suspects](reachable-sources-named-late.md), by way of the dead one. At 1354.5 s the other relay answered, which opened a way round. But the sources counted as
 awaited, and were not asked again until 1364.4 s. Their answers met spells on three links in turn, and the last six were a second or two too late.
 
-**Fix.** None that holds. It is open.
+**Fix.** None for that incident, which the trial no longer meets. The other, below, is mended in part.
 
 **Test.** The saved trial.
 
@@ -23,4 +23,9 @@ with 10 s to spare. The last had been suspected for a spell at 1330.8 s, was onl
 Most of those windows belong to another incident. The district is cut off until 349 s, before it was ever surveyed, and the windows from 357 to 406 s must be fetched while its hellos share the same
 thin chain. So this trial is late with about one seed in three, and a run that holds is luck.
 
-At `2f1e556` that other incident makes three reports late, of the windows to 364, 370 and 371 s. The trial is in `tests/lab/still_failing/`, unchanged, and may have no more.
+At `2f1e556` that other incident makes three reports late, of the windows to 364, 370 and 371 s. There the base filled the chain itself. In a window's last chance it asked the last few sources again every 2.5 s,
+for each of two spans, where a round trip took 15 to 25 s. A repeat cannot overtake a request that is sitting out a spell, so it only stood in the answers' way, and with a window ending every few seconds the last chance never ceased.
+
+In harsh air a request is now repeated only after 7.7 s, the time to give a neighbour up (`tests/base/test_scheduler.py::test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_may_be_in_a_spell`).
+With that and [the mends for spells](first-spell-is-believed.md), the incident is late with 2 of 20 seeds of the air, in 6 reports, where it was with 7, in 14. The trial holds, unchanged, and is in `tests/lab/once_failed/`.
+In one of the two, the backlog's turn put 29 requests into the chain just before a round's were due.
