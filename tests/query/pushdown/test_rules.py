@@ -265,7 +265,8 @@ def test_a_comparison_with_a_distance_chooses_the_pairs_exactly(test):
 @pytest.mark.parametrize("metres", ["-5", "s.bank", "5.00000000000000001"])
 def test_a_distance_is_not_squared_where_that_could_change_the_comparison(metres):
     query = checked(f"SELECT count(*) FROM rain r JOIN soil s ON ST_Distance(r.pos, s.pos) < {metres}")
-    assert query.blocks[0].static == TRUE
+    assert any(f"< {metres} is left to the base" in note for note in query.notes)
+    assert query.blocks[0].result == Matches()
 
 
 @pytest.mark.parametrize(
@@ -319,3 +320,28 @@ def test_nothing_is_pushed_down_that_would_round_or_group_in_another_way(select,
     given = answerer.answer(chosen(readings, needed(query, readings)), partials)
     assert sorted(map(repr, given.to_pylist())) == sorted(map(repr, answerer.answer(readings).to_pylist()))
     assert bool(query.over_partials) == is_folded
+
+
+def pairs_of(body: str) -> set[tuple[int, int]]:
+    join = Join(checked(f"SELECT r.node, s.node, s.temp FROM {body}").blocks[0], DEPLOYMENT)
+    return {(STATIONS[a].node, STATIONS[b].node) for a, b in zip(join.left, join.right, strict=True)}
+
+
+@pytest.mark.parametrize(
+    ("untestable", "plain"),
+    [
+        ("ST_Distance(r.pos, s.pos) / 1000 <= 0.003", "ST_DWithin(r.pos, s.pos, 3)"),
+        ("sqrt(pow(r.x - s.x, 2) + pow(r.y - s.y, 2)) <= 5", NEAR),
+        ("lower(r.name) = lower(s.name)", "r.name = s.name"),
+        ("lower(r.name) = lower(s.name) AND r.zone = s.zone", "r.name = s.name AND r.zone = s.zone"),
+        ("r.zone IS NOT DISTINCT FROM s.zone", "r.zone = s.zone OR (r.zone IS NULL AND s.zone IS NULL)"),
+        ("r.name || s.name = 'nobody'", "r.node = s.node"),
+    ],
+)
+def test_a_static_condition_that_no_node_can_test_still_chooses_the_pairs(untestable, plain):
+    assert pairs_of(f"rain r JOIN soil s ON {untestable}") == pairs_of(f"rain r JOIN soil s ON {plain}")
+
+
+def test_so_does_a_lookup_table_with_several_rows_for_a_station():
+    body = "rain r JOIN crews c ON c.zone = r.zone JOIN soil s ON s.zone = c.size"
+    assert {node for pair in pairs_of(body) for node in pair} == {2, 12, 22, 3, 8, 14, 15}

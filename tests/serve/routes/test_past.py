@@ -235,3 +235,13 @@ def test_a_question_that_a_battery_cannot_afford_needs_an_override_and_can_be_ca
         assert first.overridden and client.cancel(first.id).state == "cancelled"
         assert rows_of(client, mesh.answered(client, second)) == mesh.truth(second)
         assert [question.state for question in client.questions()] == ["cancelled", "complete"]
+
+
+def test_the_same_question_sees_a_table_that_has_changed_since_it_was_first_asked(mesh, client):
+    over = asking("SELECT DISTINCT node FROM rain, limits WHERE mm >= least", 0, 300)
+    client.load_table("limits", "least\n9000\n")
+    before = client.ask(over)
+    client.load_table("limits", "least\n0\n")
+    after = client.ask(over)
+    assert client.ask(over).id == after.id
+    assert [mesh.answered(client, each).rows for each in (before, after)] == [0, len(mesh.gauges)]

@@ -130,8 +130,13 @@ class Questions:
         return decide(NAME, objections, self._enforces_season, override_energy), cost
 
     def ask(self, now_ms: int, asked: Asked, override_energy: bool = False) -> Question | Decision:
-        """The question, or its refusal. Asking again before it ends changes nothing. Raises StoreError."""
-        if known := next((question for question in self._unfinished if question.asked == asked), None):
+        """The question, or its refusal. Raises StoreError.
+
+        Asking again before it ends changes nothing, unless a lookup table has changed meanwhile."""
+        same = asked, self._catalog.tables_version
+        if known := next(
+            (each for each in self._unfinished if (each.asked, each.tables_version) == same), None
+        ):
             return known
         decision, cost = self.preview(now_ms, asked, override_energy)
         if not decision.admitted or not cost:

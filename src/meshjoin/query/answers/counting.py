@@ -20,10 +20,10 @@ from sqlglot import exp, parse_one
 
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.keys import keys_of, power_of
-from meshjoin.query.answers.station_joins import StationJoin, Use, qualified
+from meshjoin.query.answers.station_joins import StationJoin, Use
 from meshjoin.query.answers.unnesting import kept_power, query_behind
 from meshjoin.query.model import QueryError, fold_case
-from meshjoin.query.pushdown.filters import conjuncts_in, required_of
+from meshjoin.query.pushdown.filters import conjuncts_in, qualified, required_of
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Sandbox
 from meshjoin.query.sql.dialect import DIALECT, call_name, printed

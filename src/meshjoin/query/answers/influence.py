@@ -17,9 +17,9 @@ from dataclasses import dataclass, replace
 import pyarrow as pa
 from sqlglot import exp
 
-from meshjoin.query.answers.station_joins import StationJoin, Use, is_static, qualified
+from meshjoin.query.answers.station_joins import StationJoin, Use, is_static
 from meshjoin.query.model import QueryError, fold_case
-from meshjoin.query.pushdown.filters import conjuncts_in
+from meshjoin.query.pushdown.filters import conjuncts_in, qualified
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sql.dialect import call_name, printed

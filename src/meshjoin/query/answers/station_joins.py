@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 from sqlglot import exp
 
-from meshjoin.query.pushdown.filters import Conjunct, conjuncts_in, required_of
+from meshjoin.query.pushdown.filters import Conjunct, conjuncts_in, qualified, required_of
 from meshjoin.query.sql.dialect import printed
-from meshjoin.query.sql.scalars import columns_of, is_scalar
+from meshjoin.query.sql.scalars import is_scalar
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, Scopes, Source, has_only
 
 
@@ -65,15 +65,6 @@ class StationJoin:
 def is_static(conjunct: Conjunct, tables: Collection[Source]) -> bool:
     references = conjunct.references()
     return is_scalar(conjunct.node) and all(r and r.is_static and r.source in tables for r in references)
-
-
-def qualified(conjunct: Conjunct) -> str:
-    """Its text, with each column's table named."""
-    copy = exp.paren(conjunct.node)
-    for column, reference in zip(list(columns_of(copy)), conjunct.references(), strict=True):
-        assert reference
-        column.replace(exp.column(reference.name, reference.source.alias, quoted=True))
-    return printed(copy)
 
 
 def _same_node(outer: Scope, inner: Scope) -> Iterator[Conjunct]:

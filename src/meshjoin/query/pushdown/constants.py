@@ -76,10 +76,10 @@ class TableConstants:
     """What is fixed for the stations of one use of a sensor table, with the lookups that are joined to it."""
 
     def __init__(self, constants: Constants, scope: Scope, lookups: Lookups) -> None:
-        self._constants, self._scope = constants, scope
+        self.constants, self._scope = constants, scope
         self.source = source = lookups.source
         assert source.sensor
-        self._members: list[int] = constants.statics.members(source.sensor.name).nonzero()[0].tolist()
+        self.members: list[int] = constants.statics.members(source.sensor.name).nonzero()[0].tolist()
         self._answers: dict[str, dict[int, Any]] = {}
         self.lookups = lookups
         try:
@@ -88,6 +88,17 @@ class TableConstants:
             self.lookups, self._row_counts = Lookups(source), {}
         self.tables = {source, *self.lookups.tables}
         self.has_one_row_each = all(count == 1 for count in self._row_counts.values())
+
+    @property
+    def node(self) -> str:
+        return printed(exp.column("node", self.source.alias, quoted=True))
+
+    @property
+    def from_clause(self) -> str:
+        """Of the stations, in place of their readings."""
+        assert self.source.sensor
+        kind = printed(exp.Literal.string(self.source.sensor.name))
+        return self.lookups.from_clause(f"(SELECT * FROM {NODES} WHERE kind = {kind})", self._scope)
 
     def covers(self, reference: Reference) -> bool:
         if reference.source is self.source:
@@ -98,24 +109,24 @@ class TableConstants:
         """Holds for the stations that meet the conditions in `lookups` for some rows of those tables."""
         if not self.lookups.tables:
             return TRUE
-        return self._constants.flag(side, {index: index in self._row_counts for index in self._members})
+        return self.constants.flag(side, {index: index in self._row_counts for index in self.members})
 
     def code_of(self, text: str) -> int:
-        return self._constants.statics.code_of(text)
+        return self.constants.statics.code_of(text)
 
     def column(self, side: int, name: str) -> Value:
-        columns = self._constants.statics.columns
+        columns = self.constants.statics.columns
         if not (spelling := next((each for each in columns if fold_case(each) == name), None)):
             raise CannotLower
         column = columns[spelling]
-        present = [value for index in self._members if (value := column.values[index]) is not None]
+        present = [value for index in self.members if (value := column.values[index]) is not None]
         if not any(value is not None for value in column.values):
             raise CannotLower  # its type is DuckDB's to choose
-        known = self._constants.flag(side, {i: column.values[i] is not None for i in self._members})
+        known = self.constants.flag(side, {i: column.values[i] is not None for i in self.members})
         number = Number(
             Static(side, spelling), min(present, default=0), max(present, default=0), column.scale
         )
-        return Value(number, known if self._members else TRUE, column.is_text)
+        return Value(number, known if self.members else TRUE, column.is_text)
 
     def value(self, side: int, node: exp.Expr) -> Value:
         answers = self._ask(self._printed(node))
@@ -124,11 +135,11 @@ class TableConstants:
             raise CannotLower
         scale = max(_places(Decimal(value)) for value in present.values())
         scaled = {index: _scaled(value, scale) for index, value in present.items()}
-        known = self._constants.flag(side, {index: index in present for index in answers})
-        return Value(self._constants.number(side, scaled, scale), known)
+        known = self.constants.flag(side, {index: index in present for index in answers})
+        return Value(self.constants.number(side, scaled, scale), known)
 
     def condition(self, side: int, node: exp.Expr, wanted: bool) -> Expr:
-        return self._constants.flag(side, self._ask(f"({self._printed(node)}) IS {str(wanted).upper()}"))
+        return self.constants.flag(side, self._ask(f"({self._printed(node)}) IS {str(wanted).upper()}"))
 
     def _printed(self, node: exp.Expr) -> str:
         return printed(qualified(node, self._scope))
@@ -136,15 +147,10 @@ class TableConstants:
     def _ask(self, expression: str, grouped: bool = False) -> dict[int, Any]:
         """By station index, for the stations that the lookups leave."""
         if expression not in self._answers:
-            assert self.source.sensor
-            kind = printed(exp.Literal.string(self.source.sensor.name))
-            tables = self.lookups.from_clause(f"(SELECT * FROM {NODES} WHERE kind = {kind})", self._scope)
-            node = printed(exp.column("node", self.source.alias, quoted=True))
-            select = f"SELECT {node}, {expression} {tables}" + (f" GROUP BY {node}" if grouped else "")
-            index_of = self._constants.deployment.index_of
-            self._answers[expression] = {
-                index_of[each]: value for each, value in self._constants.rows(select)
-            }
+            node = self.node
+            select = f"SELECT {node}, {expression} {self.from_clause}" + f" GROUP BY {node}" * grouped
+            index_of = self.constants.deployment.index_of
+            self._answers[expression] = {index_of[each]: value for each, value in self.constants.rows(select)}
         return self._answers[expression]
 
 

@@ -18,8 +18,10 @@ from meshjoin.query.algebra import conjunction, split_by_side
 from meshjoin.query.logical import Block, Matches
 from meshjoin.query.model import TRUE, Expr
 from meshjoin.query.pushdown.constants import Constants, TableConstants
+from meshjoin.query.pushdown.partners import among_partners
+from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import Lowering
-from meshjoin.query.sql.scalars import columns_of
+from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import Reference, Scope, Source
 
 Resolve = Callable[[exp.Column], Reference | None]
@@ -32,6 +34,12 @@ class Conjunct:
 
     def references(self) -> list[Reference | None]:
         return [self.resolve(column) for column in columns_of(self.node)]
+
+    def is_fixed_for(self, sides: Sequence[TableConstants]) -> bool:
+        tables = {table for side in sides for table in side.tables}
+        return is_scalar(self.node) and all(
+            r and r.is_static and r.source in tables for r in self.references()
+        )
 
     def mentions(self, side: TableConstants) -> bool:
         return any(reference and reference.source in side.tables for reference in self.references())
@@ -66,6 +74,15 @@ def about(conjuncts: Iterable[Conjunct], side: TableConstants) -> list[Conjunct]
     return [each for each in conjuncts if all(r and r.source in side.tables for r in each.references())]
 
 
+def qualified(conjunct: Conjunct) -> str:
+    """Its text, with each column's table named."""
+    copy = exp.paren(conjunct.node)
+    for column, reference in zip(list(columns_of(copy)), conjunct.references(), strict=True):
+        assert reference
+        column.replace(exp.column(reference.name, reference.source.alias, quoted=True))
+    return printed(copy)
+
+
 def cover(
     scope: Scope, sides: Sequence[TableConstants], conjuncts: Iterable[Conjunct], covers: Sequence[Source]
 ) -> Cover:
@@ -79,6 +96,9 @@ def cover(
             is_static = all(reference and reference.is_static for reference in conjunct.references())
             (static if is_static else dynamic).append(lowering.predicate(conjunct.node))
             (tested if lowering.is_exact else weakened).append(conjunct)
+    settled = [each for each in (*tested, *weakened) if each.is_fixed_for(sides)]
+    if len(sides) == 2 and any(each in weakened for each in settled):
+        static.append(among_partners(sides[0], sides[1], list(map(qualified, settled))))
     whole = conjunction(*dynamic)
     left, right, joint = split_by_side(whole) if len(sides) == 2 else (whole, TRUE, TRUE)
     tables = tuple(stations.source.sensor.name for stations in sides if stations.source.sensor)

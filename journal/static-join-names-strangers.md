@@ -1,0 +1,13 @@
+# A join on a condition that no node can test named nodes that are no source
+
+**How it showed.** With `ON ST_Distance(r.pos, s.pos) / 1000 <= 0.2` or `ON lower(r.district) = lower(s.district)`, the crash of a probe with no partner left whole windows incomplete for good, though no row was lacking.
+
+**Found by.** An independent tester of the core.
+
+**Cause.** A static condition on two tables that could not be lowered was taken for true, so every station was paired with every other.
+
+**Fix.** DuckDB finds the true pairs once. The block pairs only stations that those link, and that are no farther apart than the farthest of them (`query/pushdown/partners.py`).
+
+**Test.** `tests/query/pushdown/test_rules.py::test_a_static_condition_that_no_node_can_test_still_chooses_the_pairs`, and the test after it.
+
+**Cost.** Planning such a query lists its pairs of stations, and the plan gains up to two columns. Where the condition is neither an equality nor a distance, some sources are still paired needlessly.
