@@ -45,7 +45,7 @@ class Children:
         self._transport = transport
         self._children: dict[int, _Child] = {}
 
-    def __contains__(self, node: int) -> bool:
+    def __contains__(self, node: object) -> bool:
         return node in self._children
 
     def next_end_ms(self, after_ms: int) -> int:
