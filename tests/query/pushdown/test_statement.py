@@ -46,6 +46,18 @@ def test_an_interval_beside_ts_is_its_milliseconds(written, meant):
     check_promise(one, Random(0))
 
 
+@pytest.mark.parametrize(
+    "test", ["{} <> INTERVAL 10 SECONDS", "INTERVAL 10 SECONDS = {}", "{} != -(INTERVAL 1 HOUR)"]
+)
+@pytest.mark.parametrize(("ts", "is_replaced"), [("epoch_ms(ts)", False), ("ts", True)])
+def test_an_interval_that_is_equated_goes_by_the_type_of_the_other_side(test, ts, is_replaced):
+    gap = test.format("ts - lag(ts) OVER (PARTITION BY node ORDER BY ts)")
+    select = (
+        f"SELECT node FROM (SELECT node, {ts} AS ts FROM rain WHERE zone = '1') QUALIFY {gap} AND node = 2"
+    )
+    assert ("INTERVAL" not in plan(select).select) == is_replaced
+
+
 def test_an_interval_beside_a_timestamp_is_left_alone():
     select = "SELECT hour(epoch_ms(ts) + INTERVAL 1 HOUR) FROM rain"
     assert plan(select).select == select

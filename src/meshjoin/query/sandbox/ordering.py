@@ -2,16 +2,18 @@
 
 LIMIT, DISTINCT ON, `first`, `list`, `row_number`, `lag` and their like need an ORDER BY that leaves no
 tie between rows that differ. That cannot always be told from the text, so the doubt goes to the query
-wherever its order names a node. `arg_max` and `arg_min` are let through too. What ties remain are
+wherever its order names a node, but for what `pairings` can tell.
+`arg_max` and `arg_min` are let through too. What ties remain are
 broken the same way for the same readings, since the sandbox sorts its tables and uses one thread. Any
 other reading may change DuckDB's plan, and so break them another way: see `steadiness`.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
+from meshjoin.query.sandbox.pairings import Pairing
 from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
 
 _ORDERED_AGGREGATES = {
@@ -27,7 +29,7 @@ _COSMETIC = ("alias", "query_location", "query_location_length")
 class Columns:
     """Lower-case names. The `identifying` columns of `nodes`, such as node itself, have no value twice."""
 
-    sensor_tables: Collection[str]
+    sensor_tables: Mapping[str, Collection[str]]  # each with its measured columns
     static: Collection[str]
     identifying: Collection[str]
 
@@ -35,19 +37,26 @@ class Columns:
 def check_ordering(query: Node, columns: Columns) -> None:
     """Raises Refusal."""
     only_counted = [node["subquery"]["node"] for node in walk(query) if node.get("subquery_type") == "EXISTS"]
+    commons = (common for node in walk(query) for common in node.get("cte_map", {}).get("map", []))
+    defined = {fold_case(common["key"]): common["value"] for common in commons}
     for node in walk(query):
         if "cte_map" in node:
-            block = Block(node, columns)
+            table = node.get("from_table", {})
+            inner = table.get("subquery") or defined.get(fold_case(table.get("table_name", "")), {})
+            is_renamed = "column_name_alias" in table or "aliases" in inner
+            source = None if is_renamed else next((n for n in walk(inner) if "select_list" in n), None)
+            block = Block(node, columns, source and Block(source, columns))
             block.check_calls()
             if not any(node is other for other in only_counted):
                 block.check_modifiers()
 
 
 class Block:
-    """One SELECT, or one set operation, without the queries inside it."""
+    """One SELECT, or one set operation, without the queries inside it. `source` is all its FROM."""
 
-    def __init__(self, query: Node, columns: Columns) -> None:
-        self._query = query
+    def __init__(self, query: Node, columns: Columns, source: "Block | None" = None) -> None:
+        self._query, self._source = query, source
+        self._pairing = Pairing.of(query, columns.sensor_tables, columns.identifying)
         self._columns = columns
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
         self.outputs: list[Node] = first.get("select_list", [])
@@ -96,9 +105,15 @@ class Block:
         """Whether rows that agree in all the keys must agree in all the values."""
         names = {column_name(key) for key in keys}
         has_node = not names.isdisjoint(self._columns.identifying)
+        shapes = [_shape(key) for key in keys]
+        is_one_group = self._is_grouped and not before_grouping
+        loose = [
+            column for value in (self.groups if is_one_group else values) for column in _loose(value, shapes)
+        ]
+        if any(self._leaves_open(keys, column) for column in loose):
+            return all(_shape(value) in shapes for value in values)
         if has_node and ("ts" in names or not self._reads_sensors):
             return True
-        shapes = [_shape(key) for key in keys]
 
         def is_fixed(node: Node) -> bool:
             if _shape(node) in shapes:
@@ -108,8 +123,23 @@ class Block:
             is_opaque = node.get("class") in ("STAR", "SUBQUERY", "WINDOW", "POSITIONAL_REFERENCE")
             return not is_opaque and not _has_aggregate(node) and all(map(is_fixed, children(node)))
 
-        one_row_each = self._is_grouped and not before_grouping and all(map(is_fixed, self.groups))
-        return one_row_each or all(map(is_fixed, values))
+        return (is_one_group and all(map(is_fixed, self.groups))) or all(map(is_fixed, values))
+
+    def _leaves_open(self, keys: list[Node], column: Node) -> bool:
+        if not (source := self._source):
+            return self._pairing.leaves_open(keys, column)
+        if source._is_grouped or source._query.keys() & {"qualify", "modifiers"}:
+            return False  # it may leave one row for each reading
+        inner_keys = [each for key in keys if column_name(key) for each in source._shown_as(key)]
+        shapes = [_shape(key) for key in inner_keys]
+        loose = (each for output in source._shown_as(column) for each in _loose(output, shapes))
+        return any(source._pairing.leaves_open(inner_keys, each) for each in loose)
+
+    def _shown_as(self, column: Node) -> list[Node]:
+        """The items of the select list that an outer query means by that column, or star."""
+        name = column_name(column)
+        named = [each for each in self.outputs if name in ("", _alias(each) or column_name(each))]
+        return named[:1] if name else named
 
     def resolved(self, key: Node) -> Node:
         """The item of the select list that a key names by its alias or number, or else the key."""
@@ -125,10 +155,20 @@ def counts_rows(window: Node) -> bool:
     return "ROWS" in window["start"] + window["end"]
 
 
+def _loose(value: Node, shapes: list[object]) -> Iterator[Node]:
+    """The columns and stars in a value, outside any part that is itself a key."""
+    if _shape(value) not in shapes and "cte_map" not in value:
+        if value.get("class") in ("COLUMN_REF", "STAR"):
+            yield value
+        else:
+            yield from (column for child in children(value) for column in _loose(child, shapes))
+
+
 def _ties(what: str, order: str) -> str:
     return (
         f"the result of {what} depends on the order of rows; "
-        f"give it {order} that leaves no ties, such as one that ends with node, or with node and ts"
+        f"give it {order} that leaves no ties, such as one that ends with node, or with node and ts, "
+        "of each joined table"
     )
 
 

@@ -52,9 +52,9 @@ class Sandbox:
         self.no_readings = Readings(nothing, nothing, np.empty((0, deployment.width), np.int64))
         static = {fold_case(name) for table in self._static.values() for name in table.column_names}
         identifying = {"node"} | {fold_case(name) for name in nodes.column_names if _identifies(nodes[name])}
-        self._columns = Columns(self._sensors.keys(), static, identifying)
-        measured = {fold_case(column.name) for table in self._sensors.values() for column in table.columns}
-        self._column_names = static | measured | {"ts"}
+        measured = {name: {fold_case(c.name) for c in table.columns} for name, table in self._sensors.items()}
+        self._columns = Columns(measured, static, identifying)
+        self._column_names = static.union(*measured.values(), {"ts"})
 
     def prepare(
         self, select: str, statement: str | None = None, more: Mapping[str, pa.Table] | None = None
@@ -129,12 +129,12 @@ class Sandbox:
 
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""
-        columns = Columns(self._sensors.keys(), (), ())
+        columns = Columns(self._columns.sensor_tables, (), ())
         if len(prepared.tables) == 1 and (table := self._sensors.get(min(prepared.tables))):
             stations = self.nodes.filter(np.array(self.nodes["kind"].to_pylist()) == table.name)
             static = {fold_case(name): stations[name] for name in stations.column_names}
             names = {name for name, column in static.items() if _identifies(column) and not column.null_count}
-            columns = Columns(self._sensors.keys(), static.keys(), {"node", *names})
+            columns = Columns(self._columns.sensor_tables, static.keys(), {"node", *names})
         return is_steady(prepared.tree, columns)
 
     def _tables(

@@ -39,7 +39,7 @@ def in_milliseconds(
     """The statement with those intervals replaced. Each is padded to its old length, so no place moves.
 
     sqlglot records the place of a number but not of an interval, so all are first replaced on trial.
-    DuckDB binds any `=`, and fails only when that is run, so there it is not asked.
+    DuckDB binds any `=`, and fails only when that is run, so it is asked with `<` in the place of that.
     """
     starts = (token.start for token in tokens if token.token_type == TokenType.INTERVAL)
     literals = [literal for start in starts if (literal := _LITERAL.match(sql, start))]
@@ -48,15 +48,15 @@ def in_milliseconds(
     numbers = [
         number for number in parse(_replaced(sql, literals)).find_all(exp.Literal) if _is_beside_ts(number)
     ]
-    chosen, equated = _among(literals, numbers), _among(literals, list(filter(_is_equated, numbers)))
+    chosen, asked = _among(literals, numbers), _with_less_than(sql, tokens, numbers)
     if len(chosen) > MOST_BESIDE_TS:
         raise QueryError.at(
             sql, chosen[-1].start(), f"at most {MOST_BESIDE_TS} intervals may stand beside ts"
         )
-    if chosen == equated or binds(_replaced(sql, equated)):
-        return _replaced(sql, equated)
-    for literal in [each for each in chosen if each not in equated]:
-        if binds(_replaced(sql, others := [each for each in chosen if each is not literal])):
+    if not chosen or binds(asked):
+        return sql
+    for literal in list(chosen):
+        if binds(_replaced(asked, others := [each for each in chosen if each is not literal])):
             chosen = others
     return _replaced(sql, chosen)
 
@@ -66,12 +66,19 @@ def _among(literals: list[re.Match[str]], numbers: Sequence[exp.Expr]) -> list[r
     return [each for each in literals if any(each.start() <= at < each.end() for at in places)]
 
 
-def _is_equated(number: exp.Expr) -> bool:
-    """Whether it is one side of `=` or `<>`, alone or with other numbers."""
-    test = number.find_ancestor(exp.EQ, exp.NEQ)
-    sides = test.iter_expressions() if test else ()
-    own = next((list(side.walk()) for side in sides if any(part is number for part in side.walk())), [])
-    return bool(own) and all(part.is_number or isinstance(part, _ARITHMETIC) for part in own)
+def _with_less_than(sql: str, tokens: list[Token], numbers: Sequence[exp.Expr]) -> str:
+    """For each `=` or `<>` of which one of these is a side, alone or with other numbers."""
+    signs = [token for token in tokens if token.token_type in (TokenType.EQ, TokenType.NEQ)]
+    for number in numbers:
+        test = number.find_ancestor(exp.EQ, exp.NEQ)
+        for side in test.iter_expressions() if test else ():
+            parts = list(side.walk())
+            is_plain = all(part.is_number or isinstance(part, _ARITHMETIC) for part in parts)
+            if is_plain and any(part is number for part in parts):
+                after = sum(sign.start < number.meta.get("start", -1) for sign in signs)
+                for sign in signs[after : after + 1] if side.arg_key == "this" else signs[:after][-1:]:
+                    sql = sql[: sign.start] + "<".ljust(len(sign.text)) + sql[sign.end + 1 :]
+    return sql
 
 
 def _replaced(sql: str, literals: list[re.Match[str]]) -> str:

@@ -1,0 +1,15 @@
+# Under a join, the strategy decided which rows `LIMIT` and `DISTINCT ON` kept
+
+**How it showed.** With `ORDER BY r.mm DESC, r.node, r.ts LIMIT 3` over gauges and probes, `auto` and `ship-all` showed different probes in every complete window, and `meshjoin verify` called the rows false.
+
+**Found by.** An independent tester of the core.
+
+**Cause.** Any `node` with any `ts` was taken to settle a whole row. Under a join a reading is in many rows.
+
+**Fix.** Each joined table whose columns are shown needs its own `node`, and for a reading its `ts`, or the query is refused and told so (`query/sandbox/pairings.py`). That also goes for `first`, `lag` and their like, and for a join that is read through one plain subquery.
+
+**Test.** `tests/query/sandbox/test_pairings.py`
+
+**Cost.** Such queries need a longer `ORDER BY`. Three cases of `tests/query/answers/test_influence.py` are now refused, so they join a subquery instead, and demand the same.
+
+**Tried and failed.** A join with a subquery, or behind several, still has the benefit of the doubt (the file's last test, expected to fail). The text does not say how many rows a subquery has for a reading, and to refuse them all would refuse everyday questions. Each answer is one that SQL allows.
