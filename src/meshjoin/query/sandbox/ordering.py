@@ -45,7 +45,7 @@ def check_ordering(query: Node, columns: Columns) -> None:
             inner = table.get("subquery") or defined.get(fold_case(table.get("table_name", "")), {})
             is_renamed = "column_name_alias" in table or "aliases" in inner
             source = None if is_renamed else next((n for n in walk(inner) if "select_list" in n), None)
-            block = Block(node, columns, source and Block(source, columns))
+            block = Block(node, columns, Block(source, columns) if source else None)
             block.check_calls()
             if not any(node is other for other in only_counted):
                 block.check_modifiers()
