@@ -17,4 +17,4 @@
 **A second hole.** An independent check swapped two machines and replaced one disk, and both were still wiped: a share tried its old address first, and began new logs on the empty disk there.
 Now a share that has several free machines searches them all before it begins any logs. An address whose disk has turned up elsewhere counts as new, or the other share would have nowhere to go.
 The test is `test_an_empty_disk_at_its_old_address_does_not_cost_a_share_its_logs`. A wipe now waits a second or more for each free machine, and for a frozen one until Ray gives it up.
-An empty machine that returns before the one with the logs is still taken, since nothing says that another will come.
+An empty machine that returns before the one with the logs was still taken, which was [mended later](empty-machine-is-taken-too-soon.md).

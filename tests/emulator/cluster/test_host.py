@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 from ray.exceptions import ActorUnavailableError, GetTimeoutError, RayError
 
+from meshjoin.emulator.cluster import fleet
 from meshjoin.emulator.cluster.fleet import Fleet
 from meshjoin.emulator.cluster.host import RayHost
 from meshjoin.emulator.processes.driver import LiveRun
@@ -17,6 +18,7 @@ from tests.emulator.meshes import fault, line, saved_s, table
 from tests.emulator.processes.test_driver import FAST, script
 from tests.emulator.processes.test_run_log import RESUME
 from tests.emulator.programs import RECORD
+from tests.known_issues import known_issue, promised
 
 TURNS = 20  # more calls than any news takes to get from a machine to the medium
 
@@ -167,6 +169,51 @@ def test_an_empty_disk_at_its_old_address_does_not_cost_a_share_its_logs(
     assert sorted(outages(run)) == [("crash", str(kept)), ("wipe", str(wiped))]
     assert logged_s(run, kept) == saved_s(run, kept)
     assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
+
+
+@pytest.mark.parametrize(("empty_at", "whole_at"), ["ab", "ba", "ac", "ca", "cd"])
+def test_nor_does_an_empty_machine_that_returns_first(cluster, live, run, empty_at, whole_at):
+    def cut_off():
+        for machine in "ab":
+            cluster.cut_power(machine)
+        shutil.rmtree(cluster.disk("b"))
+        cluster.disk("a").rename(cluster.disk(whole_at))
+
+    script(
+        live,
+        (15, then_heard(live, cut_off)),
+        (25, then_heard(live, cluster.up.add, empty_at)),
+        (45, then_heard(live, cluster.up.add, whole_at)),
+    )
+    assert sorted(outages(run)) == [("crash", "1"), ("wipe", "2")]
+    assert logged_s(run, 1) == saved_s(run, 1)
+    assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
+
+
+def test_but_it_is_taken_once_the_other_has_had_its_time(cluster, live, run, monkeypatch):
+    def cut_off():
+        for machine in "ab":
+            cluster.cut_power(machine)
+        shutil.rmtree(cluster.disk("b"))
+
+    script(
+        live,
+        (15, then_heard(live, cut_off)),
+        (25, then_heard(live, cluster.up.add, "b")),
+        (45, then_heard(live, monkeypatch.setattr, fleet, "RETURN_WITHIN_S", 0)),
+    )
+    assert logged_s(run, 2) == [52, 62, 72, 82, 92]
+
+
+@known_issue("empty-machine-is-taken-too-soon")
+def test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs(cluster, live, run):
+    script(
+        live,
+        (15, then_heard(live, cluster.cut_power, "b")),
+        (25, then_heard(live, cluster.up.add, "new")),
+        (45, then_heard(live, cluster.up.add, "b")),
+    )
+    promised(outages(run) == [("crash", "2")], outages(run))
 
 
 def test_a_wipe_whose_confirmation_is_lost_does_not_take_the_next_lifes_readings(cluster, run, monkeypatch):

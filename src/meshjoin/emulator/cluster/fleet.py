@@ -4,6 +4,7 @@ Nodes are dealt out like cards, so that a storm in one valley loads every machin
 belongs to its machine's address, because its logs are on that disk: it waits for the machine to
 return, and moves only to one that has joined, at a new address, since its own last answered.
 But a machine may return at any address, even another's. So a share looks for its logs on all that are free.
+And while fewer have returned than were lost, nothing says whose an empty one is, so none is taken for a time.
 """
 
 import secrets
@@ -19,6 +20,9 @@ from meshjoin.emulator.processes.host import Host, Share
 
 # A whole machine is given up sooner than one process, so that its nodes pause in one outage.
 MACHINE_PATIENCE_FACTOR = 0.25
+RETURN_WITHIN_S = (
+    300  # real time for machines that lost power together to boot. Then one may be gone for good
+)
 
 
 class Fleet:
@@ -58,7 +62,15 @@ class Fleet:
         free = [place for address, place in places.items() if address not in in_use]
         own = [place for place in free if place.address == host.home or place.address not in barred]
         own.sort(key=lambda place: place.address != host.home)
+        if self._is_another_to_come(host, free):
+            return [place._replace(may_begin=False) for place in free]
         return own + [place._replace(may_begin=False) for place in free if place not in own]
+
+    def _is_another_to_come(self, host: RayHost, free: list[Place]) -> bool:
+        lost = [other for other in self._hosts if other.is_lost]
+        idle = host.bystanders - {other.home for other in lost}
+        returned = [place for place in free if place.address not in idle]
+        return len(returned) < len(lost) and time.monotonic() < host.lost_s + RETURN_WITHIN_S
 
     def marks_beside(self, host: RayHost) -> list[str]:
         return [other.mark for other in self._hosts if other is not host and other.mark]

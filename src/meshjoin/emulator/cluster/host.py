@@ -94,6 +94,8 @@ class RayHost:
         self.mark: str | None = None
         """Of the disk that has its logs."""
         self._trouble: Trouble | None = None
+        self.lost_s = 0.0
+        """When it last lost its machine, by the monotonic clock."""
         self._unconfirmed: list[Command] = []
         self._audits: list[Audit] = []  # confirmed, but not answered
         self._notices: list[Notice] = []
@@ -222,6 +224,8 @@ class RayHost:
     def _lose(self) -> None:
         ray.kill(self._actor)
         self._actor, self._unconfirmed, self._audits = None, [*self._audits, *self._unconfirmed], []
+        if not self.is_lost:
+            self.lost_s = time.monotonic()
         self._report(Trouble.LOST)
 
     def _call_again(self) -> None:

@@ -1,0 +1,17 @@
+# An empty machine that returned first cost another machine's nodes their logs
+
+**How it showed.** Two machines lost power, and one had its disk replaced. That one came back first, at the other's address or a new one. The nodes of both were wiped.
+
+**Found by.** An independent check of [machines that swap addresses](machines-swap-addresses.md).
+
+**Cause.** A share searched only the machines that were there, and then began new logs.
+
+**Fix.** While fewer machines have returned than were lost, nothing says whose an empty one is. So no share begins new logs then, until it has been lost for five real minutes. One that finds its own logs goes on at once.
+
+**Test.** In `tests/emulator/cluster/test_host.py`, `test_nor_does_an_empty_machine_that_returns_first` and the one after it.
+
+**Cost.** If several machines are lost and only some are replaced, their nodes stay down for up to five real minutes.
+
+**Tried and failed.** Still open: a new machine that joins while the only lost one reboots is taken at once, as is any after those five minutes (`test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs`, expected to fail). It cannot be told from a replacement.
+Two designs were worked through, and not built. To make every replacement wait only moves the limit, and nodes take no readings while they wait: 100 minutes' worth at twenty times real time.
+To merge the old logs in later comes too late, since the nodes have already told the base of the hole. Those logs stay on their machine's disk.
