@@ -37,9 +37,7 @@ Two other designs were worked through, and not built.
 
 Still open, each with a test that is expected to fail:
 
-- A client that is behind another and has no stream open: `test_a_client_that_is_behind_another_misses_no_window_in_a_wipe`.
-  So is a frozen or cut-off watcher once the base has crashed, since a restart forgets the streams: `test_a_frozen_watch_that_is_behind_another_misses_no_window_in_a_crash_and_then_a_wipe`.
-  So is any client between closing one stream and opening the next, though [no longer `Client.watch`](watch-hung-up-on-its-reports.md) when it reopens its own. A hold that outlasts its stream for a while would narrow both, and has not been tried.
+- A client that is behind another, has no stream open and gives no name. [One that gives its name now holds its place](slow-client-loses-windows.md).
 - A client that is caught up gets a window twice, because another reader was behind or had not said how far it had got: `test_a_client_that_is_caught_up_gets_no_window_twice_in_a_wipe`.
 - A silent client that lacks a window beyond the bounds: `test_a_client_that_has_long_been_silent_misses_no_window`.
 - A query that nobody has followed by the wipe: `test_a_client_that_first_follows_the_reports_after_a_wipe_misses_no_window`, `tests/stories/test_base_disk.py::test_a_window_that_was_incomplete_at_a_wipe_is_still_revised`.

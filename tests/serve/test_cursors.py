@@ -119,18 +119,14 @@ def test_a_stream_that_has_been_closed_holds_nobody_back(tmp_path):
         eventually(lambda: Cursors.of_run(mesh.folder).of("flood") == newest.report)
 
 
-@known_issue("clients share one cursor")
 def test_a_client_that_is_behind_another_misses_no_window_in_a_wipe(tmp_path):
     with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as slow, mesh.client() as quick:
         mesh.advance(WARMUP_S + 80)
         had = list(slow.reports())
         mesh.advance(90)
-        newest = list(quick.reports())[-1]
-        eventually(lambda: Cursors.of_run(mesh.folder).of("flood") == newest.report)
-        mesh.strike_base("wipe", 10)
-        mesh.advance(240)
-        starts_ms = {report.window_start_ms for report in (*had, *slow.reports(after=had[-1].report))}
-        promised(newest.window_start_ms in starts_ms, sorted(starts_ms))
+        assert list(quick.reports())[-1].report > had[-1].report
+        wipe(mesh)
+        assert_each_window_comes_once(slow, had)
 
 
 @pytest.mark.parametrize("path", ["stream?follow=false", "reports"])
@@ -241,7 +237,6 @@ def test_a_client_that_is_caught_up_gets_no_window_twice_in_a_wipe(tmp_path, oth
         promised(len(starts_ms) == len(set(starts_ms)), starts_ms)
 
 
-@known_issue("clients share one cursor")
 def test_a_frozen_watch_that_is_behind_another_misses_no_window_in_a_crash_and_then_a_wipe(tmp_path):
     with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as slow, mesh.client() as quick:
         mesh.advance(WARMUP_S + 50)
@@ -252,4 +247,4 @@ def test_a_frozen_watch_that_is_behind_another_misses_no_window_in_a_crash_and_t
             passed_ms = {report.window_start_ms for report in quick.reports(after=first.report)}
             wipe(mesh)
         starts_ms = {report.window_start_ms for report in slow.reports(after=first.report)}
-        promised(passed_ms <= starts_ms, (sorted(passed_ms), sorted(starts_ms)))
+        assert passed_ms and passed_ms <= starts_ms

@@ -190,3 +190,13 @@ def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkey
     mesh.keeps_every_promise()
     assert firsts_s(mesh) == list(range(270, 4_440, 30))
     assert max(waiting) < 2 * windows.REPEATED_AT_ONCE
+
+
+@known_issue("a reader that has left is still owed everything")
+def test_a_reader_that_left_long_ago_does_not_make_a_wipe_fetch_without_bound(monkeypatch):
+    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 4)  # which else takes days to reach
+    mesh = in_a_storm(FLASH_FLOOD, seconds=4_500)
+    read(mesh.run_to(290))
+    mesh.run_to(4_200).fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    promised(firsts_s(mesh)[0] >= 4_200 - 30 * 6, firsts_s(mesh)[0])

@@ -6,6 +6,7 @@ go without making new windows late. A window that has left the nodes' logs canno
 """
 
 from collections.abc import Iterator
+from functools import cache
 
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import Report
@@ -24,12 +25,13 @@ def unsettled(archive: Archive, cursors: Cursors, deployment: Deployment, by_ms:
     tables, flash_bytes = deployment.settings.tables, deployment.settings.hardware.flash_bytes
     logged_ms = max((horizon_ms(table, flash_bytes) for table in tables.values()), default=0)
     readings_per_ms = sum(1 / tables[s.kind].period_ms for s in deployment.stations if s.kind in tables)
+    of, at_best, has_reader = cache(cursors.of), cache(cursors.at_best), cache(cursors.has_reader)
     for newer, report in enumerate(archive.last_words(by_ms - logged_ms)):
         is_affordable = (
             newer < MOST_DOUBTED_WINDOWS
             and (by_ms - report.window_end) * readings_per_ms <= MOST_DOUBTED_READINGS
         )
-        is_awaited = cursors.has_reader(report.query) and (not report.final or report.reported_at > by_ms)
-        read = cursors.of(report.query) if is_affordable else cursors.at_best(report.query)
+        is_awaited = has_reader(report.query) and (not report.final or report.reported_at > by_ms)
+        read = of(report.query) if is_affordable else at_best(report.query)
         if is_awaited or (read is not None and report.report > read):
             yield report

@@ -23,7 +23,7 @@ from meshjoin.query.statements import NAME
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
+from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors, Reader
 from meshjoin.serve.guard import HAS_ENDED, NOT_AUDITED, is_unaudited
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
@@ -77,7 +77,7 @@ class Backend:
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
         self.unconfirmed = Unconfirmed()
-        self.cursors = ClientCursors(host.store_path.parent)
+        self.cursors = ClientCursors(host.store_path.parent, host.now_ms)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
@@ -94,6 +94,7 @@ class Backend:
         self.cursors.stop = stop
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
+            self.cursors.note_time(self.host.now_ms)
             self.cursors.save()
             if self.damage:
                 raise self.damage
@@ -105,11 +106,12 @@ class Backend:
                 self._clock = self.host.now_ms, time.monotonic()
         self.cursors.save()
 
-    def note_reader(self, query: str, after: int) -> None:
+    def note_reader(self, query: str, after: int, reader: Reader) -> None:
         """A client has asked for the reports that follow, and so has said that it is past the rest."""
         if self._can_be_read(query):
             last = self.tally.last_report  # which may lag
-            self.cursors.note_said(query, after if after <= last or self.archive.report(after) else last)
+            said = after if after <= last or self.archive.report(after) else last
+            self.cursors.note_said(query, said, reader)
 
     def note_glance(self, query: str) -> None:
         """A client has asked for the latest reports, and may wait for their revisions."""

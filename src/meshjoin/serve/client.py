@@ -6,7 +6,9 @@ with Client.for_run("runs/tonight") as mesh:
         print(report.status, list(mesh.rows(report.report, scope="report")))
 """
 
+import atexit
 import json
+import secrets
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -29,6 +31,7 @@ T = TypeVar("T")
 ANSWER_S = 120.0  # the base may be planning
 SILENT_STREAM_S = 20.0  # several keep-alives
 RECONNECT_S = 0.25
+LEAVE_S = 1.0
 SAY_EVERY_S = 1.0
 PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 507: Refused}
@@ -37,8 +40,10 @@ ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 5
 class Client:
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
-    def __init__(self, url: str, token: str) -> None:
+    def __init__(self, url: str, token: str, reader: str = "") -> None:
+        """The base holds its place among the reports until it is closed, and beyond if `reader` names it."""
         self._url = url.rstrip("/")
+        self._reader, self._is_named, self._must_leave = reader or secrets.token_hex(8), bool(reader), False
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         try:
             self._http = httpx.Client(
@@ -48,7 +53,7 @@ class Client:
             raise ApiError(f"{url} is not an address, or the token is not one") from None
 
     @classmethod
-    def for_run(cls, run_folder: Path | str) -> Self:
+    def for_run(cls, run_folder: Path | str, reader: str = "") -> Self:
         """As an operator of the mesh that is writing this folder, even after that run has been resumed."""
         folder = Path(run_folder).absolute()
         access = Access.load(folder)
@@ -59,7 +64,7 @@ class Client:
                     request.headers["Authorization"] = f"Bearer {now.temporary_operator_token}"
             return request
 
-        client = cls(access.url, access.temporary_operator_token)
+        client = cls(access.url, access.temporary_operator_token, reader)
         client._http.auth = signed
         return client
 
@@ -67,6 +72,7 @@ class Client:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._leave()
         self._http.close()
 
     def deployment(self) -> schemas.Deployment:
@@ -114,7 +120,7 @@ class Client:
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""
-        while page := self._get(list[schemas.Report], "/reports", query=query, after=after, limit=1_000):
+        while page := self._get(list[schemas.Report], "/reports", **self._place(query, after), limit=1_000):
             yield from page
             after = page[-1].report
 
@@ -246,8 +252,22 @@ class Client:
         except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
             raise Unreachable(self._url) from error
 
+    def _place(self, query: str, after: int) -> dict[str, Any]:
+        if not (self._is_named or self._must_leave):
+            self._must_leave = True
+            atexit.register(self._leave)
+        return {"query": query, "after": after, "reader": self._reader}
+
+    def _leave(self) -> None:
+        """Or a wipe would bring back, for every client, windows that this one no longer wants."""
+        if self._must_leave:
+            self._must_leave = False
+            atexit.unregister(self._leave)
+            with suppress(ApiError):
+                self._request("GET", "/leave", params={"reader": self._reader}, timeout=LEAVE_S)
+
     def _stream(self, query: str, after: int) -> Generator[list[str], None, None]:
-        parameters: dict[str, Any] = {"query": query, "after": after}
+        parameters = self._place(query, after)
         with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
             unended = ""  # behind a proxy, a stream may end in the middle of a line with no error
             for text in self._checked(response).iter_text():

@@ -2,12 +2,15 @@
 
 The broker's cursor is the last report that it has acknowledged. A client's is the last that it has itself
 said it is past, by asking for what follows. That a report was written to its socket proves nothing.
-Clients have no names, so they share the furthest cursor, but each open stream holds it where that began.
+
+Clients share the furthest cursor, but each open stream holds it where that began. So does a client that gives
+its name, at its own place, until it leaves or has long been silent. Nothing else can tell a client that is
+behind from one that has moved on. A *passing* client will not come back once it has left.
 """
 
 import json
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +20,8 @@ from meshjoin import disk
 BROKER_NAME, CLIENTS_NAME = "mqtt.cursor", "clients.cursor"
 EVERY_QUERY = ""
 MOST_NAMES_LENGTH = 20_000  # of all together. Beyond it, a name is noted only if a query has it
+HOLD_MS = 3_600_000  # of silence. About as far back as a large mesh is asked for windows that are in doubt
+MOST_PLACES_LENGTH = 100_000  # of their keys together. Beyond it, whoever has been silent longest loses hold
 
 Numbers = dict[str, int]  # of reports, by the name of the query that was asked for, in lower case
 
@@ -26,6 +31,16 @@ class Clients(NamedTuple):
     streams: Numbers  # where the earliest of the open streams began
     sent: Numbers  # none has a report beyond this
     glanced: Numbers  # 0 for each whose latest reports were asked for, which says nothing of a place
+    places: Numbers  # how far each client with a name has got, by "<client>/<query>"
+    passing: Numbers  # 0 for each that none but passing clients have asked for
+
+
+class Reader(NamedTuple):
+    name: str = ""
+    is_passing: bool = False
+
+
+NAMELESS = Reader()
 
 
 class Cursors(NamedTuple):
@@ -37,11 +52,11 @@ class Cursors(NamedTuple):
         """A reader whose cursor cannot be read has had nothing."""
         broker, path = run_folder / BROKER_NAME, run_folder / CLIENTS_NAME
         acknowledged = 0 if broker.exists() else None
-        clients = Clients({EVERY_QUERY: 0} if path.exists() else {}, {}, {}, {})
+        clients = Clients({EVERY_QUERY: 0} if path.exists() else {}, {}, {}, {}, {}, {})
         with suppress(FileNotFoundError, ValueError):
             acknowledged = int(broker.read_text())
         with suppress(FileNotFoundError, ValueError, TypeError, KeyError, AttributeError):
-            kept = json.loads(path.read_text())
+            kept = {"places": {}, "passing": {}} | json.loads(path.read_text())  # an older form lacks them
             clients = Clients(*({name: int(n) for name, n in kept[part].items()} for part in Clients._fields))
         return cls(acknowledged, clients)
 
@@ -50,14 +65,29 @@ class Cursors(NamedTuple):
 
     def of(self, query: str) -> int | None:
         """The number beyond which a reader may lack its reports. None if nobody follows them."""
-        return self._least(
-            max(_of(self.clients.said, query), default=None), *_of(self.clients.streams, query)
-        )
+        return self._least(max(self._said(query), default=None), *self._holds(query))
 
     def at_best(self, query: str) -> int | None:
         """The number beyond which a reader surely lacks them."""
-        said = _of(self.clients.said, query)
+        said = self._said(query)
         return self._least(max(said + _of(self.clients.sent, query)) if said else None)
+
+    def _said(self, query: str) -> list[int]:
+        """Nothing, if all who said it were passing and have gone."""
+        said = _of(self.clients.said, query)
+        return said if len(said) > len(_of(self.clients.passing, query)) or self._holds(query) else []
+
+    def _holds(self, query: str) -> list[int]:
+        return [*_of(self.clients.streams, query), *self._places(query)]
+
+    def _places(self, query: str) -> Iterable[int]:
+        """A client that asks both for one query's reports and for all has got as far as either says."""
+        furthest: Numbers = {}
+        for key, number in self.clients.places.items():
+            client, _, name = key.partition("/")
+            if name in (EVERY_QUERY, query.lower()):
+                furthest[client] = max(number, furthest.get(client, 0))
+        return furthest.values()
 
     def _least(self, *numbers: int | None) -> int | None:
         return min((each for each in (self.broker, *numbers) if each is not None), default=None)
@@ -70,12 +100,14 @@ def _of(numbers: Numbers, query: str) -> list[int]:
 class ClientCursors:
     """For any thread. Only `save` waits for the disk."""
 
-    def __init__(self, run_folder: Path) -> None:
+    def __init__(self, run_folder: Path, now_ms: int = 0) -> None:
         self._path, self.stop = run_folder / CLIENTS_NAME, threading.Event()  # the service's, once it runs
-        self._lock, self._saving = threading.Lock(), threading.Lock()
+        self._lock, self._saving = threading.RLock(), threading.Lock()
         self._saved = Cursors.of_run(run_folder).clients
-        self._said, _, self._sent, self._glanced = map(dict, self._saved)
-        self._streams: list[tuple[str, int]] = []
+        self._said, _, self._sent, self._glanced, self._places, self._passing = map(dict, self._saved)
+        self._streams: list[tuple[str, int, str]] = []
+        self._now_ms = now_ms  # none could be heard while the base was away, so each has its time anew
+        self._heard_ms = {key.partition("/")[0]: now_ms for key in self._places}
 
     def knows(self, query: str) -> bool:
         return query.lower() in self._said or query.lower() in self._glanced
@@ -84,8 +116,31 @@ class ClientCursors:
         with self._lock:
             return sum(map(len, (query, *self._said, *self._glanced))) <= MOST_NAMES_LENGTH
 
-    def note_said(self, query: str, after: int) -> None:
-        self._raise(self._said, query, after)
+    def note_said(self, query: str, after: int, reader: Reader = NAMELESS) -> None:
+        with self._lock:
+            if not reader.is_passing:
+                self._passing.pop(query.lower(), None)
+            elif query.lower() not in self._said:
+                self._passing[query.lower()] = 0
+            self._raise(self._said, query, after)
+            if reader.name:
+                self._raise(self._places, f"{reader.name}/{query}", after)
+                self._heard_ms[reader.name.lower()] = self._now_ms
+                while sum(map(len, self._places)) > MOST_PLACES_LENGTH:
+                    self.note_left(min(self._heard_ms, key=self._heard_ms.__getitem__))
+
+    def note_left(self, name: str) -> None:
+        with self._lock:
+            self._heard_ms.pop(name.lower(), None)
+            self._places = {k: n for k, n in self._places.items() if k.partition("/")[0] != name.lower()}
+
+    def note_time(self, now_ms: int) -> None:
+        """A client whose stream is open is not silent."""
+        with self._lock:
+            self._now_ms = now_ms
+            self._heard_ms |= {name: now_ms for *_, name in self._streams if name in self._heard_ms}
+            for name in [name for name, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
+                self.note_left(name)
 
     def note_sent(self, query: str, number: int) -> None:
         self._raise(self._sent, query, number)
@@ -94,22 +149,23 @@ class ClientCursors:
         self._raise(self._glanced, query, 0)
 
     @contextmanager
-    def streaming(self, query: str, after: int) -> Iterator[None]:
+    def streaming(self, query: str, after: int, reader: Reader = NAMELESS) -> Iterator[None]:
         """A stream that the service itself ends, as it stops, still counts."""
         with self._lock:
-            self._streams.append((query.lower(), after))
+            self._streams.append(stream := (query.lower(), after, reader.name.lower()))
         try:
             yield
         finally:
             with self._lock:
                 if not self.stop.is_set():
-                    self._streams.remove((query.lower(), after))
+                    self._streams.remove(stream)
 
     def save(self) -> None:
         with self._saving, suppress(OSError):  # on a full disk it lags
             with self._lock:
-                earliest = dict(sorted(self._streams, reverse=True))
-                clients = Clients(dict(self._said), earliest, dict(self._sent), dict(self._glanced))
+                earliest = {query: after for query, after, _ in sorted(self._streams, reverse=True)}
+                parts = self._said, earliest, self._sent, self._glanced, self._places, self._passing
+                clients = Clients(*map(dict, parts))
             if clients != self._saved:
                 disk.put(self._path, json.dumps(clients._asdict()).encode(), durably=not any(self._saved))
                 self._saved = clients

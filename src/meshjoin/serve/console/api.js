@@ -4,6 +4,8 @@ const ROOT = "/api/v1";
 const SAY_EVERY_MS = 1_000;
 const SILENT_STREAM_MS = 20_000; // several keep-alives
 const ANSWER_MS = 120_000; // the base may be planning
+// Under this name the base holds the console's place, also between one stream and the next.
+const READER = `console-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
 
 export class ApiError extends Error {
   constructor(status, reason) {
@@ -17,9 +19,9 @@ export const token = {
   set: (value) => sessionStorage.setItem("token", value),
 };
 
-async function request(method, path, { body, signal } = {}) {
+async function request(method, path, { body, ...options } = {}) {
   const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" };
-  const response = await fetch(ROOT + path, { method, headers, signal, body: JSON.stringify(body) });
+  const response = await fetch(ROOT + path, { method, headers, ...options, body: JSON.stringify(body) });
   if (!response.ok) throw new ApiError(response.status, (await response.json()).reason);
   return response;
 }
@@ -47,6 +49,8 @@ export async function download(report, format) {
   URL.revokeObjectURL(link.href);
 }
 
+export const leave = () => request("GET", `/leave?reader=${READER}`, { keepalive: true }).catch(() => {});
+
 // EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
 // It ends soon after it has brought reports: to open the next is to tell the base how far the console has got.
 export async function* reportsAfter(number) {
@@ -55,7 +59,8 @@ export async function* reportsAfter(number) {
     const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
     return promise.finally(() => clearTimeout(alarm));
   };
-  const response = await unlessSilent(request("GET", `/stream?after=${number}`, { signal: silence.signal }));
+  const path = `/stream?after=${number}&reader=${READER}&passing=true`;
+  const response = await unlessSilent(request("GET", path, { signal: silence.signal }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const sayAt = performance.now() + SAY_EVERY_MS;
   for (let unread = "", hasNews = false; !hasNews || performance.now() < sayAt; ) {

@@ -2,7 +2,7 @@
 // Each carries on by itself after the base has been away. The poll is what notices that, so it waits for
 // nothing but its own requests.
 
-import { get, reportsAfter, token } from "./api.js";
+import { get, leave, reportsAfter, token } from "./api.js";
 import { followSelection } from "./selection.js";
 import { state, update } from "./state.js";
 import { KEPT_WINDOWS, forgetBetween, remember } from "./windows.js";
@@ -23,6 +23,7 @@ export async function connect() {
   keepPolling();
   keepFollowing();
   keepStreaming(last?.report ?? 0);
+  addEventListener("pagehide", leave);
 }
 
 export async function refresh() {

@@ -21,7 +21,7 @@ from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
-from meshjoin.serve.cursors import EVERY_QUERY
+from meshjoin.serve.cursors import EVERY_QUERY, Reader
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
@@ -38,6 +38,14 @@ UNKNOWN = problems(http_404="No report has this number.")
 After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports that follow this number.")]
 Limit = Annotated[int, Query(ge=1, le=PAGE_REPORTS)]
 OfQuery = Annotated[str, Query(pattern=f"^({NAME.pattern})?$", description="Only this query's.")]
+ReaderName = Annotated[
+    str,
+    Query(
+        pattern="^[A-Za-z0-9_-]{0,64}$",
+        description="A name that no other client has. A wipe then brings back what this one is not past.",
+    ),
+]
+Passing = Annotated[bool, Query(description="True: once this client has left, it wants nothing more.")]
 ScopeOfRows = Annotated[
     Scope,
     Query(description="`window`: all its rows as of this report. `report`: those that it adds to a listing."),
@@ -50,16 +58,29 @@ def _numbered(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMB
     raise HTTPException(404, f"there is no report {number}")
 
 
+async def _reader(reader: ReaderName = "", passing: Passing = False) -> Reader:
+    return Reader(reader, passing)
+
+
 Numbered = Annotated[store.Report, Depends(_numbered)]
+Asker = Annotated[Reader, Depends(_reader)]
 
 
 @router.get("/reports")
-def list_reports(backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+def list_reports(
+    backend: Served, reader: Asker, after: After = 0, query: OfQuery = "", limit: Limit = 100
+) -> list[Report]:
     """In order of publication. For the next page, pass the last `report` as `after`."""
-    backend.note_reader(query, after)
+    backend.note_reader(query, after, reader)
     if page := backend.archive.reports(after, query or None, limit):
         backend.cursors.note_sent(query, page[-1].report)
     return [backend.results.describe(report) for report in page]
+
+
+@router.get("/leave", status_code=204)
+def leave(backend: Served, reader: ReaderName = "") -> None:
+    """This client no longer holds its place. A GET, like the requests that made it, so that a viewer may."""
+    backend.cursors.note_left(reader)
 
 
 @router.get("/latest")
@@ -83,6 +104,7 @@ def live_matches(backend: Served) -> list[Matches]:
 )
 def stream_reports(
     backend: Served,
+    reader: Asker,
     after: After = 0,
     query: OfQuery = "",
     follow: Annotated[bool, Query(description="False: end once caught up.")] = True,
@@ -94,8 +116,8 @@ def stream_reports(
         backend.tally.catch_up()
     if after and not backend.archive.report(after) and not backend.may_have_lost(after):
         raise HTTPException(409, f"report {after} has not been published: is it from another run?")
-    backend.note_reader(query, after)
-    return _Stream(backend, after, query, follow)
+    backend.note_reader(query, after, reader)
+    return _Stream(backend, reader, after, query, follow)
 
 
 @router.get("/reports/{number}", responses=UNKNOWN)
@@ -160,10 +182,10 @@ def download_rows(
 class _Stream(StreamingResponse):
     """For as long as it is open, its client counts as being where it began."""
 
-    def __init__(self, backend: Backend, after: int, query: str, follow: bool) -> None:
+    def __init__(self, backend: Backend, reader: Reader, after: int, query: str, follow: bool) -> None:
         events = _events(backend, after, query.lower() or None, follow)
         super().__init__(events, media_type="text/event-stream")
-        self._cursors, self._place = backend.cursors, (query, after)
+        self._cursors, self._place = backend.cursors, (query, after, reader)
 
     async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
         with self._cursors.streaming(*self._place):

@@ -1,0 +1,133 @@
+"""A client that gives its name holds its own place, and only for as long as it may still want it."""
+
+import json
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from meshjoin.serve import cursors
+from meshjoin.serve.client import Client
+from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
+from tests.known_issues import known_issue, promised
+from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually
+from tests.serve.test_console import browsing
+from tests.serve.test_cursors import assert_each_window_comes_once, wipe
+
+NEVER_CLOSED = "import sys; from meshjoin.serve.client import Client; [*Client(*sys.argv[1:]).reports()]"
+
+
+@pytest.fixture
+def mesh(tmp_path):
+    with closing(VirtualMesh(tmp_path / "run")) as mesh:
+        mesh.advance(WARMUP_S + 80)
+        yield mesh
+
+
+def overtake_and_wipe(mesh):
+    """Returns what the other client had."""
+    mesh.advance(90)
+    with mesh.client() as quick:
+        had = list(quick.reports())
+    wipe(mesh)
+    return had
+
+
+@pytest.mark.parametrize("how", ["closed", "exited", "silent"])
+def test_a_client_that_has_gone_brings_back_no_window_for_the_others(mesh, monkeypatch, how):
+    if how == "closed":
+        with Client(mesh.access.url, mesh.access.viewer_token) as viewer:
+            assert list(viewer.reports())
+    elif how == "exited":
+        subprocess.run(
+            [sys.executable, "-c", NEVER_CLOSED, mesh.access.url, mesh.access.viewer_token], check=True
+        )
+    else:
+        monkeypatch.setattr(cursors, "HOLD_MS", 60_000)
+        assert mesh.http("GET", "/api/v1/reports?reader=killed").json()
+        eventually(lambda: Cursors.of_run(mesh.folder).clients.places)
+        mesh.advance(90)
+        eventually(lambda: not Cursors.of_run(mesh.folder).clients.places)
+    had = overtake_and_wipe(mesh)
+    with mesh.client() as client:
+        assert_each_window_comes_once(client, had)
+
+
+def test_a_script_that_names_itself_keeps_its_place_from_one_start_to_the_next(mesh):
+    with Client(mesh.access.url, mesh.access.viewer_token, reader="Hourly") as script:
+        had = list(script.reports("flood"))
+    overtake_and_wipe(mesh)
+    with mesh.client() as script:
+        assert_each_window_comes_once(script, had)
+
+
+@known_issue("nameless clients share one cursor")
+def test_so_does_one_that_gives_no_name(mesh):
+    last = mesh.http("GET", "/api/v1/reports").json()[-1]
+    assert mesh.http("GET", f"/api/v1/reports?after={last['report']}").json() == []
+    overtake_and_wipe(mesh)
+    first = mesh.http("GET", f"/api/v1/reports?after={last['report']}").json()[0]
+    promised(first["window_start_ms"] == last["window_start_ms"] + 30_000, first)
+
+
+def test_the_console_holds_its_place_between_two_streams_and_leaves_no_cursor_behind(mesh):
+    with browsing(mesh) as page:
+        page.goto(mesh.access.console_url)
+        [place] = eventually(lambda: Cursors.of_run(mesh.folder).clients.places).values()
+        page.route("**/stream?*", lambda route: route.abort())
+        mesh.advance(90)
+        eventually(lambda: page.wait_for_timeout(50) or not Cursors.of_run(mesh.folder).clients.streams)
+        assert Cursors.of_run(mesh.folder).of("flood") == place
+        page.unroute("**/stream?*")
+        page.evaluate("location = '/healthz'")
+        eventually(lambda: page.wait_for_timeout(50) or Cursors.of_run(mesh.folder).of("flood") is None)
+    mesh.advance(90)
+    with mesh.client() as client:
+        had = client.latest(limit=100)
+        wipe(mesh)
+        assert_each_window_comes_once(client, had)
+
+
+def cursor_after(noted, folder):
+    noted.save()
+    return Cursors.of_run(folder).of("flood")
+
+
+def test_a_passing_client_does_not_take_the_cursor_of_another_with_it(tmp_path):
+    noted = ClientCursors(tmp_path)
+    noted.note_said("", 7, Reader("console", is_passing=True))
+    noted.note_said("flood", 3)
+    noted.note_left("console")
+    assert cursor_after(noted, tmp_path) == 7
+    assert Cursors.of_run(tmp_path).of("other") is Cursors.of_run(tmp_path).at_best("other") is None
+
+
+def test_neither_an_open_stream_nor_the_bases_absence_counts_as_silence(tmp_path):
+    noted = ClientCursors(tmp_path)
+    noted.note_said("", 9)
+    noted.note_said("", 3, slow := Reader("slow"))
+    with noted.streaming("", 3, slow):
+        noted.note_time(2 * HOLD_MS)
+    noted.note_time(3 * HOLD_MS)
+    assert cursor_after(noted, tmp_path) == 3
+    (noted := ClientCursors(tmp_path, 9 * HOLD_MS)).note_time(10 * HOLD_MS)
+    assert cursor_after(noted, tmp_path) == 3
+    noted.note_time(10 * HOLD_MS + 1)
+    assert cursor_after(noted, tmp_path) == 9
+
+
+def test_made_up_names_take_only_so_much_room(tmp_path, monkeypatch):
+    monkeypatch.setattr(cursors, "MOST_PLACES_LENGTH", 8)
+    noted = ClientCursors(tmp_path)
+    for number in range(100, 110):
+        noted.note_time(number)
+        noted.note_said("", number, Reader(str(number)))
+    assert cursor_after(noted, tmp_path) == 108
+
+
+def test_a_cursor_from_before_there_were_names_still_counts(tmp_path):
+    (tmp_path / CLIENTS_NAME).write_text(
+        json.dumps({"said": {"": 5}, "streams": {}, "sent": {}, "glanced": {}})
+    )
+    assert Cursors.of_run(tmp_path).of("flood") == 5
