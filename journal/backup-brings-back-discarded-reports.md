@@ -15,5 +15,4 @@ and before the store's history begins anew. The first follows the last report th
 
 **Tried and failed.** Nothing. To delete those reports and make them afresh would lose what only the backup holds.
 
-**Independent check.** Still open: a kill between the renumbering and the next entry of `resume.log` forgets what that restore took. If the store that it replaced is later put back,
-clients lack its reports (`test_so_they_do_if_the_run_was_killed_just_after_they_had_been_given_new_numbers`, expected to fail). To log the span first has not been tried.
+**Independent check.** A kill just after the renumbering [forgot what that restore took](kill-after-renumbering.md).

@@ -13,4 +13,4 @@
 
 **Cost.** One row of the store. A run whose `mesh.key` is lost no longer resumes under a new key with its old store.
 
-**Tried and failed.** Nothing. Two copies of one run folder share a key, so the mark does not tell their stores apart.
+**Tried and failed.** Nothing. Two copies of one run folder share a key, so it takes [a second mark](copy-of-a-run-shares-its-mark.md) to tell their stores apart.

@@ -14,4 +14,4 @@ A disk that fails its syncs and then loses power may keep either, which no progr
 **Cost.** One more page is written after such an error.
 
 **Independent check.** The empty commit could fail too: at the sync of a fresh log's header, or on a disk that had turned read-only. It is now made without a sync.
-If it still fails, the answer is 500, and says that the change may yet take effect.
+If it still fails, the answer is 500, and says that the change may yet take effect. A power cut was [dealt with later](write-over-is-not-synced.md).

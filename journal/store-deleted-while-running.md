@@ -19,4 +19,4 @@ A confirmation takes an event after the copy has been made, so none gets past.
 The log was checked only at `--resume`, a copy keeps the inode, and the display's connection kept the old `-shm` in force. Now a `StoreWatch` also reads the count of commits in the file's first page, and the emulator has one too.
 Once that sees a change, the emulator makes no backup and shows no result until the base has died and the log has been checked. A lost log is made good as a restore. A log without its store stops the run, with both left as they are, and says what to move before `--resume`.
 The display leaves no connection open. The tests are in `tests/emulator/processes/test_store_disturbed.py`. It costs one small read for each event of the base, and four connections a second.
-A copy that lands in the midst of one of the base's checkpoints can still be spoilt, so keep the backup itself.
+A copy that lands in the midst of one of the base's checkpoints [can still be spoilt](copy-in-a-checkpoint.md), so keep the backup itself.

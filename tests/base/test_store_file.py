@@ -333,7 +333,7 @@ except StoreError as error:
 def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(
     tmp_path, good_syncs, turns_read_only
 ):
-    """Unless it was said that it might."""
+    """Unless the disk takes no write any more."""
     disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=FAILING_SYNC, text=True, check=True
@@ -341,7 +341,63 @@ def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(
     script = [sys.executable, "-c", KILLED_AFTER_A_FAILED_WRITE, path, good_syncs]
     faults = {"LD_PRELOAD": str(disk)} | ({"TURNS_READ_ONLY": "1"} if turns_read_only else {})
     said = subprocess.run(script, env=os.environ | faults, check=False, capture_output=True, text=True).stdout
-    assert said.strip() == ("UncertainCommit" if turns_read_only else "StoreError")
+    assert said.strip() == "UncertainCommit"  # as no sync succeeds, a power cut could still bring it back
     require_sound(path)
     with closing(Store(path, True, 0)) as store:
         assert store.state("shelf") == "confirmed" or turns_read_only
+
+
+# What a sync has written is copied to "<file>.kept". So is what the first bad one has, for all its error.
+VOLATILE_DISK = """
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+static int bad_syncs;
+int fsync(int file) {
+    char copy[200];
+    int is_bad = getenv("BAD_SYNCS") && bad_syncs < atoi(getenv("BAD_SYNCS"));
+    sprintf(copy, "f=$(readlink /proc/%d/fd/%d); [ -d $f ] || cat $f > $f.kept", getpid(), file);
+    if ((!is_bad || !bad_syncs++) && system(copy)) abort();
+    return is_bad ? (errno = EIO, -1) : 0;
+}
+int fdatasync(int file) { return fsync(file); }
+"""
+POWER_CUT_AFTER_A_FAILED_WRITE = """
+import os, pathlib, sys
+from meshjoin.base.store import Store, StoreError
+store = Store(pathlib.Path(sys.argv[1]), True, 0)
+store.put_state("shelf", "confirmed")
+if sys.argv[3] == "True":
+    store._db.execute("PRAGMA wal_autocheckpoint = 1")
+os.environ["BAD_SYNCS"] = sys.argv[2]
+try:
+    store.put_state("shelf", "refused")
+except StoreError as error:
+    print(type(error).__name__, flush=True)
+if sys.argv[3] == "True":
+    store._db.execute("PRAGMA wal_autocheckpoint = 1000")
+    store.put_state("next", "confirmed")
+os._exit(9)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="the failing disk is written in C")
+@pytest.mark.parametrize(("bad_syncs", "is_checkpoint_due"), [(1, False), (1, True), (9, False)])
+def test_nor_after_a_power_cut_which_takes_no_earlier_commit_either(tmp_path, bad_syncs, is_checkpoint_due):
+    """Unless it was said that it might."""
+    disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=VOLATILE_DISK, text=True, check=True
+    )
+    script = [sys.executable, "-c", POWER_CUT_AFTER_A_FAILED_WRITE, path, bad_syncs, is_checkpoint_due]
+    said = subprocess.run(
+        list(map(str, script)), env=os.environ | {"LD_PRELOAD": str(disk)}, check=False, capture_output=True
+    ).stdout
+    assert said.strip() == (b"StoreError" if bad_syncs == 1 else b"UncertainCommit")
+    Path(f"{path}-shm").unlink()
+    for kept in tmp_path.glob("*.kept"):
+        kept.replace(kept.with_suffix(""))
+    require_sound(path)
+    with closing(Store(path, True, 0)) as store:
+        assert store.state("shelf") == "confirmed" or bad_syncs > 1

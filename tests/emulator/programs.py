@@ -111,7 +111,7 @@ class Sink:
     catalog_version = 0
     is_stuck = False
 
-    def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True, given_out=0):
+    def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True, given_out=0, leg=0):
         self.outbox = []
         self.store = sqlite3.connect(store_path, isolation_level=None)
         self.store.executescript(
@@ -193,6 +193,9 @@ class Archive:
         pass
 
     def require_own(self, key):
+        pass
+
+    def require_leg(self, until_ms):
         pass
 
     def progress(self):

@@ -115,7 +115,6 @@ def test_reports_that_a_client_was_told_to_discard_come_again_if_a_backup_brings
     assert mesh.verdict(operated=True).violations == ()
 
 
-@known_issue("kill-after-renumbering")
 def test_so_they_do_if_the_run_was_killed_just_after_they_had_been_given_new_numbers():
     mesh = in_a_storm()
     backup, reader = backup_of(mesh.run_to(600)), Reader(mesh, None)
@@ -127,7 +126,7 @@ def test_so_they_do_if_the_run_was_killed_just_after_they_had_been_given_new_num
     assert mesh.run_to(860) and reader.read() == mesh.reports()
     restore(mesh, replaced)
     mesh.run_to(1_100)
-    promised(reader.read() == mesh.reports(), "a client lacks reports that the store has")
+    assert reader.read() == mesh.reports()
 
 
 def test_but_not_an_earlier_wipe():

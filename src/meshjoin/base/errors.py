@@ -10,4 +10,4 @@ class UnreadableStore(Exception):
 
 
 class UncertainCommit(StoreError):
-    """The disk has failed in mid-commit. The store goes on without it, but recovery from a kill may not."""
+    """The disk has failed in mid-commit. The store goes on without it, but recovery may not."""

@@ -71,11 +71,12 @@ class Base:
         seed: int,
         durable: bool = True,
         given_out: int = 0,
+        leg: int = 0,
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         settings, size = deployment.settings, len(deployment.stations)
         self._deployment, self._timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms, key, given_out)
+        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)

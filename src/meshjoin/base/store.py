@@ -31,9 +31,11 @@ from meshjoin.base.store_file import (
     damage_explained,
     keep_checksum,
     require_whole,
+    write_over_failed_commit,
 )
 from meshjoin.base.store_tables import (
     CATALOG_VERSION,
+    LEG,
     MESH,
     NO_WIPE,
     RECENT_NOTICES,
@@ -67,11 +69,14 @@ AFTER_THE_LAST_FRAME = (
 
 
 class Store:
-    def __init__(self, path: Path, durable: bool, now_ms: int, key: bytes = b"", given_out: int = 0) -> None:
+    def __init__(
+        self, path: Path, durable: bool, now_ms: int, key: bytes = b"", given_out: int = 0, leg: int = 0
+    ) -> None:
         """Raises UnreadableStore, or StoreError if there is no room even to open it.
 
         A new store is marked as that of the mesh which has this key. `given_out` is the highest number
-        that may have been used although the mesh's clock does not show it, since that has been set back."""
+        that may have been used although the mesh's clock does not show it, since that has been set back.
+        `leg` names the part of the run since it was last resumed, and goes in with the first commit."""
         try:
             self._db = db = connect(path, isolation_level=None)
             is_new = not has_schema(db, path)
@@ -98,6 +103,7 @@ class Store:
         """Every number below this may have been given out before this start, and then lost."""
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
+        self._unsaved_leg = leg
         [(written_ms,)] = db.execute("SELECT max(written_ms) FROM clock")
         if now_ms > (written_ms or 0):
             self.note_lost(_start_notice(now_ms, written_ms))
@@ -119,6 +125,8 @@ class Store:
                 db.execute("BEGIN IMMEDIATE")
                 changes = db.total_changes
                 db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
+                if self._unsaved_leg:
+                    self.put_state(LEG, self._unsaved_leg)
                 if now_ms is not None:
                     self._now_ms = now_ms
                     db.execute("INSERT OR REPLACE INTO clock (rowid, written_ms) VALUES (1, ?)", [now_ms])
@@ -127,24 +135,12 @@ class Store:
                     count_commit(db)
         except sqlite3.OperationalError as error:
             self.failure = f"the base's store cannot be written: {error}"
-            if error.sqlite_errorname in AFTER_THE_LAST_FRAME and not self._write_over_failed_commit():
+            if error.sqlite_errorname in AFTER_THE_LAST_FRAME and not write_over_failed_commit(
+                db, self._path
+            ):
                 raise UncertainCommit(self.failure) from error
             raise StoreError(self.failure) from error
-        self.failure, self._unsaved_notices = None, []
-
-    def _write_over_failed_commit(self) -> bool:
-        """It may lie whole in the log, and recovery from a kill would then carry it out."""
-        [(synchronous,)] = self._db.execute("PRAGMA synchronous")
-        self._db.execute("PRAGMA synchronous = OFF")
-        try:
-            with self._db as db:
-                db.execute("BEGIN IMMEDIATE")
-                count_commit(db)
-        except sqlite3.OperationalError:
-            return False
-        finally:
-            self._db.execute(f"PRAGMA synchronous = {synchronous}")
-        return True
+        self.failure, self._unsaved_notices, self._unsaved_leg = None, [], 0
 
     # Numbers are read from the tables each time, so a transaction that is undone uses none up.
 
@@ -194,7 +190,7 @@ class Store:
         ended_ms, reported_ms, outliving, unsettled_ms = self.state(WIPE) or NO_WIPE
         return Wipe(ended_ms, dict(reported_ms), set(outliving), dict(unsettled_ms))
 
-    def restore(self, now_ms: int, copy: CatalogCopy) -> None:
+    def restore(self, now_ms: int | None, copy: CatalogCopy) -> None:
         """Takes only what is newer than its own."""
         with self.transaction(now_ms):
             if copy.version > self.catalog_version:

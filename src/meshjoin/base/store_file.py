@@ -22,12 +22,14 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from meshjoin import disk
 from meshjoin.base.errors import UnreadableStore
 
 LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame ends a commit, and salt
 _FIRST_PAGE = struct.Struct(">18xB49xi")  # the format, and the application id, which holds the count
 _WITH_A_LOG = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
+_OFF_TO_WRITE_OVER = "synchronous", "wal_autocheckpoint"
 _PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
 _QUESTION_RECORDS = "question_records"  # without their answers
 _TIME_INDEXES = "readings_by_time", "evidence_by_time", "recalled_by_time"
@@ -41,6 +43,27 @@ def count_commit(db: sqlite3.Connection) -> None:
     """Inside the transaction."""
     [(commits,)] = db.execute("PRAGMA application_id")
     db.execute(f"PRAGMA application_id = {commits + 1}")
+
+
+def write_over_failed_commit(db: sqlite3.Connection, path: Path) -> bool:
+    """It may lie whole in the log, and recovery would then carry it out. Returns whether that is ruled out.
+
+    SQLite would give up at a sync that fails, so it makes none, and the log is synced afterwards. Nor may it
+    make a checkpoint meanwhile: the log would then begin afresh, with its pages not yet on the disk."""
+    settings = {name: db.execute(f"PRAGMA {name}").fetchone()[0] for name in _OFF_TO_WRITE_OVER}
+    try:
+        for name in settings:
+            db.execute(f"PRAGMA {name} = 0")
+        with db:
+            db.execute("BEGIN IMMEDIATE")
+            count_commit(db)
+        disk.sync(Path(f"{path}-wal"))  # SQLite holds no lock on this file
+    except (sqlite3.OperationalError, OSError):
+        return False
+    finally:
+        for name, value in settings.items():
+            db.execute(f"PRAGMA {name} = {value}")
+    return True
 
 
 def require_own_log(path: Path) -> None:

@@ -49,7 +49,7 @@ CREATE TABLE clock (written_ms INT);
 CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
 """
 RECENT_NOTICES = 10
-CATALOG_VERSION, WIPE, MESH = "catalog version", "wipe", "mesh"  # keys of the state
+CATALOG_VERSION, WIPE, MESH, LEG = "catalog version", "wipe", "mesh", "leg"  # keys of the state
 NO_WIPE = 0, (), (), ()
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 

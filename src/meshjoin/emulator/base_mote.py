@@ -8,6 +8,7 @@ starts, it is first given what its store lacks of that copy, however that was lo
 import sqlite3
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from itertools import dropwhile
 from typing import Any
 
@@ -17,7 +18,7 @@ from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.energy import Batteries
-from meshjoin.emulator.losses import Losses
+from meshjoin.emulator.losses import Losses, ends_of, key_of
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
@@ -48,6 +49,7 @@ class BaseMote(Mote):
         """Those that no store has been seen to hold."""
         self.confirmed = Confirmed()
         self.losses = Losses()
+        self.planned_losses = {key_of(fault) for fault in scenario.faults if station.node in fault.nodes}
         self.number_now: Callable[[], int] = lambda: 0
         """In a resumed run, the clock that the base takes its numbers from."""
         self._note_outage = note_outage
@@ -91,20 +93,26 @@ class BaseMote(Mote):
         self._watch.forget()
 
     def note_restore(self, at_ms: int) -> None:
-        """While the base is down. If its store is not as it was left, that is recorded as a rollback."""
+        """While the base is down. If its store is not as it was left, that is recorded as a rollback.
+
+        What it took is logged first, and all else in one later entry. Until then any step may recur."""
         self.accept_store()
         archive, losses = self._folder.insist(self._own_archive), self.losses
         if not losses.is_restore(found := self._folder.insist(archive.progress)):
             return
-        lost = self._folder.insist(self._numbers_lost)
-        self._folder.insist(self._publish_again)
-        losses.disowned.append(lost)
+        self._publish_again()
         self._folder.insist(self._backups.begin_anew)
         self.confirmed.undo_wipes_after(self._folder.insist(archive.catalog, self.confirmed.tables_version))
         restore = Fault(at_ms, at_ms + 1, "rollback", (self.node,), max(at_ms - found[0], 1))
         losses.note_struck(restore, found)
         losses.restored_ms.append(at_ms)
         self._note_outage(restore)
+        losses.is_restoring = False
+
+    def put_back_catalog(self) -> None:
+        """As the run ends, and the operator's copy with it. The base may not have run since a loss."""
+        if self.losses.spoilt and (lacking := self.confirmed.lacking_in(self.note_changes())):
+            self._folder.insist(self._write_store, lambda store: store.restore(None, lacking))
 
     def release(self, kind: str) -> None:
         if kind == "wipe" and not self.losses.is_restored_since_wipe:
@@ -145,11 +153,20 @@ class BaseMote(Mote):
 
     def _publish_again(self) -> None:
         """Whatever a restored store holds that an earlier loss had taken, and all that follows it."""
-        archive = self._folder.archive()
-        if kept := [after for after, up_to in self.losses.disowned if archive.last_report(up_to) > after]:
-            path, durable = self._folder.store_path, self._folder.can_be_resumed
-            with closing(Store(path, durable, now_ms=0, given_out=self._given_out)) as store:
-                store.publish_again(min(kept))
+        folder, losses = self._folder, self.losses
+        losses.disowned.append(folder.insist(self._numbers_lost))  # the new numbers will hide this
+        losses.is_restoring = True
+        folder.write_ahead()
+        last_report = partial(folder.insist, folder.archive().last_report)
+        if kept := [after for after, up_to in losses.disowned if last_report(up_to) > after]:
+            folder.insist(self._write_store, lambda store: store.publish_again(min(kept)))
+
+    def _write_store(self, write: Callable[[Store], None]) -> None:
+        """While the base is down."""
+        folder = self._folder
+        store = Store(folder.store_path, folder.can_be_resumed, 0, folder.kept_key(), self._given_out)
+        with closing(store):
+            write(store)
 
     def _ask_the_readers(self, by_ms: int) -> None:
         """As the store is wiped."""
@@ -158,9 +175,10 @@ class BaseMote(Mote):
         self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), lacked)
 
     def _own_archive(self) -> Any:
-        """Nothing may be taken from the store of another run. Raises UnreadableStore."""
+        """Nothing may be taken from the store of another run, or of a copy. Raises UnreadableStore."""
         archive = self._folder.archive()
         archive.require_own(self._folder.kept_key())
+        archive.require_leg(ends_of(self.losses.legs))
         return archive
 
     def _note_progress(self) -> None:

@@ -2,14 +2,36 @@
 
 A store only goes forward, unless a fault spoils it. So one that is found anywhere else has been put there by
 hand, or else the base has lost commits. The two look alike, and each is called a *restore*.
+
+Each resumption begins a *leg* of the run, under a random name that the base writes into its store. So two
+copies of a run's folder can tell their stores apart from the moment at which they part.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
 
 from meshjoin.scenario.model import Fault
 
 Progress = tuple[int, int]
 """Of a store: the latest time that it has seen, and the version of its catalog."""
+
+
+class Leg(NamedTuple):
+    name: int
+    stopped_ms: int  # as the log of the leg before ends
+    boot_ms: int  # no program of the leg before has seen this time
+
+
+def ends_of(legs: Sequence[Sequence[int]]) -> dict[int, float]:
+    """By name. The first leg of all, which no resumption began, is called 0."""
+    later = [Leg._make(leg) for leg in legs]
+    return dict(zip((0, *(leg.name for leg in later)), (*(leg.boot_ms for leg in later), inf), strict=True))
+
+
+def key_of(fault: Fault) -> tuple[int, str, int]:
+    return fault.start_ms, fault.kind, fault.back_ms
 
 
 @dataclass
@@ -21,21 +43,23 @@ class Losses:
         default_factory=list
     )  # by the faults that have begun their harm
     restored_ms: list[int] = field(default_factory=list)
-    stuck_ms: int = 0  # when the base was last unable to commit, as it made good a restore
+    stuck_ms: int = 0  # when the base was last unable to commit
     disowned: list[tuple[int, int]] = field(default_factory=list)
     """For each loss: clients are told to discard the reports after the first number, up to the second."""
+    is_restoring: bool = False  # from before a restore first changes anything, until it has been seen through
+    legs: list[tuple[int, ...]] = field(default_factory=list)  # the fields of each `Leg`
 
     def has_struck(self, fault: Fault) -> bool:
-        return (fault.start_ms, fault.kind, fault.back_ms) in self.spoilt
+        return key_of(fault) in self.spoilt
 
     def note_struck(self, fault: Fault, left: Progress) -> None:
-        self.spoilt.append((fault.start_ms, fault.kind, fault.back_ms))
+        self.spoilt.append(key_of(fault))
         self.seen = left
 
     def is_restore(self, found: Progress) -> bool:
-        """It has gone back, or has regained what a loss had taken."""
+        """It has gone back, or has regained what a loss had taken, or a kill has cut a restore short."""
         last_loss_ms = self.spoilt[-1][0] if self.spoilt else 0
-        return found < self.seen or self.seen[0] < found[0] <= last_loss_ms
+        return self.is_restoring or found < self.seen or self.seen[0] < found[0] <= last_loss_ms
 
     @property
     def is_restored_since_wipe(self) -> bool:

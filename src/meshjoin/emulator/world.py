@@ -6,6 +6,7 @@ empty battery, a process killed from outside) is an *outage*, and is written dow
 can still be verified.
 """
 
+import secrets
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from os.path import relpath
@@ -17,6 +18,7 @@ from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.base_mote import BaseMote
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.links import links_of
+from meshjoin.emulator.losses import Leg
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Order
@@ -64,6 +66,7 @@ class World:
         self.until_healed: list[int] = []
         """The outages that an operator has injected with no end."""
         self.storms: list[Storm] = []
+        self.leg = 0
         self.spoilt_flashes: list[tuple[int, int, str, int]] = []
         """The wipes and rollbacks that hosts have carried out, as the fields of their notices."""
 
@@ -73,7 +76,7 @@ class World:
         It ends whatever else had gone wrong with processes and machines. A battery that is empty is
         found to be so again at once.
         """
-        self.agenda.now_us = stopped_ms * 1000
+        self.agenda.now_us, self.leg = stopped_ms * 1000, 1 + secrets.randbits(52)
         self._rng.seed(f"{self._rng.random()}/{stopped_ms}")
         for number, outage in enumerate(outages, len(self._faults)):
             is_over = outage.end_ms is None and number not in self.until_healed
@@ -81,7 +84,6 @@ class World:
                 replace(outage, end_ms=max(stopped_ms, outage.start_ms + 1)) if is_over else outage
             )
         self._faults.append(Fault(stopped_ms, stopped_ms + RESUME_AFTER_MS, "crash", tuple(self.motes)))
-        self.base.note_restore(stopped_ms + 1)
         for storm in storms:
             self._skip_sensors_past(storm.from_ms)
             self._raise(storm)
@@ -89,6 +91,8 @@ class World:
         for mote in self.motes.values():  # until that outage strikes
             mote.strike(Fault(stopped_ms, None, "crash", (mote.node,)))
             self.agenda.at(self.agenda.now_us + 1, mote.release, "crash")
+        self.base.losses.legs.append(tuple(Leg(self.leg, stopped_ms, stopped_ms + RESUME_AFTER_MS)))
+        self.base.note_restore(stopped_ms + 1)  # last, since it may write the log
 
     def start(self, device_for: Callable[[Mote], Device]) -> None:
         """Boot every node, and put on the agenda all of the scenario that is not past."""
@@ -176,6 +180,8 @@ class World:
             facts["outlived_wipe"] = list(outliving)
         if restored_ms := self.base.losses.restored_ms:
             facts["restored_ms"] = restored_ms
+        if legs := self.base.losses.legs:
+            facts["resumed_ms"] = [Leg._make(leg).stopped_ms for leg in legs]
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)

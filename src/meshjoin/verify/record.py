@@ -86,8 +86,9 @@ class Record:
     strategy: str
     speed: float | None
     ended_ms: int | None  # None if the run does not say
-    finish_ms: int  # after a restore it may be later than the scenario's. 0 if the run does not say
+    finish_ms: int  # later than the scenario's if the base had to catch up. 0 if the run does not say
     restored_ms: list[int]  # when the base's store was found to have gone back, with no fault to cause it
+    resumed_ms: list[int]  # where the run had been stopped, each time that it was resumed
     program_failures: int  # exceptions, each of which outages.csv lists as a crash
     admissions: list[Admission]
     history: list[Submission] | None  # oldest first; None if the run folder has none
@@ -152,6 +153,7 @@ def read_record(folder: Path) -> Record:
         ended_ms=run.get("ended_ms"),
         finish_ms=run.get("finish_ms", 0),
         restored_ms=run.get("restored_ms", []),
+        resumed_ms=run.get("resumed_ms", []),
         program_failures=run.get("program_failures", 0),
         admissions=admissions,
         history=history,

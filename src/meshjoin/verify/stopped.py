@@ -10,7 +10,7 @@ from meshjoin.scenario.model import Fault, Scenario
 
 
 def prolonged(scenario: Scenario, finish_ms: int) -> Scenario:
-    """A run whose store was restored near its end has a longer drain, in which to catch up."""
+    """A run whose store was lost or stuck near its end has a longer drain, in which to catch up."""
     settings = scenario.deployment.settings
     longer = replace(settings, drain_ms=max(settings.drain_ms, finish_ms - settings.duration_ms))
     return replace(scenario, deployment=replace(scenario.deployment, settings=longer))

@@ -75,16 +75,18 @@ def verify(
 ) -> Verdict:
     """`also_faults` are those injected from outside, which the scenario does not list.
 
-    A run in real time has operators, who may have changed its queries or restored its store. One in virtual
-    time is held to the scenario's queries and faults alone, unless the caller says that it was `operated`.
+    A run in real time has operators, who may have changed its queries, or restored its store while it was
+    stopped. One in virtual time is held to the scenario's queries and faults alone. A caller who says that a
+    run was `operated` answers for changes of its queries, and for restores at any time.
     A run that was stopped early is judged as far as it got.
     """
     record = read_record(run)
+    excused_ms = tuple(ms for ms in record.restored_ms if operated or ms - 1 in record.resumed_ms)
     operated = operated or record.speed is not None
     scenario = replace(
         scenario, faults=tuple(as_restored([*scenario.faults, *also_faults], record.restored_ms))
     )
-    scenario = prolonged(scenario, record.finish_ms) if record.restored_ms else scenario
+    scenario = prolonged(scenario, record.finish_ms) if record.restored_ms or record.speed else scenario
     scenario, planned_ms = cut_short(scenario, record.ended_ms), scenario.deployment.settings.finish_ms
     deployment, faults, ratios = scenario.deployment, scenario.faults, delivery_ratios(scenario)
     frames = read_frames(run, deployment)
@@ -105,12 +107,12 @@ def verify(
         *(() if history.budget_overridden else budgets.check_season(scenario, record, energy)),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
         *_check_programs(record),
-        *(() if operated else (Violation(Promise.NOT_LOST, _loss_at(ms)) for ms in record.restored_ms)),
+        *(Violation(Promise.NOT_LOST, _loss_at(ms)) for ms in record.restored_ms if ms not in excused_ms),
     )
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     delivery = delivery_of(record.reports)
     stopped_ms = record.ended_ms if deployment.settings.finish_ms < planned_ms else None
-    on_trust = history.live_changes, stopped_ms, tuple(record.restored_ms if operated else ())
+    on_trust = history.live_changes, stopped_ms, excused_ms
     return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust)
 
 

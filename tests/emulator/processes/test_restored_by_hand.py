@@ -6,8 +6,9 @@ import os
 import shutil
 import signal
 import sqlite3
+import subprocess
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -27,7 +28,6 @@ from meshjoin.serve.backend import Backend
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
-from tests.known_issues import known_issue, promised
 from tests.stories.test_restores import unnumbered
 
 
@@ -64,10 +64,10 @@ def files_in(run):
     return {p.name: p.read_bytes() for p in run.iterdir() if p.is_file() and p.name != "base.sqlite-shm"}
 
 
-def assert_is_refused(run, complaint):
+def assert_is_refused(run, complaint, scenario=SCENARIO):
     before = files_in(run)
     with pytest.raises(UnreadableStore, match=complaint):
-        LiveRun(SCENARIO, run, Options(100, resume=True))
+        LiveRun(scenario, run, Options(100, resume=True))
     assert files_in(run) == before
 
 
@@ -131,13 +131,15 @@ def assert_ends_with_every_window(scenario, run):
     assert_has_every_window(scenario, run)
 
 
-def assert_has_every_window(scenario, run):
+def assert_has_every_window(scenario, run, unexplained=0):
+    """But for so many losses of commits while the run went on, the verifier must find nothing."""
     reports = pq.read_table(run / "reports.parquet").to_pylist()
     for name in ("wet", "late"):
         starts_s = {report["window_start"] // 1000 for report in reports if report["query"] == name}
         assert starts_s == {*range(120 if name == "wet" else 330, 390, 30)}
     assert json.loads((run / "run.json").read_text())["finished"] and not (run / "resume.log").exists()
-    assert verify(as_it_happened(scenario, run), run).violations == ()
+    violations = verify(as_it_happened(scenario, run), run).violations
+    assert ["had lost commits" in each.detail for each in violations] == [True] * unexplained, violations
 
 
 def with_a_late_query(*faults):
@@ -270,7 +272,26 @@ def test_a_store_that_is_deleted_under_the_running_base_is_made_good(tmp_path, i
     live = LiveRun(scenario, run, Options(200))
     script(live, (160, lambda: back_up(run)), (200, delete))
     assert live.failures == 0
-    assert_has_every_window(scenario, run)
+    assert_has_every_window(scenario, run, unexplained=1)
+
+
+def test_commits_that_vanish_in_a_crash_of_the_base_are_not_excused_as_a_restore(tmp_path):
+    """One that is made in a stop of the same run is."""
+    scenario, run = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(200))
+    backup = run.with_suffix(".sqlite")
+    script(
+        live,
+        (200, lambda: back_up(run)),
+        (255, lambda: restore(run, backup)),
+        (280, lambda: back_up(run)),
+        (340, live.stop),
+    )
+    restore(run, backup)
+    LiveRun(scenario, run, Options(200, resume=True)).run()
+    verdict = verify(as_it_happened(scenario, run), run)
+    [violation], [excused_ms] = verdict.violations, verdict.restored_ms
+    assert "had lost commits" in violation.detail and excused_ms > 340_000
 
 
 def test_the_backup_of_another_run_is_refused_and_nothing_is_changed(tmp_path):
@@ -303,13 +324,39 @@ def test_nor_after_a_restore_on_a_machine_whose_clock_has_been_set_back(tmp_path
     assert max(lost) < min(numbers_until(400, run)[len(kept) :])
 
 
-@known_issue("copy-of-a-run-shares-its-mark")
-def test_the_store_of_a_copy_that_has_gone_its_own_way_is_refused(tmp_path):
+@pytest.mark.parametrize("is_own_resumed_first", [False, True])
+def test_the_store_of_a_copy_that_has_gone_its_own_way_is_refused(tmp_path, is_own_resumed_first):
     numbers_until(200, run := tmp_path / "run", is_resumed=False)
+    if is_own_resumed_first:
+        numbers_until(215, run)
     numbers_until(260, copy := shutil.copytree(run, tmp_path / "copy"))
     numbers_until(320, run)
     back_up(copy)
     restore(run, copy.with_suffix(".sqlite"))
-    with suppress(UnreadableStore):
-        numbers_until(330, run)
-        promised(False, "the copy's reports pass for this run's")
+    assert_is_refused(run, "gone its own way", with_a_late_query())
+
+
+def test_so_is_that_of_a_run_which_went_on_after_it_was_copied(tmp_path):
+    live = LiveRun(scenario := with_a_late_query(), run := tmp_path / "run", Options(200))
+    copy = tmp_path / "copy"
+
+    def take_a_snapshot():
+        live._wait_until(live._all_settled)
+        subprocess.run(["cp", "-a", run, copy], check=True)
+
+    script(live, (200, take_a_snapshot), (260, live.stop))
+    numbers_until(320, copy)
+    back_up(run)
+    restore(copy, run.with_suffix(".sqlite"))
+    assert_is_refused(copy, "gone its own way", scenario)
+
+
+def test_but_not_a_backup_from_before_the_copies_parted_nor_one_from_an_earlier_leg(tmp_path):
+    numbers_until(200, run := tmp_path / "run", is_resumed=False)
+    back_up(run)
+    numbers_until(240, copy := shutil.copytree(run, tmp_path / "copy"))
+    back_up(copy)
+    for at_s, backup in (280, run.with_suffix(".sqlite")), (320, copy.with_suffix(".sqlite")):
+        restore(copy, backup)
+        numbers_until(at_s, copy)
+    assert_ends_with_every_window(with_a_late_query(), copy)

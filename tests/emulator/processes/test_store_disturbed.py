@@ -1,16 +1,23 @@
 """A part of the store is deleted or replaced under the running base, with the operator's display on."""
 
 import shutil
+import sqlite3
+import subprocess
+from contextlib import closing
 
+import numpy as np
 import pytest
 
 from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.program import Base
 from meshjoin.cli.run_display import RunDisplay
+from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from tests.emulator.processes.test_restored_by_hand import (
     assert_ends_with_every_window,
     assert_has_every_window,
     back_up,
+    restore,
     with_a_late_query,
 )
 
@@ -35,7 +42,7 @@ def test_a_log_that_is_deleted_is_made_good(tmp_path, parts):
     scenario, run = with_a_late_query(), tmp_path / "run"
     live = live_through(lambda: [part.unlink() for part in run.glob(parts)], scenario, run)
     assert live.failures == 0
-    assert_has_every_window(scenario, run)
+    assert_has_every_window(scenario, run, unexplained=1)
 
 
 @pytest.mark.parametrize("how", ["rm", "cp", "mv"])
@@ -53,4 +60,29 @@ def test_a_log_that_is_left_without_its_store_stops_the_run_and_nothing_is_spoil
     assert {path: path.read_bytes() for path in run.glob("base.sqlite")} == left
     for part in run.glob("base.sqlite-*"):
         part.unlink()
+    assert_ends_with_every_window(scenario, run)
+
+
+class CopiedOver(Base):
+    """A backup lands on its store as a checkpoint begins, which then puts its own first page back.
+    All that the backup lacks, and the checkpoint does not write, is a row that no export reads."""
+
+    def on_timer(self, now_ms, battery_mj):
+        super().on_timer(now_ms, battery_mj)
+        store, backup = self.store, self.store._path.parent.with_suffix(".sqlite")
+        if now_ms > 300_000 and not backup.exists():
+            with closing(sqlite3.connect(backup)) as copy:
+                store._db.backup(copy)
+            store.add_recalled(0, 1, np.zeros((0, 3), int), b"")
+            store._db.execute("PRAGMA wal_checkpoint(RESTART)")
+            store.put_state("shelf", now_ms)
+            subprocess.run(["cp", backup, store._path], check=True)
+            store._db.execute("PRAGMA wal_checkpoint(PASSIVE)")
+
+
+def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint(tmp_path):
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    with pytest.raises(UnreadableStore, match="is damaged"):
+        LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
+    restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)

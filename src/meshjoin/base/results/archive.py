@@ -9,7 +9,7 @@ import json
 import sqlite3
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from functools import lru_cache
 from pathlib import Path
@@ -33,6 +33,7 @@ from meshjoin.base.store_file import (
 )
 from meshjoin.base.store_tables import (
     CATALOG_VERSION,
+    LEG,
     MESH,
     CatalogCopy,
     Notice,
@@ -107,6 +108,17 @@ class Archive:
                     "run's own store, a backup of it or nothing, and resume the run"
                 )
 
+    def require_leg(self, until_ms: Mapping[int, float]) -> None:
+        """That it was last written in one of these legs of the run, before that ended. Copies of a run
+        share its key, but each goes on in a leg of its own. Raises UnreadableStore."""
+        with self._snapshot() as db:
+            if db and _progress(db)[0] >= until_ms.get(state_of(db, LEG) or 0, 0):
+                require_whole(db, "state", "clock")
+                raise UnreadableStore(
+                    f"{self._path} is the store of a copy of this run, which has gone its own way. Put back "
+                    "this run's own store, a backup of it or nothing, and resume the run"
+                )
+
     @contextmanager
     def visit(self) -> Iterator[bool]:
         """Whether there is a store. Inside, this thread reads it at one moment, and leaves nothing open:
@@ -120,10 +132,8 @@ class Archive:
 
     def progress(self) -> tuple[int, int]:
         """The latest time that the store has seen, and the version of its catalog."""
-        sql = "SELECT max(written_ms), (SELECT CAST(data AS INT) FROM state WHERE key = ?) FROM clock"
         with self._snapshot() as db:
-            written_ms, version = db.execute(sql, [CATALOG_VERSION]).fetchone() if db else (0, 0)
-        return written_ms or 0, version or 0
+            return _progress(db) if db else (0, 0)
 
     def last_report(self, up_to: int) -> int:
         """Of the numbers up to that one."""
@@ -416,6 +426,12 @@ class _RowFiles:
                 self._writers[name, table.schema] = pq.ParquetWriter(path, table.schema)
             self._writers[name, table.schema].write_table(table)
         self._waiting, self._waiting_rows = {}, 0
+
+
+def _progress(db: sqlite3.Connection) -> tuple[int, int]:
+    sql = "SELECT max(written_ms), (SELECT CAST(data AS INT) FROM state WHERE key = ?) FROM clock"
+    written_ms, version = db.execute(sql, [CATALOG_VERSION]).fetchone()
+    return written_ms or 0, version or 0
 
 
 def _of(query: str | None) -> str:

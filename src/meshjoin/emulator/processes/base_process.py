@@ -35,6 +35,7 @@ class BaseSetup:
     service: Service | None
     medium: Rendezvous
     numbers: NumberClock | None = None  # in a run that has been resumed
+    leg: int = 0  # likewise
 
 
 class BaseProcess:
@@ -77,7 +78,7 @@ class BaseProcess:
 
         def start() -> Any:
             disk.prove_room(setup.store_path.parent)
-            return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0)
+            return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0, leg=setup.leg)
 
         self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
         self._watch = StoreWatch(setup.store_path)

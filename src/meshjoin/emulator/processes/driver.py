@@ -23,6 +23,7 @@ from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
 from meshjoin.emulator.flash import last_change_ms
 from meshjoin.emulator.folder_lock import FolderLock
+from meshjoin.emulator.losses import ends_of
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
     Died,
@@ -92,6 +93,7 @@ def _take_over(out: Path, scenario: Scenario, software: Software) -> tuple[Folde
         archive.require_own(key_of(out))
         written_ms = {store_path: archive.progress()[0], node_folder: last_change_ms(node_folder)}
         run_log = RunLog(out, scenario, written_ms)
+        archive.require_leg(ends_of(run_log.legs))
         require_home(node_folder, scenario.deployment.settings.hardware.flash_bytes)
         return lock, run_log
     except Exception:
@@ -164,10 +166,15 @@ class LiveRun:
         return summary
 
     def _write_folder(self) -> Summary:
-        folder = self.world.folder
+        folder, base = self.world.folder, self.world.base
         folder.insist(partial(self._log.write, with_accounts=True))
-        self.world.base.accept_store()
-        self.world.base.note_changes()
+        base.accept_store()
+        if self.is_over:  # then the log goes, and with it the means to make good a loss or damage
+            folder.insist(folder.archive().require_sound)
+            base.note_restore(self.world.agenda.now_ms - 2)  # which would prolong the run
+        if self.is_over:
+            base.put_back_catalog()
+        base.note_changes()
         folder.write_ahead()
         folder.write_log = lambda: None
         summary = folder.insist(partial(self.world.finish, **self._facts()))
@@ -232,6 +239,7 @@ class LiveRun:
             options.service,
             share.medium,
             self._log.numbers,
+            self.world.leg,
         )
         host = BaseHost(setup, share.node_folder / f"{BASE}.pid")
         patience_s = options.patience_s * BASE_PATIENCE_FACTOR
@@ -280,6 +288,8 @@ class LiveRun:
         self.pace = Pace(self._options.speed, self.world.agenda.now_ms, self.world.settings.warmup_ms)
         while not self.is_over and self._give_up_at_s is None:
             self._keep_pace_until(finish_ms(self.world) * 1000, progress)
+            if self.is_over and not self.world.base.powered:  # no boot is left to notice one
+                self.world.base.note_restore(self.world.agenda.now_ms - 2)
 
     def _keep_pace_until(self, finish_us: int, progress: Callable[[int], None] | None) -> None:
         agenda, switchboard, pace, progress_at_s = self.world.agenda, self._switchboard, self.pace, 0.0

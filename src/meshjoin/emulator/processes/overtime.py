@@ -1,4 +1,6 @@
-"""A run does not end while the base is making good a restore of its store.
+"""A run does not end while the base is making good a loss of its store, or a spell without commits.
+
+A loss that the scenario itself has planned is left out: the contract says when such a run ends.
 
 Damage may show only as the run's folder is written. What the backup lacks is then still in `resume.log` and
 the nodes' logs, and the base needs time to fetch it. So the drain is made longer. No more windows are owed.
@@ -26,15 +28,14 @@ def finish_ms(world: World) -> int:
 
 
 def note_stuck(world: World) -> None:
-    """The base cannot commit. If it is making good a restore, its time for that begins anew."""
+    """The base cannot commit, so its time to catch up begins anew."""
     now_ms, losses = world.agenda.now_ms, world.base.losses
-    if now_ms < _caught_up_ms(world) or world.settings.finish_ms <= now_ms < finish_ms(world):
-        if losses.stuck_ms < losses.restored_ms[-1]:
-            log.warning(
-                "At %.0f s, the restored store cannot be written. The run goes on until it has caught up.",
-                now_ms / 1000,
-            )
-        losses.stuck_ms = now_ms
+    if not losses.stuck_ms or now_ms > losses.stuck_ms + QUIET_MS:
+        log.warning(
+            "At %.0f s, the base's store cannot be written. The run does not end until it has caught up.",
+            now_ms / 1000,
+        )
+    losses.stuck_ms = now_ms
 
 
 def with_overtime(world: World) -> Deployment:
@@ -43,9 +44,10 @@ def with_overtime(world: World) -> Deployment:
 
 def _caught_up_ms(world: World) -> int:
     losses = world.base.losses
-    if not losses.restored_ms:
+    planned = world.base.planned_losses
+    lost_ms = (loss[0] for loss in losses.spoilt if loss not in planned)
+    if not (back_ms := max((losses.stuck_ms, *lost_ms))):
         return 0
-    back_ms = max(losses.restored_ms[-1], losses.stuck_ms)
     for start_ms, end_ms in sorted(_absences(world)):
         if start_ms < back_ms + CATCH_UP_MS:
             back_ms = max(back_ms, end_ms)

@@ -19,6 +19,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from copy import copy
 from dataclasses import astuple, dataclass, field
+from math import inf
 from pathlib import Path
 from typing import Any
 from zlib import crc32
@@ -63,7 +64,10 @@ class RunLog:
         self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
         self._frames = self._saved = self._confirmed = self._flashes = 0
-        self._accounts_due_ms = 0
+        self._accounts_due_ms = inf  # there are none until the log follows a running world
+        self._objects: dict[str, list[Any]] = {}
+        self.legs: list[tuple[int, ...]] = []
+        """As it found them: see `losses`."""
         self.numbers: NumberClock | None = None
         self._claim(scenario, written_ms)
 
@@ -99,13 +103,13 @@ class RunLog:
         world.base.number_now = self.numbers.now
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]
+        self._world, folder.write_log = world, self.write
         world.resume(state.get("now_ms", 0), outages, [Storm(*storm) for storm in state.get("storms", ())])
         past.usage = {node: Usage(*used) for node, used in usage.items()}
         return past
 
     def follow(self, world: World, count_failures: Callable[[], int]) -> None:
-        self._world, self._count_failures = world, count_failures
-        self._objects: dict[str, list[Any]] = {}
+        self._world, self._count_failures, self._accounts_due_ms = world, count_failures, 0
         world.folder.write_log = self.write
         world.agenda.at(world.agenda.now_us, self._tick)
 
@@ -163,7 +167,9 @@ class RunLog:
             )
         if end:
             require_scenario(self._path.parent, marshal.loads(next(self._entries()))["scenario"], scenario)
-        end_ms = max((marshal.loads(data).get("now_ms", 0) for data in self._entries()), default=0)
+        end_ms = 0
+        for entry in map(marshal.loads, self._entries()):
+            end_ms, self.legs = entry.get("now_ms", end_ms), entry.get("legs", self.legs)
         for path, at_ms in written_ms.items():
             if at_ms > end_ms + RESUME_AFTER_MS:
                 raise OSError(

@@ -1,0 +1,149 @@
+"""A loss that is not seen through: the run is killed in the midst of making it good, or reaches its end."""
+
+import json
+import multiprocessing
+import os
+import shutil
+import signal
+from dataclasses import replace
+from pkgutil import resolve_name
+
+import pytest
+
+from meshjoin.base.program import Base
+from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.board import Software
+from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.scenario.model import Fault
+from meshjoin.scenario.read import as_it_happened
+from meshjoin.verify.verdict import verify
+from tests.emulator.meshes import fault
+from tests.emulator.processes.test_driver import script
+from tests.emulator.processes.test_restored_by_hand import (
+    assert_has_every_window,
+    back_up,
+    restore,
+    with_a_late_query,
+)
+
+ROLLED_BACK = with_a_late_query(replace(fault("rollback", 230, 235, 0), back_ms=60_000))
+STEPS = {
+    "logging": "meshjoin.emulator.run_folder:RunFolder.write_ahead",
+    "renumbering": "meshjoin.base.store:Store.publish_again",
+    "dropping the history": "meshjoin.emulator.backups:Backups._remove_generations",
+    "the whole restore": "meshjoin.emulator.base_mote:BaseMote.note_restore",
+}
+
+
+def resume_until_killed_after(step, run):
+    owner, name = STEPS[step].rsplit(".", 1)
+    do = resolve_name(STEPS[step])
+
+    def do_and_die(*args):
+        do(*args)
+        if (run / "resume.log").stat().st_size > logged_bytes or step != "logging":
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    logged_bytes = (run / "resume.log").stat().st_size
+    setattr(resolve_name(owner), name, do_and_die)
+    LiveRun(ROLLED_BACK, run, Options(200, resume=True)).run()
+
+
+def go_on_until(at_s, run, kept):
+    """Then a client reads on, by the rule on `follows`. It must be left with just what the store has."""
+    live = LiveRun(ROLLED_BACK, run, Options(200, resume=True))
+    script(live, (at_s, live.stop))
+    archive = Archive(run / "base.sqlite", ROLLED_BACK.deployment)
+    for report in archive.reports(kept[-1].report):
+        kept[:] = [*(each for each in kept if each.report <= report.follows), report]
+    assert kept == archive.reports()
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_a_client_lacks_no_report_though_the_run_is_killed_in_the_midst_of_a_restore(tmp_path, step):
+    run, backup, replaced = tmp_path / "run", tmp_path / "backup.sqlite", tmp_path / "run.sqlite"
+    live = LiveRun(ROLLED_BACK, run, Options(200))
+    script(live, (225, lambda: (back_up(run), shutil.move(replaced, backup))), (290, live.stop))
+    kept = Archive(run / "base.sqlite", ROLLED_BACK.deployment).reports()
+    back_up(run)
+    restore(run, backup)
+    medium = multiprocessing.get_context("spawn").Process(target=resume_until_killed_after, args=[step, run])
+    medium.start()
+    medium.join()
+    assert medium.exitcode == -signal.SIGKILL
+    go_on_until(330, run, kept)
+    restore(run, replaced)
+    go_on_until(380, run, kept)
+    assert len(json.loads((run / "run.json").read_text())["restored_ms"]) == 2
+
+
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["in a stop", "as the run goes on"])
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["old store", "no store"])
+def test_confirmed_changes_outlast_a_restore_after_which_the_base_never_returns(
+    tmp_path, is_stopped, is_replaced
+):
+    def lose_the_store():
+        restore(run, run.with_suffix(".sqlite"))
+        if not is_replaced:
+            (run / "base.sqlite").unlink()
+
+    scenario, run = with_a_late_query(Fault(300_000, None, "crash", (0,))), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(400))
+    script(live, (190, lambda: back_up(run)), (320, live.stop if is_stopped else lose_the_store))
+    if is_stopped:
+        lose_the_store()
+        LiveRun(scenario, run, Options(400, resume=True)).run()
+    assert [text["name"] for text in json.loads((run / "queries.json").read_text())] == ["wet", "late"]
+    assert not (run / "resume.log").exists()
+    assert verify(as_it_happened(scenario, run), run, operated=True).violations == ()
+
+
+class StuckOverTheEnd(Base):
+    def on_timer(self, now_ms, battery_mj):
+        self.store._db.execute(f"PRAGMA query_only = {300_000 < now_ms < 500_000}")
+        super().on_timer(now_ms, battery_mj)
+
+
+def test_a_run_does_not_end_while_its_store_takes_no_commit(tmp_path, caplog):
+    scenario = with_a_late_query()
+    LiveRun(scenario, tmp_path, Options(200, software=Software(base=f"{__name__}:StuckOverTheEnd"))).run()
+    reports = Archive(tmp_path / "base.sqlite", scenario.deployment).reports(query="wet")
+    assert [r.window_start // 1000 for r in reports if r.status == "complete"] == [*range(120, 390, 30)]
+    assert caplog.text.count("store cannot be written") == 1
+
+
+class StuckWithNothingToDo(Base):
+    has_failed = False
+
+    def on_timer(self, now_ms, battery_mj):
+        super().on_timer(now_ms, battery_mj)
+        if now_ms > 380_000 and not self.has_failed:
+            self.store.failure, self.has_failed = "a change was refused", True
+        elif 400_000 < now_ms < 700_000:
+            self.store.failure = "another was"
+
+
+def test_but_a_write_that_failed_once_does_not_keep_it_from_ending(tmp_path):
+    software = Software(base=f"{__name__}:StuckWithNothingToDo")
+    live = LiveRun(with_a_late_query(), tmp_path, Options(400, software=software))
+    script(live, (2_000, live.stop))
+    assert live.is_over
+
+
+@pytest.mark.parametrize("how", ["rollback", "by hand"])
+def test_nor_before_it_has_made_good_a_loss_in_a_drill_that_outlasts_the_scenario(tmp_path, how):
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(200))
+    drill = Fault(390_000, 450_000, "crash" if how == "by hand" else how, (0,), 200_000)
+    steps = [(190, lambda: back_up(run)), (390, lambda: live.world.inject(drill))]
+    script(live, *steps, *[(395, lambda: restore(run, run.with_suffix(".sqlite")))] * (how == "by hand"))
+    assert_has_every_window(scenario, run, unexplained=how == "by hand")
+
+
+@pytest.mark.parametrize("kind", ["wipe", "rollback"])
+def test_a_loss_that_the_scenario_puts_over_its_end_leaves_the_queries_on_record(tmp_path, kind):
+    scenario = with_a_late_query(Fault(390_000, 450_000, kind, (0,), 200_000))
+    summary = LiveRun(scenario, tmp_path, Options(200)).run()
+    assert summary.ended_ms == scenario.deployment.settings.finish_ms
+    assert [text["name"] for text in json.loads((tmp_path / "queries.json").read_text())] == ["wet", "late"]
+    assert verify(as_it_happened(scenario, tmp_path), tmp_path).violations == ()
