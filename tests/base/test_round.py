@@ -70,6 +70,14 @@ def test_a_wave_is_flowing_for_as_long_as_its_batches_keep_coming():
     assert round_.is_wave_flowing(end_ms + 21_000, end_ms)
 
 
+def test_batches_that_an_outage_held_up_do_not_excuse_a_wave_that_has_stopped():
+    round_ = after_waves(JAMMED_MS, JAMMED_MS)
+    end_ms = round_.end_ms
+    assert first_ms(round_, lambda now_ms: not round_.is_wave_flowing(now_ms, end_ms)) < DEADLINE_MS / 2
+    round_.begin(round_.next_end_ms, ROUND_MS, round_.due)
+    assert not round_.is_wave_flowing(end_ms + 31_000, end_ms)
+
+
 def test_windows_are_opened_once_and_do_not_wait_for_a_slow_wave():
     round_ = after_waves(20_000, 20_000)
     opened_ms = first_ms(round_, lambda now_ms: round_.is_time_to_open(now_ms, DEADLINE_MS))

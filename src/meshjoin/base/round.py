@@ -21,6 +21,7 @@ SPARE_MS = 5_000  # that a batch is given beyond what most have lately taken
 FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
 TRICKLING_TRIES = 90  # the same, for a wave that is late with no failure
 USUAL_PERCENTILE = 90
+LONGEST_QUIET_DELAY_MS = 22_000  # that is allowed for a wave of which nothing is coming, whatever is usual
 BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
 JAMMED_SOURCES, JAMMED_MS = (
     100,
@@ -140,10 +141,11 @@ class Round:
     def is_wave_flowing(self, now_ms: int, end_ms: int, failed_ms: int = 0) -> bool:
         """Whether batches of the round that ended then may well be on their way still. `failed_ms` is when a
         node last failed: that explains a missing wave better than its weight does."""
-        is_early = (
-            now_ms < max(end_ms + self._usual_delay_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
-        )
-        is_coming_in = now_ms - self._batch_ms < FLOWING_TRIES * self._timing.crowded_ms
+        usual_ms, flowing_ms = self._usual_delay_ms, FLOWING_TRIES * self._timing.crowded_ms
+        if now_ms - self._came_ms.get(end_ms, -flowing_ms) >= flowing_ms:
+            usual_ms = min(usual_ms, LONGEST_QUIET_DELAY_MS)
+        is_early = now_ms < max(end_ms + usual_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
+        is_coming_in = now_ms - self._batch_ms < flowing_ms
         is_early |= failed_ms < end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
         return is_early or (is_coming_in and end_ms == self.end_ms)
 
