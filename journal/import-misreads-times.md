@@ -13,3 +13,5 @@
 **Cost.** Dates by the week's number, and other separators than `T` or a space, are no longer read.
 
 **Independent check.** `14-10` was still taken for an hour and an offset. An offset now needs minutes before it, and is under 15 hours.
+
+**Independent check.** A span, as in `2026-03-01 10:00-10:15`, was still read as a time with a zone, ten hours off. It is now set aside like the rest. A zone west of Greenwich needs a `T` or seconds.

@@ -263,7 +263,10 @@ def test_readings_too_far_apart_for_the_clock_stop_the_import(tmp_path):
 
 @pytest.mark.parametrize(
     "time",
-    ["2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00", "2026-03-01 14-10"],
+    [
+        *("2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00"),
+        *("2026-03-01 14-10", "2026-03-01 10:00-10:15"),
+    ],
 )
 def test_a_time_that_python_would_misread_is_set_aside(tmp_path, time):
     scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")

@@ -23,6 +23,7 @@ READING_COLUMNS = ("station", "time")
 MOST_PLACES = 9
 
 _TIME = re.compile(  # Python alone takes anything for the separator, and any fraction for one of a second
+    r"(?!.{10} \d\d:\d\d ?-\d\d:\d\d)"  # and the end of a span, as in 10:00-10:15, for a zone
     r"\d{4}-?\d\d-?\d\d([Tt ]\d\d(Z|:?\d\d(:?\d\d([.,]\d+)?)? ?(Z|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?"
 )
 
