@@ -21,7 +21,7 @@ in `tests/planner/test_placement.py`. What is open:
 **Independent check.** In air with spells of 3 s, the followers of a ten-minute join then lasted 61 days, where they had lasted 246. In harsh air they now sleep in any case
 (`test_or_if_the_air_is_so_harsh_that_they_would_not_last_the_season_awake`), so there a long window can still be late.
 Simulated for 30 minutes, that mesh now lasts 143 days, against 217 before any mend for lateness; for 90 minutes, 181 against 200. With followers that always sleep it is 133 and 195,
-so the rest is the cost of [the mends for spells](reachable-sources-named-late.md), most of it as such air begins.
+so the rest is the cost of [the mends for spells](reachable-sources-named-late.md), most of it as such air begins. [Half of that was waste](orders-waste-harsh-air.md).
 
 **Tried and failed.** The same rule for every window. It wakes all probes for the example's five-minute digest, and
 a dry season then lasts 552 days, not 635. In harsh air, followers that stay awake were measured before at 77 days, which is less than a season.

@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.deployment import Radio
-from meshjoin.wire.messages import Dispatch, Nack, Poll, Wave
+from meshjoin.wire.messages import Detour, Dispatch, Enrol, Nack, Poll, Wave
 from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, complete
 
 LINE = "base", "relay", "soil", "rain"
@@ -64,3 +64,12 @@ def test_a_child_that_dies_after_its_promise_holds_up_nobody_else():
     assert mesh.has_reached_base(2, ROUND_END_S - 30, ROUND_END_S)
     mesh.keeps_every_promise()
     assert mesh.story_of(ROUND_END_S - 30) == [(9, {dead: "unreachable"}), complete(rows=9)]
+
+
+def test_a_child_whose_wave_went_by_a_detour_does_not_promise_it_again_at_every_poll():
+    mesh, said = settled("base", "relay relay", "soil", "rain")
+    mesh.node(3)._transport.neighbours.on_failure(mesh.simulation.now_ms, mesh.parent_of(3))
+    mesh.run_to(ROUND_END_S + 29)
+    assert any(frame.src == 3 and isinstance(message, Detour) for frame, message in said)
+    assert [type(message) for _, message in said if isinstance(message, Poll | Enrol)] == [Poll, Enrol]
+    assert mesh.story_of(ROUND_END_S - 30) == [complete(rows=9)]

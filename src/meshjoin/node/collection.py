@@ -124,8 +124,10 @@ class Collection:
     def on_poll(self, now_ms: int, src: int, packed: bool) -> None:
         if not self._is_expected_by(now_ms, src):
             return
-        sent = self.round.sent
-        if sent is None:
+        sent, told = self.round.sent, self._enrolment.told
+        if self.round.state == State.IDLE and told and told.end_ms <= now_ms:
+            self._review_enrolment(now_ms)  # no wave will come, and to promise it again would bring a poll
+        elif sent is None:
             self.check_parent(now_ms)
         elif packed or self.round.state == State.SENT_ONCE:  # or else the transport is seeing to it
             self.round.apply(Event.PARENT_POLLS)
