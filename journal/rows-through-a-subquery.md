@@ -10,14 +10,14 @@ unknown size, and were left out. Where `FROM` comes first, the parser hangs the 
 
 **Fix.** `query/answers/unnesting.py` also merges a subquery that joins, ranks, or groups by station or by time. Each of
 its tables is marked with how many of a station's readings the grouping leaves. The reader's conditions then count as
-they would in one SELECT. **Still not counted:** a join that reads a `UNION`, a subquery with `LIMIT`, one that groups
+they would in one SELECT. A SELECT that reads a `UNION` is priced as one for each side, and the dearest counts. **Still not counted:** a subquery with `LIMIT`, one that groups
 several stations together, or one whose ranking the reader tests. A window of theirs that overflows is reported as
 incomplete, with the reason.
 
 **Test.**
 `tests/base/catalog/test_budget.py::test_millions_of_rows_are_refused_though_they_come_through_a_subquery_that_joins_or_groups`,
-and `test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reverse. What is open:
-`test_a_join_that_reads_a_union_is_priced_by_its_rows`, an expected failure.
+and `test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reverse. For unions:
+`test_a_join_that_reads_a_union_is_priced_by_its_rows` and the next. What is open: `test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows`, an expected failure.
 
 **Cost.** Such a statement is refused where its flat form is. A condition on an aggregate is taken to pass.
 

@@ -16,3 +16,6 @@ joins on any large mesh.
 The same for three is an expected failure.
 
 **Cost.** A listing of under eight columns whose burst makes over two million rows may need a shorter window.
+
+**Tried and failed.** Pricing a listing's rows with every cluster in its burst mends three, but refuses ten small villages, which
+`test_only_one_cluster_is_taken_to_burst_at_a_time` wants admitted. Pricing three only moves the limit to four. It takes a setting that says how many can burst.

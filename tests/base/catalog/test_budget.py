@@ -235,10 +235,37 @@ def test_a_join_whose_rows_would_overflow_if_two_clusters_burst_at_once_is_refus
     promised(not submit(select, "TUMBLING (SIZE 9 MINUTES)", deployment=stormy).admitted, "admitted")
 
 
-@known_issue("rows that admission cannot count")
 def test_a_join_that_reads_a_union_is_priced_by_its_rows(submit):
     halves = "FROM rain WHERE mm < 5 UNION ALL FROM rain WHERE mm >= 5"
     select = f"SELECT {COLUMNS} FROM ({halves}) r JOIN soil s {NEAR}"
+    promised(
+        not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted, "admitted"
+    )
+
+
+HALVES = "FROM rain WHERE mm < 5 UNION ALL FROM rain WHERE mm >= 5"
+
+
+@pytest.mark.parametrize(
+    ("select", "admitted"),
+    [
+        (f"WITH r AS ({HALVES}) SELECT {COLUMNS} FROM r JOIN soil s {NEAR}", False),
+        (f"SELECT {COLUMNS} FROM soil s JOIN ({HALVES} UNION FROM rain) r {NEAR} ORDER BY 1", False),
+        (f"WITH u AS ({HALVES}), r AS (FROM u WHERE mm > 0) FROM r JOIN soil s {NEAR}", False),
+        (f"SELECT {COLUMNS} FROM (FROM rain EXCEPT FROM rain WHERE mm > 5) r JOIN soil s {NEAR}", False),
+        (f"SELECT r.node, max(s.saturation) FROM ({HALVES}) r JOIN soil s {NEAR} GROUP BY 1", True),
+        (f"SELECT {COLUMNS} FROM ({HALVES}) r JOIN soil s {NEAR} ORDER BY ALL LIMIT 10", True),
+        (f"FROM (SELECT node, pos FROM rain UNION SELECT node, pos FROM soil) r JOIN soil s {NEAR}", True),
+    ],
+)
+def test_however_the_union_is_written_and_only_if_the_rows_are_many(submit, select, admitted):
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12))
+    assert decision.admitted if admitted else "the base (node 0) would need" in decision.reason, decision
+
+
+@known_issue("rows that admission cannot count")
+def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
+    select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000000) r JOIN soil s {NEAR}"
     promised(
         not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted, "admitted"
     )

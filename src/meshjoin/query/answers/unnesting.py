@@ -3,7 +3,7 @@
 A subquery or a WITH is merged into the SELECT that reads it. If it groups, each of its tables is marked with
 how many of a station's readings that leaves. What it computes from several rows stays a name that nothing
 resolves, so a condition on that is taken to pass. A full or a right join becomes an inner one, which tries
-as many pairs.
+as many pairs. A SELECT that reads a UNION becomes a UNION of two.
 """
 
 from itertools import permutations
@@ -38,12 +38,16 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
         _mark_extremes(scope)
     for _ in range(MOST_MERGES):
         scopes = {id(scope.select): scope for scope in Scopes(tree, deployment)}
-        items = (clause.this for clause in tree.find_all(exp.From, exp.Join))
+        items = [clause.this for clause in tree.find_all(exp.From, exp.Join)]
         behind = ((item, scopes.get(id(query_behind(item)))) for item in items)
         found = next(((item, inner) for item, inner in behind if inner and _can_merge(item, inner)), None)
-        if found is None or sum(1 for _ in tree.walk()) > MOST_PARTS:
+        union = next(filter(_can_split, items), None) if tree.find(exp.Join) else None
+        if not (found or union) or sum(1 for _ in tree.walk()) > MOST_PARTS:
             break
-        _merge(*found)
+        if found:
+            _merge(*found)
+        elif union:
+            tree = _split(union)
         _drop_unread(tree)
     return tree
 
@@ -135,6 +139,32 @@ def _merge(item: exp.Expr, inner: Scope) -> None:
         outer.set("joins", [*others[:after], *joins, *others[after:]])
     if where := merged.args.get("where"):
         outer.where(where.this, copy=False)
+
+
+def _can_split(item: exp.Expr) -> bool:
+    union, outer = query_behind(item), item.parent_select
+    is_plain = isinstance(union, exp.SetOperation) and not (union.args.get("limit") or union.ctes)
+    return is_plain and outer is not None and not item.alias_column_names
+
+
+def _split(item: exp.Expr) -> exp.Expr:
+    """Its SELECT becomes a UNION of two, each of which reads one side. Returns the statement."""
+    union, outer, alias = query_behind(item), item.parent_select, item.alias_or_name or "unnamed"
+    assert isinstance(union, exp.SetOperation) and outer
+    commons, halves = outer.args.pop("with_", None), []
+    for side in (union.this, union.expression if isinstance(union, exp.Union) else union.this):
+        side = side.unnest().copy()
+        if isinstance(side, exp.Select):
+            if union.args.get("distinct") and not side.args.get("distinct"):
+                side.set("distinct", exp.Distinct())
+            if not (union.args.get("by_name") or side.is_star or union.is_star):
+                for each, name in zip(list(side.expressions), union.named_selects, strict=False):
+                    if name and fold_case(name) != fold_case(each.output_name):
+                        each.replace(exp.alias_(each.unalias(), name, quoted=True))
+        item = item.replace(side.subquery(exp.to_identifier(alias, quoted=True)))
+        halves.append(outer.copy().subquery())
+    both = exp.Union(this=halves[0], expression=halves[1], distinct=False, with_=commons)
+    return outer.replace(both).root()
 
 
 def _renamed(inner: Scope, alias: str) -> tuple[exp.Select, dict[str, exp.Expr]]:
