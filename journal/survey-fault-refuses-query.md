@@ -25,15 +25,18 @@ still lasted 323 to 427 days in seven such stories, against 384 unharmed.
 | one node does | 2 to 11 | 15 to 43 | 0 |
 | wrongly: links that really deliver 25 to 65% | at most 4 | at most 3 | 0 |
 
-**Still open:** a few links are too few to tell by, and a crowded node lists only its best.
+The base's own links are too few to tell by. But it knows when it heard each frame, and a long silence of all its neighbours at once is a fault. It then
+judges the links on which it heard anything by the data sheet, and stores which they are. Scaling its counts by the time for which it listened was tried, and still refused the query.
+
+**Still open:** a crowded node lists only its best, and a node's few links are still too few.
 
 **Test.** `tests/base/test_judging.py::test_a_fault_that_passes_during_the_survey_costs_no_query`,
 `test_a_base_that_loses_its_store_before_the_survey_still_judges_again` and
 `test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused`. For the counts:
 `test_nor_does_one_that_strikes_every_node_alike`,
 `test_nor_does_a_fault_during_the_survey_cost_a_query_that_is_submitted_later` and
-`test_links_that_are_really_weak_are_not_taken_for_an_interrupted_survey`. What is open:
-`test_nor_does_a_fault_that_spoils_only_a_few_links`, an expected failure.
+`test_links_that_are_really_weak_are_not_taken_for_an_interrupted_survey`. For the base:
+`test_nor_does_a_fault_that_spoils_only_a_few_links`. What is open: `test_nor_does_one_that_strikes_a_few_relays`, an expected failure.
 
 **Cost.** A few links that are really weak, and a loss of up to some 40%, no longer refuse a confirmed query; `meshjoin
 status` warns. In a few meshes of a hundred whose weak links part them, those links are priced as good ones. So is one

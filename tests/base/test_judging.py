@@ -121,12 +121,28 @@ def test_nor_is_its_preview_refused():
     assert decisions(mesh.run_to(240), PROBES) == (True, True)
 
 
-@known_issue("survey-fault-refuses-query")
 def test_nor_does_a_fault_that_spoils_only_a_few_links():
     mesh = behind_six_gauges(heard=6).running(RAIN, until_s=2)
     mesh.fault("sleep", 0, for_s=11)
     decision = submit(mesh.run_to(240), PROBES)
     promised(decision.admitted, decision.reason)
+
+
+@known_issue("survey-fault-refuses-query")
+def test_nor_does_one_that_strikes_a_few_relays():
+    for seed in range(1, 6):
+        mesh = behind_six_gauges(heard=6).running(RAIN, until_s=2, seed=seed)
+        mesh.fault("sleep", 1, 2, for_s=11)
+        promised((decision := submit(mesh.run_to(240), PROBES)).admitted, decision.reason)
+
+
+@pytest.mark.parametrize("heard", [1, 6])
+def test_a_base_that_slept_in_the_survey_remembers_that_and_forgives_no_link_that_it_never_heard(heard):
+    unheard = {link: 0 for gauge in range(1 + heard, 7) for link in ((0, gauge), (gauge, 0))}
+    mesh = behind_six_gauges(heard=6).with_links(unheard).running(RAIN, until_s=2)
+    mesh.fault("sleep", 0, for_s=11)
+    mesh.run_to(200).fault("crash", 0, for_s=5)
+    assert decisions(mesh.run_to(240), PROBES) == (heard == 6, heard == 6)
 
 
 def test_links_that_are_missing_stay_so_though_the_survey_was_interrupted():
@@ -173,7 +189,6 @@ def with_the_survey_lost(heard):
     return mesh.run_to(420)
 
 
-@known_issue("lost-survey-misjudges")
 def test_a_query_that_fits_is_admitted_though_the_base_and_every_node_have_lost_the_survey():
     decision = submit(with_the_survey_lost(heard=6), PROBES)
     promised(decision.admitted, decision.reason)
@@ -183,7 +198,6 @@ def test_but_the_map_does_not_stand_in_for_links_that_are_missing():
     assert not submit(with_the_survey_lost(heard=1), PROBES).admitted
 
 
-@known_issue("spells-pass-for-a-fault")
 def test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused():
     for seed in range(2, 8):  # about one in three shows it
         mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55, burst_ms=8_000)
@@ -191,6 +205,23 @@ def test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused()
         if record.state == "running" and not record.warning:
             mesh.base.drop(mesh.simulation.now_ms, "probes")
             promised((decision := submit(mesh, PROBES)).admitted, decision.reason)
+
+
+def test_air_that_fails_in_spells_is_priced_and_calm_air_is_not():
+    """The gauges' maximum alone would empty a battery in three weeks."""
+    for seed in range(2, 5):
+        mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55, burst_ms=8_000)
+        [record] = mesh.running(RAIN, seed=seed).archive.queries()
+        assert record.state == "refused" and "failing in spells" in record.reason
+    brief_spells = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.22, burst_ms=500)
+    assert states(brief_spells.running(PROBES, RAIN, seed=2)) == {"probes": "running", "wet": "running"}
+
+
+@known_issue("spells-feed-on-their-own-news")
+def test_a_mesh_that_runs_no_query_lasts_the_season_in_any_air():
+    deployment = behind_six_gauges(heard=6).deployment
+    verdict = Mesh(deployment).in_air(loss=0.55, burst_ms=8_000).running().verdict()
+    promised(verdict.energy.days > 180, verdict.energy.days)
 
 
 def test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused(capsys):

@@ -12,6 +12,7 @@ from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_obj
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.explanation import Explainer, Study
+from meshjoin.base.health.air import Spells
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.base.store import StoreError, TableVersion
@@ -24,6 +25,7 @@ from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
+SPELLS_FOUND_LATER = "It had been judged before the air was known"
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -41,6 +43,8 @@ class Knowledge(Protocol):
     def surveyed_mesh(self) -> Mesh | None: ...
 
     def wear(self) -> Wear: ...
+
+    def spells(self) -> Spells: ...
 
     def snapshot(self, now_ms: int) -> Snapshot: ...
 
@@ -62,7 +66,7 @@ class Desk(CatalogApi):
         self._workload, self._strategy = workload, strategy
         self._knowledge, self._explainer = knowledge, explainer
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
-        self._is_judging_each = False
+        self._is_judging_each, self._spells = False, Spells.NONE
 
     def begin_planning(
         self, texts: Sequence[str], is_to_run: bool, table: TableVersion | None = None
@@ -103,16 +107,25 @@ class Desk(CatalogApi):
 
     def confirm_on_real_links(self, now_ms: int) -> None:
         """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
-        not fit all together, they are judged in the order of their admission, one at each call."""
+        not fit all together, they are judged in the order of their admission, one at each call.
+
+        So is all that runs, if the air proves harsh in the warm-up. Thin counts were then no fault."""
+        is_warming_up = now_ms < self._workload.deployment.settings.warmup_ms
+        if is_warming_up and (spells := self._knowledge.spells()) > self._spells:
+            self._spells = spells
+            self._judged_on_the_map.update(each.query for each in self.catalog.running)
         if not self._has_survey:  # nor may the earlier life have had one, which admitted what it has left
             self._judged_on_the_map.update(each.query for each in self.catalog.running)
             self._has_survey = self._knowledge.surveyed_mesh() is not None
         if not self._judged_on_the_map or not self.enforces_season:
             return
         topology = self._knowledge.topology
-        if not topology.is_mostly_known or self._knowledge.surveyed_mesh() is None:
+        can_tell = topology.is_mostly_known or self._spells == Spells.WEARING
+        if not can_tell or self._knowledge.surveyed_mesh() is None:
             return
         at_best = Mesh.at_best(self._workload.deployment, topology.hellos)
+        if self._spells:
+            at_best = self._judged_mesh() or at_best
         likely = at_best.as_the_base_hears(topology.hellos)
         running = self.catalog.running
         first = next((each for each in running if each.query in self._judged_on_the_map), None)
@@ -121,7 +134,8 @@ class Desk(CatalogApi):
             found = sure = self._objections(first.query, earlier, at_best)
             if not sure and likely is not at_best:
                 found = self._objections(first.query, earlier, likely)
-            found = [Objection(budget, f"{why}. {FOUND_LATER}") for budget, why in found]
+            later = SPELLS_FOUND_LATER if self._spells else FOUND_LATER
+            found = [Objection(budget, f"{why}. {later}") for budget, why in found]
             with suppress(StoreError):
                 self.judge_again(now_ms, first, found, are_sure=bool(sure))
                 self._judged_on_the_map.remove(first.query)
@@ -141,8 +155,8 @@ class Desk(CatalogApi):
         return Mesh.mapped(self._workload.deployment)
 
     def _judged_mesh(self) -> Mesh | None:
-        mesh = self._knowledge.surveyed_mesh()
-        return mesh and mesh.uninterrupted(self._knowledge.topology.hellos)
+        mesh, topology = self._knowledge.surveyed_mesh(), self._knowledge.topology
+        return mesh and mesh.uninterrupted(topology.hellos, topology.undercounted)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
         if (mesh := mesh or self._judged_mesh()) is None:

@@ -21,6 +21,7 @@ from meshjoin.base.desk import Desk
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
+from meshjoin.base.health.air import Spells
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
@@ -90,7 +91,7 @@ class Base:
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
         self.controller.reconciler.resume(now_ms, store.state("unplaced"))
-        self.topology = Topology(deployment, store.state("hellos"))
+        self.topology = Topology(deployment, store.state("hellos"), store.state("undercounted"))
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
@@ -200,7 +201,12 @@ class Base:
 
     def wear(self) -> Wear:
         end_ms = max(self._round.end_ms, 0)
-        return Wear(end_ms, self.batteries.used_j(end_ms))
+        return Wear(end_ms, self.batteries.used_j(end_ms), self.spells() == Spells.WEARING)
+
+    def spells(self) -> Spells:
+        end_ms, controller = self._round.end_ms, self.controller
+        speakers = int((controller.statistics.spoke_ms >= max(end_ms - controller.round_ms, 0)).sum())
+        return self.monitor.air.spells(end_ms, speakers)
 
     def snapshot(self, now_ms: int) -> Snapshot:
         mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)
@@ -293,6 +299,7 @@ class Base:
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
+                topology.note_survey(radio.survey_frames, self._timing.survey_ms)
             self._scheduler.call_roll(
                 now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
             )
@@ -326,6 +333,7 @@ class Base:
                 self.store.add_batches(min(joined).start_ms, round_.end_ms, pack_batches(joined))
             if not self.topology.is_saved and self._roll_call.called_ms is None:
                 self.store.put_state("hellos", self.topology.state)
+                self.store.put_state("undercounted", self.topology.undercounted)
                 self.topology.is_saved = True
 
     @property

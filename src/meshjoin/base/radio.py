@@ -75,6 +75,8 @@ class Radio:
         self._children = Children(transport)
         self._plan: Fragments | None = None
         self._on_later_life = on_later_life
+        self.survey_frames: list[tuple[int, int]] = []
+        """When each came, and from which node."""
         self._started_ms, self.timing = now_ms, transport.timing
         self.batch_frame_ms = 0
         """When a frame last came of a packet so long that it can only hold a batch."""
@@ -190,6 +192,7 @@ class Radio:
                 self._children.enrol(now_ms, src, end_ms, due_ms)
             case m.Survey():
                 self._discovery.on_survey(src, message)
+                self.survey_frames += [(now_ms, src)] if now_ms < self.timing.survey_ms else []
             case m.Solicit():
                 self._discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
             case m.Fetch():

@@ -6,6 +6,8 @@ counts the answers, each of which has crossed the link both ways. Merely hearing
 as it may stand on a mast. So a node that needs such a link first has a frame acknowledged on it.
 """
 
+from collections.abc import Callable
+
 from meshjoin.deployment import BASE
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
@@ -30,7 +32,14 @@ ENOUGH_COPIES = 3  # a node that has heard an advertisement from fewer neighbour
 
 
 class Discovery:
-    def __init__(self, transport: Transport, flooding: Flooding, now_ms: int) -> None:
+    def __init__(
+        self,
+        transport: Transport,
+        flooding: Flooding,
+        now_ms: int,
+        on_counted: Callable[[tuple[tuple[int, int], ...]], None] | None = None,
+    ) -> None:
+        self._on_counted = on_counted
         self._transport, self._neighbours, self._flooding = transport, transport.neighbours, flooding
         self._surveyed = now_ms < transport.timing.survey_ms // QUALITY_STEPS
         self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
@@ -104,6 +113,8 @@ class Discovery:
         if self._survey_at_ms <= now_ms:
             heard = self._neighbours.heard(MOST_LISTED) if self._surveys >= QUALITY_STEPS else None
             transport.broadcast(now_ms, Survey(heard, len(heard or ()) == MOST_LISTED))
+            if heard and self._surveys == QUALITY_STEPS and self._on_counted:
+                self._on_counted(heard)
             self._surveys += 1
             self._survey_at_ms = self._survey_time_ms()
         if self._solicit_at_ms <= now_ms:

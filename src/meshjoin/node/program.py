@@ -24,6 +24,7 @@ from meshjoin.node.log import Log
 from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
+from meshjoin.node.survey import SavedSurvey
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
@@ -56,7 +57,10 @@ class Node:
         )
         self._plans = Dissemination(transport, flash, settings.hardware.flash_bytes)
         self._flooding = Flooding(transport, lambda: self._plans.advertised)
-        self._discovery = Discovery(transport, self._flooding, now_ms)
+        self._survey = survey = SavedSurvey(flash, settings.hardware.flash_bytes)
+        self._discovery = Discovery(
+            transport, self._flooding, now_ms, lambda heard: survey.save(heard, self._plans.newest.size_bytes)
+        )
         self._detours = Detours(transport, self._discovery)
         self._replies = Replies(transport, self._detours)
         table = settings.tables.get(station.kind)
@@ -124,7 +128,7 @@ class Node:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
             self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
         if acked and self._discovery.on_acknowledged(dst):
-            self._detours.post(now_ms, [self._discovery.hello()])
+            self._detours.post(now_ms, [self._hello()])
         if dst == BROADCAST:
             self._plans.serve(now_ms)
         elif not self._transport.is_busy(dst):
@@ -279,9 +283,12 @@ class Node:
         )
         collection.check_parent(now_ms)
 
+    def _hello(self) -> m.Hello:
+        return self._survey.recalled_in(self._discovery.hello())
+
     def _answer(self, now_ms: int) -> m.Fact:
         if self._owes_hello:
-            return self._discovery.hello()
+            return self._hello()
         return (self._source and self._is_call_brief and self._source.presence()) or self._health(now_ms)
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
@@ -340,16 +347,14 @@ class Node:
         if fresh:
             self.collection.reschedule(now_ms)
         facts = source.answer(now_ms, order.request) if source and order.request else []
-        facts += [self._discovery.hello()] if order.introduce else []
+        facts += [self._hello()] if order.introduce else []
         facts += [m.Placed(self._node, issued_ms)] if order.ping and order.parent is not None else []
         return facts or ([self._health(now_ms)] if order.wants_reply else [])
 
     def _plead(self, now_ms: int) -> None:
         """Until it has a parent, and ever more rarely. If that goes unheeded, the base may lack its links."""
         is_unheeded = self._plea_gap_ms == LAST_PLEA_MS
-        hello: list[m.Fact] = (
-            [self._discovery.hello()] if is_unheeded and not self._discovery.is_surveyed else []
-        )
+        hello: list[m.Fact] = [self._hello()] if is_unheeded and not self._discovery.is_surveyed else []
         self._detours.post(now_ms, [m.Unplaced(self._node), *hello])
         self._plead_at_ms = now_ms + self._plea_gap_ms
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)

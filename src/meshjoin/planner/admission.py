@@ -48,6 +48,7 @@ class Wear(NamedTuple):
 
     elapsed_ms: int
     used_j: np.ndarray | float
+    is_harsh: bool = False  # links keep failing in spells, as they are then taken to all season
 
 
 UNWORN = Wear(0, 0.0)
@@ -64,7 +65,8 @@ def objections(
     """The last query is the one that is asking to be admitted. Those that are `ending` are being replaced,
     and have windows still to come: they take memory and air meanwhile, but will not run for the season."""
     lasting = Demand(workload, mesh, queries, strategy)
-    energy = _energy(mesh, lasting.season().usual(), wear, lasting.has_no_history)
+    spending = Demand(workload, mesh, queries, strategy, is_harsh=True) if wear.is_harsh else lasting
+    energy = _energy(mesh, spending.season().usual(), wear, lasting.has_no_history)
     plan, ram, air = _at_once(workload, mesh, queries[-1], lasting)
     if ending and not (plan or ram):
         meanwhile = Demand(workload, mesh, [*ending, *queries], strategy)
@@ -163,7 +165,7 @@ def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> O
     is_lost = used_j >= battery_j
     if is_worn_out.any() and (way_round := mesh.without(is_worn_out)):
         mesh, is_lost = way_round, is_lost | is_worn_out
-    for cost in mixtures(mesh, traffic, used_j):
+    for cost in mixtures(mesh, traffic, used_j, wear.is_harsh):
         lasts = days_left(deployment, ENERGY_MARGIN * cost.energy_mj / traffic.round_ms * 1000, used_j)
         days = max(days, np.where(is_lost, np.inf, lasts), key=np.min)
         if days.min() >= left_days:
@@ -177,6 +179,8 @@ def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> O
         change += f", and so would predicates or sources that send {math.ceil(100 * cut)}% less"
     if used_j[worst] >= battery_j[worst] / 100:
         change += f". It has spent {used_j[worst] / battery_j[worst]:.0%} of its battery already"
+    if wear.is_harsh:
+        change += ". Links are failing in spells, and that is taken to go on"
     if has_no_history:
         change += ". With no history/, every reading is taken to pass its filters and to match"
     return Objection(

@@ -25,12 +25,19 @@ class Cluster(NamedTuple):
 
 
 class Demand:
-    def __init__(self, workload: Workload, mesh: Mesh, queries: Sequence[Query], strategy: Strategy) -> None:
+    def __init__(
+        self,
+        workload: Workload,
+        mesh: Mesh,
+        queries: Sequence[Query],
+        strategy: Strategy,
+        is_harsh: bool = False,
+    ) -> None:
         numbered, settings = dict(enumerate(queries)), workload.deployment.settings
         self.round_ms = round_ms = rounds.round_ms(settings, queries)
         self.left_ms = rounds.time_left_ms(settings, queries, round_ms)
         """From the end of a round to its first deadline."""
-        self.placed = placed = place(workload, numbered, strategy, round_ms)
+        self.placed = placed = place(workload, numbered, strategy, round_ms, is_harsh)
         self.has_no_history = not all(workload.season.shows(workload.join(p.block)) for p in placed.values())
         self._senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
         self._sizer = Sizer(workload, numbered, placed, round_ms)

@@ -11,6 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import BASE, Deployment, Radio
+from meshjoin.net.link import HARSH_PAUSE_MS
+from meshjoin.net.timing import HARSH_SPELL_MS
 from meshjoin.node.collection import POOR_ETX
 
 WAVE_BITS = 8  # what a wave takes when it has nothing to say
@@ -39,6 +41,12 @@ def link_cost(radio: Radio, forward: float, back: float) -> LinkCost:
         frame_s * radio.rx_mw + reply_s * radio.tx_mw,
         tries * radio.rx_mw / radio.bitrate,
     )
+
+
+def spell_tries(forward: np.ndarray, back: np.ndarray) -> np.ndarray:
+    """The further tries of a wave in harsh air. One that meets a spell is priced as if it sat out the
+    longest, which stands for the repairs too."""
+    return (1 - forward * back) * HARSH_SPELL_MS / HARSH_PAUSE_MS
 
 
 @lru_cache(maxsize=2)

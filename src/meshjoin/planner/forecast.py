@@ -16,7 +16,7 @@ from scipy.sparse import csr_array
 
 from meshjoin.deployment import BASE
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
-from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost
+from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost, spell_tries
 from meshjoin.planner.load import leads_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, sums_to_root
 from meshjoin.planner.placement import BlockKey, Placement
@@ -125,7 +125,7 @@ def senders_of(
     return Senders(round_ms, speaks, shipped, summarised, held_hops)
 
 
-def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
+def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_harsh: bool = False) -> Cost:
     radio, nodes = mesh.deployment.settings.radio, np.flatnonzero(parent != NO_PARENT)
     children = csr_array((np.ones(len(nodes)), (parent[nodes], nodes)), shape=(mesh.size, mesh.size))
     subtrees, bits = _subtrees(parent), np.zeros(traffic.held_bits.shape)
@@ -144,6 +144,10 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
     if len(nodes):
         link[:, nodes] = np.array([link_cost(radio, *each) for each in kinds.tolist()])[kind.ravel()].T
     send_mj, hear_mj = frames * link[0] + bits * link[1], frames * link[2] + bits * link[3]
+    if is_harsh:
+        spell_s = speaks[nodes].mean(axis=1) * spell_tries(*ways.T) * radio.awake_s(0)
+        send_mj[nodes] += spell_s * radio.tx_mw
+        hear_mj[nodes] += spell_s * radio.rx_mw
     # Both ends pay while the link is on the air, one at the sender's power and one at the receiver's.
     link_ms = 1000 * (send_mj + hear_mj) / (radio.tx_mw + radio.rx_mw)
     energy_mj = send_mj + children @ hear_mj
@@ -155,18 +159,20 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic) -> Cost:
     return Cost(energy_mj, air_ms, float(sums_to_root(parent, hop_ms).max()))
 
 
-def mixtures(mesh: Mesh, traffic: Traffic, used_j: np.ndarray | float = 0.0) -> Iterator[Cost]:
+def mixtures(
+    mesh: Mesh, traffic: Traffic, used_j: np.ndarray | float = 0.0, is_harsh: bool = False
+) -> Iterator[Cost]:
     """The cost on one tree, then on two in turn, and so on. Each is one that the planner could have."""
     deployment = mesh.deployment
     battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
     battery_j = np.where(used_j < battery_j, battery_j - used_j, battery_j)
     idle_mj = deployment.settings.hardware.idle_mw * traffic.round_ms / 1000
-    yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic))
+    yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic, is_harsh))
     for trees in range(2, MIXED_TREES + 1):
         strain = ((mixed.energy_mj + idle_mj) / battery_j)[1:]
         heat = (strain - strain.min()) / max(np.ptp(strain), 1e-12)
         parent = mesh.tree(BASE, mesh.priced(np.append(0, 1 + SPARING * heat**3)))[1]
-        cost = cost_on(mesh, parent, traffic)
+        cost = cost_on(mesh, parent, traffic, is_harsh)
         mixed = Cost(*(mean + (new - mean) / trees for mean, new in zip(mixed, cost, strict=True)))  # type: ignore[operator,arg-type]
         yield mixed
 

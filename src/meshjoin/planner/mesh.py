@@ -5,7 +5,7 @@ of about the same length, by as much as their spread is explained by chance. Whe
 reported, the map stands in: such a link is a last resort, and trying it shows whether it is there.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
 
@@ -100,17 +100,24 @@ class Mesh:
         quality[BASE, is_missing] = quality[is_missing, BASE] = 0
         return Mesh(self.deployment, quality)
 
-    def uninterrupted(self, hellos: Mapping[int, Hello]) -> "Mesh":
+    def uninterrupted(self, hellos: Mapping[int, Hello], undercounted: Sequence[int] = ()) -> "Mesh":
         """With the data sheet's quality for the links whose counts show that the survey was interrupted.
 
         Those links are thin, and part the mesh. Loss strikes a link's two ways apart, so that their counts
-        differ by chance. Sleep or a partition takes the same seconds from both, and leaves them alike."""
+        differ by chance. Sleep or a partition takes the same seconds from both, and leaves them alike.
+
+        The base's own links are too few to tell by, but it knows whom it has `undercounted`. And one that has
+        lost its counts is taken to hear those that answered it as well as they once heard it."""
         mapped, (heard, counted) = Mesh.mapped(self.deployment).quality, _counts(self.deployment, hellos)
         part = connected_components(heard + heard.T > 2 * SOUND_SHARE * mapped.max())[1]
         is_thin = (heard + heard.T > 0) & counted & counted[:, None] & (part != part[:, None])
-        if not _are_alike(heard, is_thin):
-            return self
-        return Mesh(self.deployment, np.maximum(self.quality, mapped * is_thin))
+        better = mapped * is_thin * _are_alike(heard, is_thin)
+        if not counted[BASE]:
+            recalled = np.minimum(heard[BASE], mapped[BASE]) * counted * (heard[:, BASE] > 0)
+            better[BASE] = better[:, BASE] = recalled
+        for station in undercounted:
+            better[BASE, station] = better[station, BASE] = mapped[BASE, station]
+        return Mesh(self.deployment, np.maximum(self.quality, better)) if better.any() else self
 
     def without(self, is_gone: np.ndarray) -> "Mesh | None":
         """None if another station would lose its way to the base."""

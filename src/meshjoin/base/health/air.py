@@ -5,10 +5,20 @@ again at once, links are failing in spells, and every node is told to be more pa
 spells that they sit out, and the word is withdrawn when those cease.
 """
 
+from enum import IntEnum
+
 from meshjoin.net.timing import HARSH_MS
 
 REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
+PASSING_MS = 60_000  # after the air is called harsh, in which spells may still be news of one fault
+WEARING_SHARE = 1 / 3  # of the sources that speak. Spells of half a second trouble fewer, and cost far less
+
+
+class Spells(IntEnum):
+    NONE = 0
+    SOME = 1
+    WEARING = 2  # many of those that send go on meeting them, as no passing fault makes them
 
 
 class Air:
@@ -25,6 +35,12 @@ class Air:
     def has_spells(self, now_ms: int) -> bool:
         """It is harsh, or half as many nodes as that takes have met a spell."""
         return self.is_harsh or 2 * self._spells_since(now_ms - CALM_MS) >= self._enough
+
+    def spells(self, now_ms: int, speakers: int) -> Spells:
+        if not self.is_harsh:
+            return Spells.NONE
+        met = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - CALM_MS))
+        return Spells.WEARING if met >= max(self._enough, WEARING_SHARE * speakers) else Spells.SOME
 
     @property
     def state(self) -> int | None:

@@ -1,5 +1,7 @@
 """The radio graph as the base knows it: what the hellos say, less what has since proved to be poorer."""
 
+from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -11,11 +13,14 @@ from meshjoin.wire.messages import QUALITY_STEPS, Hello
 MOSTLY = 0.7
 DOUBTED_MS = 1_800_000
 FALSE_ALARM_SHARE = 0.8  # of its quality, that a link keeps when it fails although its far end is alive
+MISSED_FRAMES, MISSED_SHARE = 16, 1 / 4  # of the survey, in a row, that loss does not take by chance
 
 
 class Topology:
-    def __init__(self, deployment: Deployment, state: Any = None) -> None:
+    def __init__(self, deployment: Deployment, state: Any = None, undercounted: Any = None) -> None:
         self._deployment = deployment
+        self.undercounted: list[int] = undercounted or []
+        """The stations that the base heard, if it missed a part of the survey."""
         self.hellos = {
             station: Hello(node, surveyed, tuple(map(tuple, heard)))
             for station, (node, surveyed, heard) in state or ()
@@ -52,6 +57,14 @@ class Topology:
             self.hellos[station], self.is_saved = hello, False
             self.is_known[station] = True
             self._surveyed = self._mesh = None
+
+    def note_survey(self, frames: Sequence[tuple[int, int]], survey_ms: int) -> None:
+        """When the base heard which node. Loss thins each link by itself, so a long silence of all of them
+        at once was a fault."""
+        silent_ms = max(end - start for start, end in pairwise([0, *(ms for ms, _ in frames), survey_ms]))
+        is_long, index_of = silent_ms >= MISSED_SHARE * survey_ms, self._deployment.index_of
+        if is_long and len(frames) * silent_ms > MISSED_FRAMES * (survey_ms - silent_ms):
+            self.undercounted = sorted({index_of[node] for _, node in frames if node in index_of})
 
     def degrade(self, now_ms: int, one: int, other: int, quality: int) -> None:
         self._cap(now_ms, one, other, quality / QUALITY_STEPS)

@@ -1,0 +1,15 @@
+# In air that loses over half of all frames in spells, a mesh that runs no query is empty in three weeks
+
+**How it showed.** With 55% loss in spells of 8 s, the hottest of 43 nodes drew 6 to 8 mW, though every query had been refused.
+
+**Found by.** The author, while mending [the judgement in such air](spells-pass-for-a-fault.md).
+
+**Cause.** A link then works both ways a fifth of the time, and a spell often outlasts the 7 s for which it is tried. Each failure is reported by a detour, which meets more failures and spells, and those are reported too. Orders that mend the tree, and roll calls, add to it.
+
+**Fix.** None yet. No query is admitted in such air if it is there in the warm-up. Nodes would have to ration their news of failures, on which timely repair rests.
+
+**Test.** `tests/base/test_judging.py::test_a_mesh_that_runs_no_query_lasts_the_season_in_any_air`, an expected failure
+
+**Cost.** None.
+
+**Tried and failed.** With no roll calls while the air is harsh and no query runs: 20 to 29 days. With the base wholly silent then: 30 to 50, as the nodes keep the storm up by themselves.
