@@ -6,10 +6,10 @@
 
 **Cause.** Nothing in the run folder tells of it. When the whole disk is full the clock waits, so it takes a limit on the store alone.
 
-**Fix.** None yet. The reports are late, and only the base knows why. The verifier would have to take its word for an excuse.
+**Fix.** The emulator notes the spans in which the base says that it cannot commit, in `run.json`. In a run that has operators they delay deadlines as an outage does, and the verdict lists them, as it does a restore. They excuse nothing else, and in virtual time nothing at all.
 
-**Test.** `tests/base/test_full_disk.py::test_the_verifier_excuses_reports_that_waited_for_room`, an expected failure
+**Test.** `tests/base/test_full_disk.py::test_the_verifier_excuses_reports_that_waited_for_room`, and the two that follow it
 
-**Cost.** None.
+**Cost.** The verifier takes the base's word for those spans, and says so.
 
 **Tried and failed.** Nothing.

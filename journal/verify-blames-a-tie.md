@@ -11,9 +11,10 @@ tables, which differ because the engine lacks the readings that stayed at home.
 
 **Fix.** The verifier reads a window's tables in the engine's documented order, and with no join it allows just one answer. Under a
 join, where `arg_min` or `arg_max` is a whole column of the answer, it lists the rows that tie for the extreme, and allows the value of any of them.
-A choice that the query goes on to use can still raise a false alarm: following it would take an evaluator of SQL of our own.
+Where the choice is part of a column's expression, that is worked out for each of the tied, up to 32 from either end. Where it goes further, into an outer query, `HAVING` or `LIMIT`,
+the query is run with the first of the tied in every group, then the second, and so on. **Still open:** groups that choose differently there. Trying every combination takes too long.
 
-**Test.** `tests/verify/test_ties.py`, whose last test is expected to fail
+**Test.** `tests/verify/test_ties.py`, of which `test_groups_may_choose_differently_though_the_choice_goes_further` is expected to fail
 
 **Cost.** The verifier sorts each window of a summary, and runs one with a tie again.
 

@@ -6,10 +6,10 @@
 
 **Cause.** Nothing drains the battery. The relay sent or was sent 1,906 frames from 390 to 540 s, as the base learnt the mesh again, and none after that. The verifier takes the mean power of the 600 s after warm-up for the season's, as if the store were lost every ten minutes.
 
-**Fix.** None yet. To leave recoveries out would hide one that never ends. [The documents](../docs/scenarios.md) now say what the days mean.
+**Fix.** If the days fall short, the five minutes after a loss of the store or a stop of the whole mesh are charged once, and the rest of the run gives the rate. Its last 90 s always count, so a recovery that never ends is not hidden. The days that are shown stay as they were, and a note gives the others.
 
-**Test.** `tests/stories/test_restores.py::test_one_recovery_in_a_short_run_is_not_held_against_the_season`, an expected failure. It also demands that the relay falls silent.
+**Test.** `tests/stories/test_restores.py::test_one_recovery_in_a_short_run_is_not_held_against_the_season` and `test_but_a_drain_that_outlasts_the_recovery_is`
 
-**Cost.** None.
+**Cost.** In such a run the rate may rest on as little as 90 s.
 
 **Tried and failed.** Nothing.

@@ -4,7 +4,8 @@ import pytest
 
 from meshjoin.base.errors import StoreError
 from meshjoin.scenario.model import ScheduledQuery
-from tests.known_issues import known_issue, promised
+from meshjoin.verify.violation import Promise
+from tests.known_issues import promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
 
 CHANGES = {
@@ -86,7 +87,6 @@ def test_a_notice_that_finds_no_room_is_shown_at_once_and_written_later(disk):
     assert mesh.run_to(400).archive.notices() == [notice]
 
 
-@known_issue("verify-blames-a-full-store")
 def test_the_verifier_excuses_reports_that_waited_for_room(disk):
     mesh = stormy_mesh()
     disk.fill()
@@ -95,3 +95,22 @@ def test_the_verifier_excuses_reports_that_waited_for_room(disk):
     verdict = mesh.verdict(operated=True)
     assert verdict.delivery.complete_at_last == 12
     promised(verdict.ok, verdict.violations)
+    assert "could not write to its store" in verdict.caveats[0]
+
+
+def test_but_not_in_a_run_whose_disk_no_operator_could_have_filled(disk):
+    mesh = stormy_mesh()
+    disk.fill()
+    mesh.run_to(420)
+    disk.make_room()
+    assert list(mesh.verdict().broken()) == [Promise.ON_TIME]
+
+
+def test_nor_reports_that_come_late_though_there_is_room_again(disk):
+    mesh = stormy_mesh()
+    disk.fill()
+    mesh.run_to(340)
+    disk.make_room()
+    mesh.run_to(400).base.windows.open_ended = lambda *_: None
+    del mesh.run_to(500).base.windows.open_ended
+    assert Promise.ON_TIME in mesh.verdict(operated=True).broken()

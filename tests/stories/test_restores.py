@@ -164,7 +164,6 @@ def test_a_query_that_the_base_refused_after_the_survey_stays_refused_as_it_was(
     assert mesh.run_to(400).archive.queries() == decided and decided[0].state == "refused"
 
 
-@known_issue("lost-survey-misjudges")
 def test_so_does_one_that_it_refused_just_before_a_kill():
     mesh = behind_six_gauges(heard=1).running(PROBES, RAIN, until_s=5)
     mesh.run_until(lambda: not mesh.base.catalog.latest("probes").admitted)
@@ -181,7 +180,6 @@ def test_a_base_does_not_start_on_the_store_of_another_run():
         mesh.run_to(420)
 
 
-@known_issue("verify-repeats-a-recovery")
 def test_one_recovery_in_a_short_run_is_not_held_against_the_season():
     mesh = behind_six_gauges(heard=1).running()
     mesh.fault("crash", *range(1, 43), for_s=10)
@@ -189,3 +187,12 @@ def test_one_recovery_in_a_short_run_is_not_held_against_the_season():
     spent_mj = mesh.run_to(420).radio_mj(1)
     assert mesh.run_to(600).radio_mj(1) == spent_mj
     promised((verdict := mesh.verdict(operated=True)).ok, verdict.violations)
+
+
+def test_but_a_drain_that_outlasts_the_recovery_is():
+    mesh = behind_six_gauges(heard=1).running()
+    mesh.fault("crash", *range(1, 43), for_s=10)
+    restore(mesh, None)
+    for time_s in range(390, 480, 30):
+        mesh.run_to(time_s).base._roll_call._next_at_ms = 0
+    assert list(mesh.verdict(operated=True).broken()) == [Promise.WITHIN_BUDGET]

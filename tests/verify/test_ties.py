@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -45,13 +46,67 @@ def test_under_a_join_any_of_the_tied_is_true_and_nothing_else_is(call):
     assert not is_true(2, probes=2) and not is_true(4, probes=2)
 
 
-@known_issue("verify-blames-a-tie")
 def test_nor_is_a_tie_that_the_query_goes_on_to_use():
     select = """SELECT r.node, arg_max(s.node, s.saturation) + 100 AS wettest
         FROM rain r JOIN soil s ON r.x + 180 = s.x WHERE r.y = 0 GROUP BY 1"""
     mesh = columns_of("base", "rain rain rain", "soil soil soil soil", seconds=60)
     verdict = mesh.running(summary("q", select)).verdict()
     promised(not verdict.violations, verdict.violations)
+
+
+WETTEST = """SELECT r.node, arg_max(s.node, s.saturation) AS wettest
+    FROM rain r JOIN soil s ON r.x + 180 = s.x GROUP BY 1"""
+
+
+def judge_of(select):
+    """Says whether it is true that gauges 1 and 2 have these values. Probes 3 and 5 tie, and 4 is drier."""
+    mesh = columns_of("base", "rain rain", "soil soil soil", seconds=30).running(
+        summary("q", select), until_s=1
+    )
+    mesh.measure(soil=50.0)
+    mesh.measure(at=[3, 5], soil=90.0)
+    mesh.keeps_every_promise()
+    motes, rows = mesh.simulation.world.motes, pq.read_table(path := mesh.folder / "rows" / "q.parquet")
+    measured = replace(mesh.scenario, readings={node: motes[node].sensor.trace for node in range(1, 6)})
+
+    def is_true(*values):
+        column = pa.array(values, rows["wettest"].type)
+        pq.write_table(rows.sort_by("node").set_column(2, "wettest", column), path)
+        return verify(measured, mesh.folder).ok
+
+    return is_true
+
+
+def test_in_an_expression_each_row_may_make_its_own_choice_and_only_among_the_tied():
+    is_true = judge_of(WETTEST.replace(" AS wettest", " + 100 * r.node AS wettest"))
+    assert is_true(103, 205) and is_true(105, 203)
+    assert not is_true(104, 203) and not is_true(203, 205) and not is_true(3, 5)
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"WITH w AS ({WETTEST}) SELECT node, wettest FROM w",
+        f"{WETTEST} HAVING arg_max(s.node, s.saturation) > 0",
+        f"{WETTEST} ORDER BY 1 LIMIT 2",
+    ],
+    ids=["an outer query", "HAVING", "LIMIT"],
+)
+def test_a_choice_that_goes_further_is_followed_too(select):
+    is_true = judge_of(select)
+    assert is_true(3, 3) and is_true(5, 5)
+    assert not is_true(4, 4) and not is_true(3, 4)
+
+
+def test_but_within_one_table_there_is_no_choice_though_the_query_joins_elsewhere():
+    inner = "SELECT arg_max(node, saturation) AS wettest FROM soil"
+    is_true = judge_of(f"SELECT DISTINCT node, wettest FROM rain, ({inner})")
+    assert is_true(3, 3) and not is_true(5, 5)
+
+
+@known_issue("verify-blames-a-tie")
+def test_groups_may_choose_differently_though_the_choice_goes_further():
+    promised(judge_of(f"{WETTEST} ORDER BY 1 LIMIT 2")(3, 5), "a true answer is called false")
 
 
 def test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied():

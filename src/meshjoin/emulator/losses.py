@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 from meshjoin.scenario.model import Fault
 
+UNWRITABLE_STEP_MS = 2_000  # longer than between the base's timers. Each step is an entry in the run's log
+
 Progress = tuple[int, int]
 """Of a store: the latest time that it has seen, and the version of its catalog."""
 
@@ -48,6 +50,13 @@ class Losses:
     """For each loss: clients are told to discard the reports after the first number, up to the second."""
     is_restoring: bool = False  # from before a restore first changes anything, until it has been seen through
     legs: list[tuple[int, ...]] = field(default_factory=list)  # the fields of each `Leg`
+    unwritable_ms: list[tuple[int, int]] = field(default_factory=list)
+    """The spans in which the base could not commit, by its own word."""
+
+    def note_unwritable(self, now_ms: int) -> None:
+        goes_on = self.unwritable_ms and now_ms - self.unwritable_ms[-1][1] <= 2 * UNWRITABLE_STEP_MS
+        from_ms = self.unwritable_ms.pop()[0] if goes_on else now_ms
+        self.unwritable_ms.append((from_ms, max(now_ms // UNWRITABLE_STEP_MS * UNWRITABLE_STEP_MS, from_ms)))
 
     def has_struck(self, fault: Fault) -> bool:
         return key_of(fault) in self.spoilt

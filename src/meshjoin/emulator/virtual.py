@@ -15,6 +15,7 @@ from typing import Any
 from meshjoin import disk
 from meshjoin.deployment import BASE, Values
 from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.base_mote import BaseMote
 from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage, witnessed_by
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.mote import Mote, Reading
@@ -217,7 +218,8 @@ class _VirtualBase(_VirtualDevice):
         self, mote: Mote, agenda: Agenda, programs: dict[int, Any], make: Callable[[int], Any]
     ) -> None:
         super().__init__(mote, agenda, programs)
-        self._make = make
+        assert isinstance(mote, BaseMote)
+        self._make, self._losses = make, mote.losses
 
     def boot(self, now_ms: int) -> None:
         self._begin_life(self._make(now_ms))
@@ -225,6 +227,8 @@ class _VirtualBase(_VirtualDevice):
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         with witnessed_by([]):  # the base is no battery node
             super().call(method, now_ms, *args)
+        if method == "on_timer" and self._program.is_stuck:
+            self._losses.note_unwritable(now_ms)
 
     def cut_power(self, while_writing: Reading | None) -> None:
         self._end_life()

@@ -182,6 +182,8 @@ class World:
             facts["restored_ms"] = restored_ms
         if legs := self.base.losses.legs:
             facts["resumed_ms"] = [Leg._make(leg).stopped_ms for leg in legs]
+        if unwritable_ms := self.base.losses.unwritable_ms:
+            facts["unwritable_ms"] = unwritable_ms
         now_ms = self.agenda.now_ms
         usage = {node: mote.device.usage() for node, mote in self.motes.items()}
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)

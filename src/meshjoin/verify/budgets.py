@@ -1,6 +1,6 @@
 """Was every reading saved, every query admitted, and every node within its memory and battery?"""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 import numpy as np
 
@@ -47,18 +47,23 @@ def check_memory(scenario: Scenario, record: Record) -> Iterator[Violation]:
                 )
 
 
-def check_admission(scenario: Scenario, record: Record, outages: Outages) -> Iterator[Violation]:
+def check_admission(
+    scenario: Scenario, record: Record, outages: Outages, paused: Collection[str] = ()
+) -> Iterator[Violation]:
+    """An operator had `paused` another text under each of these names, which keeps the name."""
     settings = scenario.deployment.settings
     expected = {query.name for query in scenario.queries} - scenario.may_refuse
     for query, admitted, reason in record.admissions:
+        if not admitted and query in paused and f"{query} is paused".lower() in (reason or "").lower():
+            continue
         if not admitted and query in expected:
             yield Violation(Promise.WITHIN_BUDGET, f"{query} was refused: {reason}")
         elif not admitted and not reason:
             yield Violation(Promise.WITHIN_BUDGET, f"{query} was refused with no reason given")
-    decided = {admission.query for admission in record.admissions}
+    decided = {admission.query.lower() for admission in record.admissions}
     for each in scenario.queries:
         answerable = outages.base_has_had_ms(each.submit_ms, outages.slack_ms) < settings.finish_ms
-        if answerable and each.name not in decided:
+        if answerable and each.name.lower() not in decided:
             yield Violation(Promise.WITHIN_BUDGET, f"{each.name} was neither admitted nor refused")
 
 

@@ -1,7 +1,7 @@
 """The energy accounts, rebuilt from the frame log and the radio's rules."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +14,8 @@ from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import EVERYONE, Frames, Integers
 
 SECONDS_PER_DAY = 86_400
+RECOVERY_MS = 300_000  # for a base that has lost its store to learn the mesh again
+LAST_SAMPLE_S = 90  # at the end of a run, which always count in full, to show that a recovery has ended
 
 
 @dataclass(frozen=True)
@@ -96,3 +98,24 @@ def energy_of(charges: Charges, deployment: Deployment) -> Energy:
         median_mw=float(np.median(radio_mw)),
         radio_j_by_node=dict(zip((station.node for station in nodes), radio_j.tolist(), strict=True)),
     )
+
+
+def days_once_recovered(charges: Charges, deployment: Deployment, starts_ms: Sequence[int]) -> float | None:
+    """Until the first battery is empty, if the recovery after each of these starts is paid for only once.
+
+    None if there is none after warm-up."""
+    settings, nodes = deployment.settings, deployment.stations[1:]
+    is_recovery = np.zeros(settings.finish_ms // 1000 + 1, bool)  # by second
+    for at_ms in starts_ms:
+        is_recovery[at_ms // 1000 : (at_ms + RECOVERY_MS) // 1000] = True
+    is_recovery[-LAST_SAMPLE_S - 1 :] = False
+    if not is_recovery[settings.warmup_ms // 1000 : settings.duration_ms // 1000].any():
+        return None
+    settled_ms = 1000 * int((~is_recovery[settings.warmup_ms // 1000 : -1]).sum())
+    counted = (charges.at_us >= settings.warmup_ms * 1000) & (charges.at_us < settings.finish_ms * 1000)
+    payer, joules = charges.payer[counted], charges.joules[counted]
+    is_once = is_recovery[charges.at_us[counted] // 1_000_000]
+    once_j, rest_j = (np.bincount(payer, joules * part, len(nodes) + 1)[1:] for part in (is_once, ~is_once))
+    power_mw = np.maximum(1e6 * rest_j / settled_ms + settings.hardware.idle_mw, 1e-12)
+    left_j = np.array([deployment.battery_j(station) for station in nodes]) - once_j
+    return float((1000 * left_j / power_mw).min()) / SECONDS_PER_DAY

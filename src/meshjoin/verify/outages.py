@@ -37,7 +37,14 @@ class Spell(NamedTuple):
 class Outages:
     """Time is cut into epochs at every fault's edges. Nothing changes within one."""
 
-    def __init__(self, scenario: Scenario, faults: Iterable[Fault], slack_ms: int) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        faults: Iterable[Fault],
+        slack_ms: int,
+        unwritable_ms: Iterable[tuple[int, int]] = (),
+    ) -> None:
+        """While the base's store is `unwritable` it is given more time, and is excused nothing else."""
         self.slack_ms = slack_ms
         deployment = scenario.deployment
         # A log covers a window only from the sample before it to the sample after it.
@@ -55,6 +62,8 @@ class Outages:
                     self._spells[node].append(spell)
         self._base_stops = stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING]
         self._base_absences = sorted(_as_remembered(spell, deployment.settings.finish_ms) for spell in stops)
+        unwritable = (Spell(from_ms, until_ms, "pause", from_ms) for from_ms, until_ms in unwritable_ms)
+        self._base_delays = sorted([*self._base_absences, *unwritable])
         spells = [spell for spell, _ in self._partitions] + self._base_absences
         spells += [spell for mine in self._spells.values() for spell in mine]
         self._epochs_ms = np.unique([-FOREVER_MS, *(edge for spell in spells for edge in spell[:2])])
@@ -168,7 +177,16 @@ class Outages:
 
     def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
         """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""
-        return self._has_had_ms(self._base_absences, from_ms, needed_ms)
+        return self._has_had_ms(self._base_delays, from_ms, needed_ms)
+
+    @property
+    def fresh_starts_ms(self) -> list[int]:
+        """When the base came back from a loss of its store, or from a stop of the whole mesh."""
+        return [
+            self._return_ms(BASE, spell)
+            for spell in self._base_stops
+            if spell.kind in LOSES_LOG or self._radio_off[self._epoch(np.array(spell.start_ms))].all()
+        ]
 
     def base_surely_absent(self, at_ms: int) -> bool:
         """Whether the base was down then, or has since forgotten that moment."""

@@ -48,11 +48,24 @@ class History:
         self._owed_again_ms, self._outlived_wipe = record.owed_again_ms, record.outlived_wipe
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
+        self.paused_when_due = {
+            query.name for query in scenario.queries if operated and self._was_paused_for(query, submissions)
+        }
         by_name = defaultdict(list)
         for submission in self._held_to_the_scenario(submissions, record):
             by_name[submission.name.lower()].append(submission)
         for named in by_name.values():
             self._add_versions(named, record.reports)
+
+    def _was_paused_for(self, query: ScheduledQuery, submissions: Sequence[Submission]) -> bool:
+        """By an operator, who may have dropped it since: the history then shows only when it stopped."""
+        name = query.name.lower()
+        earlier = (s for s in submissions if s.name.lower() == name and s.submitted_ms <= query.submit_ms)
+        last = next((each for each in reversed(list(earlier)) if each.admitted), None)
+        if last is None or last.dropped_ms is None or _same_text(last.sql, query.sql):
+            return False
+        drops_ms = {each.drop_ms for each in self._scenario.queries if each.name.lower() == name}
+        return last.dropped_ms <= query.submit_ms and last.dropped_ms not in drops_ms
 
     def _held_to_the_scenario(self, submissions: Sequence[Submission], record: Record) -> list[Submission]:
         """The admitted submissions."""

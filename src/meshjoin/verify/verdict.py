@@ -10,7 +10,7 @@ from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.scenario.topology import delivery_ratios
 from meshjoin.verify import budgets
 from meshjoin.verify.air import AirCheck
-from meshjoin.verify.energy import Energy, charges_for, energy_of, flat_batteries
+from meshjoin.verify.energy import Energy, charges_for, days_once_recovered, energy_of, flat_batteries
 from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import Record, Report, read_frames, read_record
 from meshjoin.verify.restores import as_restored
@@ -43,6 +43,8 @@ class Verdict:
     live_changes: int  # queries that were added, or ended early, on the word of the base's history alone
     stopped_ms: int | None  # if that was before the scenario's end
     restored_ms: tuple[int, ...]  # when the store lost commits, which is put down to an operator
+    unwritable_ms: tuple[tuple[int, int], ...] = ()  # when the base said that its store took no commits
+    settled_days: float | None = None  # if the season is judged by these, and not by `energy.days`
 
     @property
     def ok(self) -> bool:
@@ -59,6 +61,14 @@ class Verdict:
         for at_ms in self.restored_ms:
             excuse = "That is excused as a restore by hand. If nobody restored or deleted it, it is a bug."
             caveats.append(f"Note that {_loss_at(at_ms)}. {excuse}")
+        for from_ms, until_ms in self.unwritable_ms:
+            span = f"From {seconds(from_ms)} to {seconds(until_ms)} the base could not write to its store"
+            caveats.append(f"{span}. Reports may wait for that. If its disk had room, it is a bug.")
+        if self.settled_days is not None:
+            caveats.append(
+                f"The first battery lasts {self.settled_days:.0f} days if the base need not learn the mesh "
+                "again and again, and the season is judged by that."
+            )
         return caveats
 
     def broken(self) -> dict[Promise, list[str]]:
@@ -91,20 +101,27 @@ def verify(
     deployment, faults, ratios = scenario.deployment, scenario.faults, delivery_ratios(scenario)
     frames = read_frames(run, deployment)
     slack_ms = max(SLACK_MS, round(1000 * (record.speed or 0)))
-    outages = Outages(scenario, faults, slack_ms)
+    unwritable_ms = tuple(record.unwritable_ms if operated else ())
+    outages = Outages(scenario, faults, slack_ms, unwritable_ms)
     charges = charges_for(frames, deployment, ratios, outages)
     if flat := flat_batteries(charges, deployment):
-        outages = Outages(scenario, [*faults, *flat], slack_ms)
+        outages = Outages(scenario, [*faults, *flat], slack_ms, unwritable_ms)
         charges = charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
+    settled_days = None
+    if deployment.settings.must_last_season and energy.days < deployment.settings.season_days:
+        settled_days = days_once_recovered(charges, deployment, outages.fresh_starts_ms)
+    if settled_days is not None and settled_days < deployment.settings.season_days:
+        settled_days = None  # it falls short either way
     scenario = _without_the_forgotten(scenario, record, outages.base_remembers_from_ms)
     history = History(scenario, record, operated, outages)
+    must_last = not history.budget_overridden and settled_days is None
     violations = (
         *ResultCheck(scenario, record, frames, outages, threads).check(history),
         *budgets.check_saved(scenario, record, outages),
         *budgets.check_memory(scenario, record),
-        *budgets.check_admission(scenario, record, outages),
-        *(() if history.budget_overridden else budgets.check_season(scenario, record, energy)),
+        *budgets.check_admission(scenario, record, outages, history.paused_when_due),
+        *(budgets.check_season(scenario, record, energy) if must_last else ()),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
         *_check_programs(record),
         *(Violation(Promise.NOT_LOST, _loss_at(ms)) for ms in record.restored_ms if ms not in excused_ms),
@@ -112,7 +129,7 @@ def verify(
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     delivery = delivery_of(record.reports)
     stopped_ms = record.ended_ms if deployment.settings.finish_ms < planned_ms else None
-    on_trust = history.live_changes, stopped_ms, excused_ms
+    on_trust = history.live_changes, stopped_ms, excused_ms, unwritable_ms, settled_days
     return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust)
 
 

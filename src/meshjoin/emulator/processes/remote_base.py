@@ -109,6 +109,7 @@ class RemoteBase(RemoteDevice):
         """In the midst of taking in answers, so it must not wait for room."""
         super().answered(event, answer)
         if event.method == "on_timer" and answer[-1]:
+            self._context.world.base.losses.note_unwritable(self._agenda.now_ms)
             note_stuck(self._context.world)
         if event.method != "poll":
             return
