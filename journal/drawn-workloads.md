@@ -28,11 +28,21 @@ had under 240 days. No window failed. Nothing was refused for air time first.
 | 904 | lasted 164 days | tuples outgrew relays of 8 KB: see [small-ram-energy-is-not-priced](small-ram-energy-is-not-priced.md) |
 | 909 | lasted 111 days | see [awake-followers-are-not-priced](awake-followers-are-not-priced.md) |
 | 1120 | lasted 178 days | no bug: six minutes are too few to average over. Over 36 it lasts 215 |
-| 1125 | 2 of 1,636 windows were complete only after 66 s | at 5 kbit/s a wave outlasted its round. This is lateness of the protocol, and is open |
+| 1125 | 2 of 1,636 windows were complete only after 66 s | at 5 kbit/s a wave outlasted its round. This was lateness of the protocol. At `42876b1` all are complete within 23 s |
 
 **Fix.** 904 and 909 are now refused. Both were among only ten meshes of 900 nodes, so that is where more is likely to be
 found. Six more of those followed the last mend (911-916): two were refused and would have fitted, with no history. One,
 915, counted 162 days over six minutes with twice the season's mean of wet gauges, and 309 over fifteen.
+
+**Counted again** at `42876b1`, after the mends for lateness had made the protocol dearer, with fresh seeds: 201-256, 1201-1240 and, with 900 nodes and windows of up to five minutes, 921-926.
+Seeds 927-933, of 900 nodes too, followed with [the mend for polls](poll-and-enrol-for-ever.md). The days are `meshjoin verify`'s.
+
+| workloads (queries) | admitted whole | with a refusal (queries refused) | whose first refused query would have fitted | windows | admitted, and broke a promise |
+|---|---|---|---|---|---|
+| 109 (329) | 77 | 32 (61) | 12, of which 4 had no history | 20,397 | 0 |
+
+The shortest life was 194 days, and the longest wait for a window 23 s. Six first refusals were for the base's memory, and cannot be forced in. The rest were for energy, and ten of the twelve
+that would have fitted had under 250 days. Of the 13 large meshes, nine had a refusal and four of those ran nothing. No price was changed.
 
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
