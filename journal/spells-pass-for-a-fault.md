@@ -8,7 +8,7 @@
 
 **Fix.** The base learns of spells from the nodes. If it calls the air harsh during the warm-up, every query is judged again on the counts as they are, as a new one would be. If a third of the sources that speak still meet spells a minute later, the air is *wearing*: queries are judged once more, and while that lasts, each wave that meets a spell is priced as if it sat out the longest. In ten seeds of that air, even a maximum of the rain is now refused. [The mesh still drains](spells-feed-on-their-own-news.md).
 
-**Test.** `tests/base/test_judging.py::test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused` and `test_air_that_fails_in_spells_is_priced_and_calm_air_is_not`
+**Test.** `tests/base/test_judging.py::test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused` and `test_air_that_fails_in_spells_is_priced_unless_they_are_brief`
 
 **Cost.** The base cannot tell how long spells are, or whether they will last. So with spells of 1.5 s it may refuse, for energy, what would have fitted, and an operator can override that. With spells of 3 s the price is about the drain, with no margin. Air that turns harsh after the warm-up refuses no running query.
 

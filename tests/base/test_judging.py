@@ -207,11 +207,11 @@ def test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused()
             promised((decision := submit(mesh, PROBES)).admitted, decision.reason)
 
 
-def test_air_that_fails_in_spells_is_priced_and_calm_air_is_not():
-    """The gauges' maximum alone would empty a battery in three weeks."""
+def test_air_that_fails_in_spells_is_priced_unless_they_are_brief():
+    """The counts are as the data sheet says, and even the gauges' maximum would hardly last the season."""
     for seed in range(2, 5):
-        mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55, burst_ms=8_000)
-        [record] = mesh.running(RAIN, seed=seed).archive.queries()
+        mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.15, burst_ms=3_000)
+        [record] = mesh.running(PROBES, seed=seed).archive.queries()
         assert record.state == "refused" and "failing in spells" in record.reason
     brief_spells = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.22, burst_ms=500)
     assert states(brief_spells.running(PROBES, RAIN, seed=2)) == {"probes": "running", "wet": "running"}

@@ -9,7 +9,7 @@ from meshjoin.base.errors import UnreadableStore
 from meshjoin.scenario.model import Fault
 from meshjoin.verify.violation import Promise
 from tests.base.test_judging import PROBES, RAIN, behind_six_gauges
-from tests.known_issues import known_issue, promised
+from tests.known_issues import promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, line_of
 
 EVERY_WINDOW = dict.fromkeys(range(240_000, 1_140_000, 30_000), 9)
