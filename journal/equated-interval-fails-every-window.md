@@ -11,3 +11,5 @@
 **Test.** `tests/query/pushdown/test_statement.py::test_an_interval_that_is_equated_goes_by_the_type_of_the_other_side`
 
 **Cost.** Planning such a query binds it once or twice more.
+
+**Independent check.** `meshjoin verify` had the same flaw, and called the right answers broken. It is mended in the same way (`tests/verify/test_summaries.py`).

@@ -11,3 +11,5 @@
 **Test.** `tests/query/pushdown/test_rules.py::test_a_static_condition_that_no_node_can_test_still_chooses_the_pairs`, and the test after it.
 
 **Cost.** Planning such a query lists its pairs of stations, and the plan gains up to two columns. Where the condition is neither an equality nor a distance, some sources are still paired needlessly.
+
+**Independent check.** Only a short list of functions was asked about, so `split_part`, a collation or a great-circle distance still paired everyone. Now any condition is, unless it uses an alias of the select list, a lambda or a subquery.

@@ -44,6 +44,11 @@ def test_an_honest_summary_holds(totals):
         ("WITH rain AS (FROM soil) SELECT max(saturation) FROM rain", [(97,)]),
         ("SELECT node FROM rain GROUP BY node HAVING max(ts) - min(ts) = INTERVAL 20 SECONDS", [(GAUGE,)]),
         (
+            "SELECT node FROM rain GROUP BY 1 "
+            "HAVING epoch_ms(max(ts)) - epoch_ms(min(ts)) = INTERVAL 20 SECONDS",
+            [(GAUGE,)],
+        ),
+        (
             "SELECT DISTINCT s.node, r.node FROM soil s LEFT JOIN rain r ON ST_DWithin(r.pos, s.pos, 200)",
             [(PROBE, GAUGE), (FAR_PROBE, None)],
         ),

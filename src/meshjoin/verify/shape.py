@@ -99,6 +99,15 @@ def with_intervals_in_ms(tree: exp.Query) -> str:
     return tree.sql(_CallsAsWritten)
 
 
+def with_intervals_ordered(tree: exp.Query) -> exp.Query:
+    """DuckDB binds any `=`, but `<` only where both sides have one type."""
+    tree = tree.copy()
+    for test in list(tree.find_all(exp.EQ, exp.NEQ)):
+        if test.find(exp.Interval):
+            test.replace(exp.LT(this=test.this, expression=test.expression))
+    return tree
+
+
 def joins_two_sensor_tables(tree: exp.Query, sensor_tables: Collection[str]) -> bool:
     return len(tables_in(tree, sensor_tables)) == len(tree.args.get("joins") or ()) + 1 == 2
 

@@ -126,8 +126,9 @@ class Truth:
         with _errors_as_no_answer():
             if tree.find(exp.Interval):
                 with suppress(duckdb.BinderException):  # then they stand beside real timestamps, and stay
-                    self.db.sql(self._over(views, in_ms := shape.with_intervals_in_ms(tree), tree))
-                    sql, tree = in_ms, shape.parse(in_ms)
+                    ordered = shape.with_intervals_ordered(tree)
+                    self.db.sql(self._over(views, shape.with_intervals_in_ms(ordered), tree))
+                    tree = shape.parse(sql := shape.with_intervals_in_ms(tree))
             bound = self.db.sql(self._over(views, sql, tree))
             types = tuple("VARCHAR" if kind.id in _WRITTEN_AS_TEXT else str(kind) for kind in bound.types)
             is_summary = not shape.has_only_listing_clauses(tree) or self._aggregates(views, tree)

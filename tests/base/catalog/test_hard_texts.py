@@ -1,5 +1,7 @@
 """No text can hang or crash the base. Previews and questions are planned as these submissions are."""
 
+from contextlib import closing
+
 import pytest
 from sqlglot.parser import Parser
 
@@ -8,6 +10,7 @@ from meshjoin.base.store import Store
 from meshjoin.query import statements
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.sandbox.session import Sandbox
 from tests.query.sandbox.basin import BASIN
 
 MEDIANS = "SELECT node, median(mm) FROM rain WHERE {} GROUP BY node"
@@ -118,3 +121,17 @@ def test_a_long_chain_is_refused_or_answered(api, link, repeats):
 
 def test_a_long_chain_of_or_is_not_deep(api):
     assert api.submit(0, statement(MEDIANS.format(" OR ".join(f"node = {n}" for n in range(200))))).admitted
+
+
+def test_a_text_that_an_earlier_version_admitted_is_still_loaded(tmp_path, monkeypatch):
+    select = "SELECT r.node, s.node FROM rain r JOIN soil s USING (catchment) ORDER BY r.node, r.ts LIMIT 3"
+    sql = f"CREATE QUERY {{}} AS {select} WINDOW TUMBLING (SIZE 1 MINUTE)"
+    with closing(Store(tmp_path / "store", False, 0)) as store:
+        with monkeypatch.context() as earlier:
+            earlier.setattr(Sandbox, "check_new", lambda *_: None)
+            assert (
+                CatalogApi(Catalog(BASIN, store), lambda *_: [], False).submit(0, sql.format("old")).admitted
+            )
+        api = CatalogApi(Catalog(BASIN, store), lambda *_: [], False)
+        assert [entry.answerer.query.name for entry in api.catalog.running] == ["old"]
+        assert not api.submit(0, sql.format("new")).admitted

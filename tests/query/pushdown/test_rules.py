@@ -15,6 +15,8 @@ from meshjoin.query.join import Join
 from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Measured, Operation
 from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.sandbox.session import Sandbox
+from tests.known_issues import known_issue, promised
 from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, chosen, needed, plan
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
@@ -267,6 +269,12 @@ def test_a_distance_is_not_squared_where_that_could_change_the_comparison(metres
     query = checked(f"SELECT count(*) FROM rain r JOIN soil s ON ST_Distance(r.pos, s.pos) < {metres}")
     assert any(f"< {metres} is left to the base" in note for note in query.notes)
     assert query.blocks[0].result == Matches()
+    sandbox, near = Sandbox(DEPLOYMENT), f"ST_Distance(r.pos, s.pos) < {metres}"
+    select = (
+        f"SELECT r.node, s.node FROM nodes r, nodes s WHERE r.kind = 'rain' AND s.kind = 'soil' AND {near}"
+    )
+    true = sandbox.run(sandbox.prepare(select), sandbox.no_readings)
+    assert {tuple(row.values()) for row in true.to_pylist()} <= pairs_of(f"rain r JOIN soil s ON {near}")
 
 
 @pytest.mark.parametrize(
@@ -335,6 +343,9 @@ def pairs_of(body: str) -> set[tuple[int, int]]:
         ("lower(r.name) = lower(s.name)", "r.name = s.name"),
         ("lower(r.name) = lower(s.name) AND r.zone = s.zone", "r.name = s.name AND r.zone = s.zone"),
         ("r.zone IS NOT DISTINCT FROM s.zone", "r.zone = s.zone OR (r.zone IS NULL AND s.zone IS NULL)"),
+        ("replace(r.name, 'a', 'o') = split_part(replace(s.name, 'a', 'o'), '/', 1)", "r.name = s.name"),
+        ("r.name COLLATE NOCASE = upper(s.name)", "r.name = s.name"),
+        ("sin(radians(ST_Distance(r.pos, s.pos))) <= sin(radians(5))", NEAR),
         ("r.name || s.name = 'nobody'", "r.node = s.node"),
     ],
 )
@@ -345,3 +356,13 @@ def test_a_static_condition_that_no_node_can_test_still_chooses_the_pairs(untest
 def test_so_does_a_lookup_table_with_several_rows_for_a_station():
     body = "rain r JOIN crews c ON c.zone = r.zone JOIN soil s ON s.zone = c.size"
     assert {node for pair in pairs_of(body) for node in pair} == {2, 12, 22, 3, 8, 14, 15}
+
+
+@known_issue("static-join-names-strangers")
+def test_so_does_a_condition_on_an_alias_of_the_select_list():
+    query = checked("SELECT r.node, ST_Distance(r.pos, s.pos) AS m FROM rain r, soil s WHERE m <= 2")
+    found = sources(query.blocks[0])
+    promised(
+        found == sources(plan("SELECT 1 FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 2)").blocks[0]),
+        found,
+    )

@@ -2,15 +2,22 @@ import pytest
 
 from meshjoin.query.model import QueryError
 from tests.known_issues import known_issue, promised
-from tests.query.sandbox.test_session import SANDBOX, refusal
+from tests.query.sandbox.test_session import SANDBOX
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 300)"
 SHOWN = f"SELECT r.node, r.ts, mm, s.node AS probe, s.ts AS probe_ts, saturation {PAIRS}"
 
 
+def admit(select):
+    SANDBOX.check_new(SANDBOX.prepare(select), select)
+
+
 @pytest.mark.parametrize(
     "select",
     [
+        f"{SHOWN} ORDER BY mm DESC, node, ts LIMIT 3",
+        f"SELECT DISTINCT ON (node) r.*, saturation {PAIRS} ORDER BY node, ts",
+        f"SELECT * FROM (SELECT r.*, saturation {PAIRS}) ORDER BY node, ts LIMIT 3",
         f"{SHOWN} ORDER BY mm DESC, r.node, r.ts LIMIT 3",
         f"{SHOWN} ORDER BY r.node, r.ts, s.node LIMIT 3",
         f"SELECT r.node, saturation {PAIRS} ORDER BY r.node, r.ts LIMIT 3",
@@ -25,7 +32,8 @@ SHOWN = f"SELECT r.node, r.ts, mm, s.node AS probe, s.ts AS probe_ts, saturation
     ],
 )
 def test_under_a_join_one_tables_node_and_ts_do_not_settle_the_others_columns(select):
-    assert "of each joined table" in refusal(select).problem
+    with pytest.raises(QueryError, match="of each joined table"):
+        admit(select)
 
 
 @pytest.mark.parametrize(
@@ -39,6 +47,8 @@ def test_under_a_join_one_tables_node_and_ts_do_not_settle_the_others_columns(se
         f"SELECT r.node, r.ts, max(saturation) {PAIRS} GROUP BY ALL ORDER BY 3, r.node, r.ts LIMIT 3",
         f"SELECT r.node, sum(saturation) AS wet {PAIRS} GROUP BY r.node ORDER BY wet, r.node LIMIT 3",
         f"SELECT * FROM ({SHOWN}) ORDER BY node, ts, probe, probe_ts LIMIT 3",
+        f"{SHOWN} ORDER BY node, ts, probe, probe_ts LIMIT 3",
+        f"SELECT * FROM (SELECT r.*, s.node p, s.ts t, saturation {PAIRS}) ORDER BY node, ts, p, t LIMIT 3",
         f"SELECT node, mm FROM ({SHOWN}) ORDER BY node, ts LIMIT 3",
         "SELECT a.mm, b.mm FROM rain a JOIN rain b ON a.node = b.node ORDER BY a.node, a.ts, b.ts LIMIT 3",
         "SELECT a.mm, b.mm FROM rain a JOIN rain b USING (node) ORDER BY node, a.ts, b.ts LIMIT 3",
@@ -46,14 +56,20 @@ def test_under_a_join_one_tables_node_and_ts_do_not_settle_the_others_columns(se
     ],
 )
 def test_an_order_that_settles_all_that_is_shown_is_let_through(select):
-    assert SANDBOX.prepare(select)
+    admit(select)
 
 
 @known_issue("ties-under-a-join")
-def test_nor_do_they_settle_those_of_a_joined_subquery():
-    pairs = PAIRS.replace("soil", "(SELECT * FROM soil WHERE saturation > 85)")
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "s.node " + PAIRS.replace("soil", "(FROM soil WHERE saturation > 85)"),
+        "district FROM rain r, districts",
+    ],
+)
+def test_nor_do_they_settle_those_of_a_joined_subquery_or_of_several_rows_of_a_lookup(rest):
     try:
-        SANDBOX.prepare(f"SELECT r.node, s.node {pairs} ORDER BY r.node, r.ts LIMIT 3")
+        admit(f"SELECT r.node, {rest} ORDER BY r.node, r.ts LIMIT 3")
     except QueryError:
         return
     promised(False, "it is admitted")

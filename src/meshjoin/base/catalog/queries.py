@@ -168,7 +168,7 @@ class Catalog:
     def draft(self, record: QueryRecord) -> Entry:
         """An entry that the catalog does not hold. Raises QueryError."""
         deployment = self._deployment_at(record.tables_version)
-        return self._entry_of(record, plan_query(record.sql, deployment), deployment)
+        return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
         """A draft of a text that has yet to be admitted, perhaps over a new table. Raises QueryError."""

@@ -346,7 +346,7 @@ class Archive:
     def _load_answerer(self, query_id: int) -> Answerer:
         record = self.query(query_id)
         deployment = with_tables(self._deployment, self.table_versions(), record.tables_version)
-        return Answerer(plan_query(record.sql, deployment), deployment)
+        return Answerer(plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def _require(self, is_found: bool, what: str) -> None:
         """Damage to an index hides a row, so no checksum of the row's own can show it."""

@@ -83,7 +83,8 @@ def _most(counts: Iterable[Count], share: float, clusters: int = 1) -> float:
 
 def _joins_of(tree: exp.Expr, deployment: Deployment) -> Sequence[Join]:
     try:
-        query = plan_query(f"CREATE QUERY q AS {printed(tree)} WINDOW TUMBLING (SIZE 1 MINUTE)", deployment)
+        sql = f"CREATE QUERY q AS {printed(tree)} WINDOW TUMBLING (SIZE 1 MINUTE)"
+        query = plan_query(sql, deployment, is_admitted=True)
         return [Join(block, deployment) for block in query.blocks]
     except QueryError:
         return ()

@@ -21,10 +21,17 @@ from meshjoin.query.pushdown.constants import Constants, TableConstants
 from meshjoin.query.pushdown.partners import among_partners
 from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import Lowering
-from meshjoin.query.sql.scalars import columns_of, is_scalar
+from meshjoin.query.sql.scalars import columns_of, is_constant
 from meshjoin.query.sql.scope import Reference, Scope, Source
 
 Resolve = Callable[[exp.Column], Reference | None]
+_NOT_BY_NAME = (
+    exp.Select,
+    exp.Star,
+    exp.Columns,
+    exp.PositionalColumn,
+    exp.Lambda,
+)  # they reach other values
 
 
 @dataclass(frozen=True)
@@ -37,9 +44,8 @@ class Conjunct:
 
     def is_fixed_for(self, sides: Sequence[TableConstants]) -> bool:
         tables = {table for side in sides for table in side.tables}
-        return is_scalar(self.node) and all(
-            r and r.is_static and r.source in tables for r in self.references()
-        )
+        is_plain = not any(isinstance(part, _NOT_BY_NAME) for part in self.node.walk(prune=is_constant))
+        return is_plain and all(r and r.is_static and r.source in tables for r in self.references())
 
     def mentions(self, side: TableConstants) -> bool:
         return any(reference and reference.source in side.tables for reference in self.references())

@@ -9,11 +9,11 @@ other reading may change DuckDB's plan, and so break them another way: see `stea
 """
 
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
-from meshjoin.query.sandbox.pairings import Pairing
+from meshjoin.query.sandbox.pairings import Pairing, star_table
 from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
 
 _ORDERED_AGGREGATES = {
@@ -29,9 +29,12 @@ _COSMETIC = ("alias", "query_location", "query_location_length")
 class Columns:
     """Lower-case names. The `identifying` columns of `nodes`, such as node itself, have no value twice."""
 
-    sensor_tables: Mapping[str, Collection[str]]  # each with its measured columns
+    sensor_tables: Collection[str]
     static: Collection[str]
     identifying: Collection[str]
+    measured: Mapping[str, Collection[str]] = field(
+        default_factory=dict
+    )  # by table, if joins are looked into
 
 
 def check_ordering(query: Node, columns: Columns) -> None:
@@ -56,7 +59,7 @@ class Block:
 
     def __init__(self, query: Node, columns: Columns, source: "Block | None" = None) -> None:
         self._query, self._source = query, source
-        self._pairing = Pairing.of(query, columns.sensor_tables, columns.identifying)
+        self._pairing = Pairing.of(query, columns.measured, columns.identifying)
         self._columns = columns
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
         self.outputs: list[Node] = first.get("select_list", [])
@@ -139,7 +142,9 @@ class Block:
         """The items of the select list that an outer query means by that column, or star."""
         name = column_name(column)
         named = [each for each in self.outputs if name in ("", _alias(each) or column_name(each))]
-        return named[:1] if name else named
+        stars = [each for each in self.outputs if each.get("class") == "STAR"]
+        starred = [{**column, "column_names": [*star_table(each), name]} for each in stars]
+        return [*named, *starred][:1] if name else named
 
     def resolved(self, key: Node) -> Node:
         """The item of the select list that a key names by its alias or number, or else the key."""

@@ -42,8 +42,10 @@ class Pairing:
         return [alias for alias, columns in self.measured.items() if name in columns]
 
     def _speaks_for(self, key: Node, alias: str) -> bool:
-        """A bare name is one that the tables share. A column also stands for its equal in another table."""
-        name, table = column_name(key), _table_of(key)
+        """A bare name means the column that is shown under it. One also stands for its equal elsewhere."""
+        name, outputs = column_name(key), self.select.get("select_list", [])
+        shown = (each for each in outputs if column_name(each) == name or each.get("class") == "STAR")
+        table = _table_of(key) or _table_of(next((each for each in shown if "alias" not in each), key))
         parts = list(walk({key: self.select.get(key) for key in ("from_table", "where_clause")}))
         equated = (
             {(_table_of(each), column_name(each)) for each in (part["left"], part["right"])}
@@ -54,8 +56,13 @@ class Pairing:
         return table in ("", alias) or is_shared or {(table, name), (alias, name)} in equated
 
 
+def star_table(star: Node) -> list[str]:
+    """Empty for a bare star."""
+    return [star["relation_name"]] if "relation_name" in star else []
+
+
 def _table_of(column: Node) -> str:
-    return fold_case(["", *column.get("column_names", [column.get("relation_name", ""), "*"])][-2])
+    return fold_case(["", *column.get("column_names", [*star_table(column), "*"])][-2])
 
 
 def _multiplying(table: Node) -> Iterator[tuple[str, str]]:

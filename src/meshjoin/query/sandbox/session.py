@@ -6,7 +6,7 @@ Only a `Prepared` can be run, and only `prepare` makes one, so nothing reaches D
 import json
 import re
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import count
 
 import numpy as np
@@ -53,7 +53,8 @@ class Sandbox:
         static = {fold_case(name) for table in self._static.values() for name in table.column_names}
         identifying = {"node"} | {fold_case(name) for name in nodes.column_names if _identifies(nodes[name])}
         measured = {name: {fold_case(c.name) for c in table.columns} for name, table in self._sensors.items()}
-        self._columns = Columns(measured, static, identifying)
+        self._columns = Columns(self._sensors.keys(), static, identifying)
+        self._measured = measured
         self._column_names = static.union(*measured.values(), {"ts"})
 
     def prepare(
@@ -115,11 +116,12 @@ class Sandbox:
         except QueryFailed as failure:
             raise _placed(listing.select, statement, 0, failure.reason) from None
 
-    def check_codes(self, prepared: Prepared, statement: str) -> None:
-        """Raises QueryError."""
+    def check_new(self, prepared: Prepared, statement: str) -> None:
+        """For what is refused only in a text that has yet to be admitted. Raises QueryError."""
         tables = self._tables(prepared.tables, self.no_readings, None)
         codes = pointed_codes(self._static.get(name, self.nodes) for name in sorted(tables))
         try:
+            check_ordering(prepared.tree, replace(self._columns, measured=self._measured))
             if any(codes.values()):
                 check_casts(prepared.tree, json.loads(ask("bind", prepared.select, tables)), codes)
         except Refusal as refusal:
@@ -129,12 +131,12 @@ class Sandbox:
 
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""
-        columns = Columns(self._columns.sensor_tables, (), ())
+        columns = Columns(self._sensors.keys(), (), ())
         if len(prepared.tables) == 1 and (table := self._sensors.get(min(prepared.tables))):
             stations = self.nodes.filter(np.array(self.nodes["kind"].to_pylist()) == table.name)
             static = {fold_case(name): stations[name] for name in stations.column_names}
             names = {name for name, column in static.items() if _identifies(column) and not column.null_count}
-            columns = Columns(self._columns.sensor_tables, static.keys(), {"node", *names})
+            columns = Columns(self._sensors.keys(), static.keys(), {"node", *names})
         return is_steady(prepared.tree, columns)
 
     def _tables(

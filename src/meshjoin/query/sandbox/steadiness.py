@@ -37,7 +37,7 @@ def is_steady(query: Node, columns: Columns) -> bool:
     sensor_tables, has_exact_columns = set(columns.sensor_tables) - defined, _has_exact_columns(query)
     for select in (part for part in parts if "cte_map" in part):
         sensors = set(_aliases(select.get("from_table", {}), sensor_tables))
-        block = Block(select, columns if stands_alone and sensors else Columns({}, (), ()))
+        block = Block(select, columns if stands_alone and sensors else Columns((), (), ()))
         if not _Steadiness(select, block, sensors, has_exact_columns).holds():
             return False
     return True
