@@ -12,4 +12,4 @@
 
 **Cost.** Planning such a query lists its pairs of stations, and the plan gains up to two columns. Where the condition is neither an equality nor a distance, some sources are still paired needlessly.
 
-**Independent check.** Only a short list of functions was asked about, so `split_part`, a collation or a great-circle distance still paired everyone. Now any condition is, unless it uses an alias of the select list, a lambda or a subquery.
+**Independent check.** Only a short list of functions was asked about, so `split_part`, a collation or a great-circle distance still paired everyone. Now any condition is, unless it has a lambda or a correlated subquery. Those may read other values than the two stations', and remain as an expected failure.

@@ -358,11 +358,20 @@ def test_so_does_a_lookup_table_with_several_rows_for_a_station():
     assert {node for pair in pairs_of(body) for node in pair} == {2, 12, 22, 3, 8, 14, 15}
 
 
+@pytest.mark.parametrize(
+    ("item", "condition", "plain"),
+    [
+        ("ST_Distance(r.pos, s.pos) AS m", "m <= 2", "ST_DWithin(r.pos, s.pos, 2)"),
+        ("r.x - s.x AS temp", "temp / 2 > 1", "TRUE"),
+    ],
+)
+def test_so_does_a_condition_on_an_alias_unless_a_column_has_that_name(item, condition, plain):
+    join = Join(checked(f"SELECT r.node, {item} FROM rain r, soil s WHERE {condition}").blocks[0], DEPLOYMENT)
+    assert len(join.left) == len(pairs_of(f"rain r JOIN soil s ON {plain}"))
+
+
 @known_issue("static-join-names-strangers")
-def test_so_does_a_condition_on_an_alias_of_the_select_list():
-    query = checked("SELECT r.node, ST_Distance(r.pos, s.pos) AS m FROM rain r, soil s WHERE m <= 2")
-    found = sources(query.blocks[0])
-    promised(
-        found == sources(plan("SELECT 1 FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 2)").blocks[0]),
-        found,
-    )
+def test_so_does_a_condition_with_a_correlated_subquery():
+    body = "rain r JOIN soil s ON (SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
+    found = {node for pair in pairs_of(body) for node in pair}
+    promised(found == {2, 12, 22, 8, 15}, found)

@@ -16,7 +16,7 @@ from sqlglot import exp
 
 from meshjoin.query.algebra import conjunction, split_by_side
 from meshjoin.query.logical import Block, Matches
-from meshjoin.query.model import TRUE, Expr
+from meshjoin.query.model import TRUE, Expr, fold_case
 from meshjoin.query.pushdown.constants import Constants, TableConstants
 from meshjoin.query.pushdown.partners import among_partners
 from meshjoin.query.sql.dialect import printed
@@ -102,14 +102,31 @@ def cover(
             is_static = all(reference and reference.is_static for reference in conjunct.references())
             (static if is_static else dynamic).append(lowering.predicate(conjunct.node))
             (tested if lowering.is_exact else weakened).append(conjunct)
-    settled = [each for each in (*tested, *weakened) if each.is_fixed_for(sides)]
-    if len(sides) == 2 and any(each in weakened for each in settled):
-        static.append(among_partners(sides[0], sides[1], list(map(qualified, settled))))
+    unsettled = [each for c in weakened if (each := _written_out(c, scope)).is_fixed_for(sides)]
+    if len(sides) == 2 and unsettled:
+        fixed = [*unsettled, *(each for each in tested if each.is_fixed_for(sides))]
+        static.append(among_partners(sides[0], sides[1], list(map(qualified, fixed))))
     whole = conjunction(*dynamic)
     left, right, joint = split_by_side(whole) if len(sides) == 2 else (whole, TRUE, TRUE)
     tables = tuple(stations.source.sensor.name for stations in sides if stations.source.sensor)
     block = Block(tables, conjunction(*static), (left, right), joint, Matches())
     return Cover(block, scope, sides, covers, tested, weakened)
+
+
+def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
+    """Without the outermost select list's aliases, which count only where no table has such a column."""
+    select, copy = scope.select, exp.paren(conjunct.node)
+    if (
+        select.parent
+        or conjunct.node.parent_select is not select
+        or not all(s.columns for s in scope.sources)
+    ):
+        return conjunct
+    for column in [each for each in columns_of(copy) if not (each.table or scope.candidates(each))]:
+        items = [item.this for item in select.expressions if fold_case(item.alias) == fold_case(column.name)]
+        if len(items) == 1:
+            column.replace(exp.paren(items[0]))
+    return conjunct if copy.this == conjunct.node else Conjunct(copy, conjunct.resolve)
 
 
 def partner_among(
