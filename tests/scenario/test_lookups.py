@@ -52,7 +52,10 @@ def test_polygons_have_their_properties_and_then_their_geometry(tables):
 
 
 def test_lookups_read_back_as_they_were_written(tables, tmp_path):
-    coast = {"type": "MultiPolygon", "coordinates": [[[[i % 40_000, 0.5] for i in range(40_001)]]]}
+    coast = {
+        "type": "MultiPolygon",
+        "coordinates": [[[*([i, 0.5] for i in range(39_999)), [0, 9], [0, 0.5]]]],
+    }
     (tables / "thresholds.csv").write_text(THRESHOLDS)
     (tables / "zones.geojson").write_text(collection((coast, {"id": 1})))
     first = read_scenario(tables.parent)

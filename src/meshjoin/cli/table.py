@@ -29,7 +29,7 @@ def load(
         change = mesh.load_table(name or file.stem, text, "geojson" if is_geojson else "csv")
     if as_json:
         return print_json(change)
-    print(f"Loaded {change.name}.")
+    print(f"Loaded {change.name}." + f" Warning: {change.warning}." * bool(change.warning))
     for query, start_ms in change.first_windows_ms.items():
         print(f"{query} uses it from the window that starts at {clock(start_ms)}.")
     return None

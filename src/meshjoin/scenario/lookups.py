@@ -1,7 +1,7 @@
 """The lookup tables in a scenario's tables/ folder: CSV files, and GeoJSON files of polygons.
 
 Both become a `Lookup`, whose columns are typed like those of nodes.csv. A GeoJSON file gives a row for
-each feature: its properties, and then its geometry as GeoJSON text. Coordinates are kept as they are.
+each feature: its properties, and then its geometry as GeoJSON text. That is in metres: see `polygons`.
 """
 
 import json
@@ -14,16 +14,27 @@ from typing import Any
 
 from meshjoin.deployment import GEOMETRY_COLUMN, Lookup, Station
 from meshjoin.scenario.manifest import NAME
-from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.model import Origin, ScenarioError
+from meshjoin.scenario.polygons import (
+    BadPolygon,
+    Geometry,
+    geometry_in,
+    in_metres,
+    made_valid,
+    problem_with_form,
+)
 from meshjoin.scenario.rows import TOO_LARGE, read_header, read_rows, read_text
 from meshjoin.scenario.static_columns import merged_codes, typed, typed_column
 
 MOST_COLUMNS = 500  # every feature gets a cell for each property that any other has
-FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
 
 
 def read_lookups(
-    folder: Path, sensor_tables: Collection[str], may_round: bool = True, stations: Sequence[Station] = ()
+    folder: Path,
+    sensor_tables: Collection[str],
+    may_round: bool = True,
+    stations: Sequence[Station] = (),
+    origin: Origin | None = None,
 ) -> dict[str, Lookup]:
     coded = _columns_of_codes(stations)
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
@@ -34,11 +45,9 @@ def read_lookups(
         if path.stem.lower() in taken:
             raise ScenarioError.at(path, None, f"there is already a table called {path.stem}")
         taken.add(path.stem.lower())
-        cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path)
+        cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path, origin)
         if not cells or len({name.lower() for name in cells}) < len(cells):
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
-        if problem := _problem_with_text(cells):
-            raise ScenarioError.at(path, None, problem)
         columns = [
             [cell or None for cell in column]
             if name.lower() in coded
@@ -58,20 +67,31 @@ def _columns_of_codes(stations: Sequence[Station]) -> set[str]:
     return {name.lower() for name, codes in columns.items() if merged_codes(sorted(codes))}
 
 
-def _problem_with_text(cells: Mapping[str, Sequence[str]]) -> str | None:
+def _check_text(path: Path, cells: Mapping[str, Sequence[str]]) -> None:
     """JSON can spell what no table can hold, such as half of a surrogate pair."""
     for name, column in cells.items():
         if not name.strip() or re.search("[\0\ud800-\udfff]", name):
-            return f"{ascii(name)[:80]} cannot be the name of a column"
+            raise ScenarioError.at(path, None, f"{ascii(name)[:80]} cannot be the name of a column")
         if any(re.search("[\ud800-\udfff]", cell) for cell in column):
-            return f"the column {name!r} holds half of a character"
-    return None
+            raise ScenarioError.at(path, None, f"the column {name!r} holds half of a character")
 
 
 def _csv_cells(path: Path) -> Mapping[str, Sequence[str]]:
     _check_width(path, names := read_header(path))
     rows = list(read_rows(path, ()))
-    return {name: [row.cells[name] for row in rows] for name in names if name}
+    cells = {name: [row.cells[name] for row in rows] for name in names if name}
+    _check_text(path, cells)
+    for index, cell in enumerate(cells.get(GEOMETRY_COLUMN, ())):
+        if (given := geometry_in(cell)) and (valid := _valid(path, f"row {index + 1}", given)) is not given:
+            cells[GEOMETRY_COLUMN][index] = _cell(valid)
+    return cells
+
+
+def _valid(path: Path, place: str, geometry: Geometry) -> Geometry:
+    try:
+        return made_valid(geometry)
+    except BadPolygon as error:
+        raise ScenarioError.at(path, None, f"{place}: {error}") from None
 
 
 def _check_width(path: Path, names: Collection[str]) -> None:
@@ -79,16 +99,18 @@ def _check_width(path: Path, names: Collection[str]) -> None:
         raise ScenarioError.at(path, None, f"has {len(names):,} columns, and may have {MOST_COLUMNS}")
 
 
-def _geojson_cells(path: Path) -> Mapping[str, Sequence[str]]:
+def _geojson_cells(path: Path, origin: Origin | None) -> Mapping[str, Sequence[str]]:
     try:
-        return _feature_cells(path, json.loads(read_text(path)))
+        return _feature_cells(path, json.loads(read_text(path)), origin)
+    except BadPolygon as error:
+        raise ScenarioError.at(path, None, str(error)) from None
     except json.JSONDecodeError as error:
         raise ScenarioError.at(path, error.lineno, error.msg) from None
     except (RecursionError, ValueError):
         raise ScenarioError.at(path, None, TOO_LARGE) from None
 
 
-def _feature_cells(path: Path, document: object) -> Mapping[str, Sequence[str]]:
+def _feature_cells(path: Path, document: Any, origin: Origin | None) -> Mapping[str, Sequence[str]]:
     features = document.get("features") if isinstance(document, dict) else None
     if not isinstance(features, list):
         raise ScenarioError.at(path, None, "must be a GeoJSON FeatureCollection")
@@ -99,8 +121,19 @@ def _feature_cells(path: Path, document: object) -> Mapping[str, Sequence[str]]:
     names = dict.fromkeys(name for each in properties for name in each)
     _check_width(path, names)
     cells = {name: [_cell(each.get(name)) for each in properties] for name in names}
+    _check_text(path, cells := _ids(features, cells) | cells)
     shapes = ({key: feature["geometry"][key] for key in ("type", "coordinates")} for feature in features)
-    return cells | {GEOMETRY_COLUMN: list(map(_cell, shapes))}
+    valid = [_valid(path, f"feature {number}", shape) for number, shape in enumerate(shapes, start=1)]
+    return cells | {GEOMETRY_COLUMN: list(map(_cell, in_metres(valid, document, origin)))}
+
+
+def _ids(features: Sequence[Any], cells: Mapping[str, list[str]]) -> dict[str, list[str]]:
+    """A column for the ids that stand beside the properties, unless a property of that name repeats them."""
+    name, ids = "id", [_cell(feature.get("id")) for feature in features]
+    taken = {each.lower(): column for each, column in cells.items()}
+    while taken.get(name, ids) != ids:
+        name = f"feature_{name}"
+    return {name: ids} if any(ids) and name not in taken else {}
 
 
 def _cell(value: object) -> str:
@@ -114,27 +147,9 @@ def _cell(value: object) -> str:
 
 def _problem_with(feature: Any) -> str | None:
     geometry = feature.get("geometry") if isinstance(feature, dict) else None
-    if not isinstance(geometry, dict) or geometry.get("type") not in ("Polygon", "MultiPolygon"):
-        return "the geometry must be a Polygon or a MultiPolygon"
-    coordinates = geometry.get("coordinates")
-    polygons = [coordinates] if geometry["type"] == "Polygon" else coordinates
-    if not isinstance(polygons, list) or not all(
-        isinstance(rings, list) and rings and all(map(_is_ring, rings)) for rings in polygons
-    ):
-        return "each ring needs four or more positions of two or three numbers, and must end where it starts"
+    if problem := problem_with_form(geometry):
+        return problem
     properties = feature.get("properties") or {}
     if not isinstance(properties, dict) or GEOMETRY_COLUMN in properties:
         return f"the properties must be an object, and none may be called {GEOMETRY_COLUMN}"
     return None
-
-
-def _is_ring(ring: object) -> bool:
-    return isinstance(ring, list) and len(ring) >= 4 and ring[0] == ring[-1] and all(map(_is_position, ring))
-
-
-def _is_position(position: object) -> bool:
-    return (
-        isinstance(position, list)
-        and len(position) in (2, 3)
-        and all(type(number) in (int, float) and abs(number) < FARTHEST_M for number in position)
-    )

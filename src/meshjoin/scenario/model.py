@@ -108,8 +108,11 @@ class Origin:
         return self.latitude + y / METRES_PER_DEGREE, _wrapped(longitude)
 
     def xy_of(self, latitude: float, longitude: float) -> tuple[int, int]:
-        east = _wrapped(longitude - self.longitude) * self._metres_per_degree_east
-        return round(east), round((latitude - self.latitude) * METRES_PER_DEGREE)
+        x, y = self.metres_of(_wrapped(longitude - self.longitude), latitude - self.latitude)
+        return round(x), round(y)
+
+    def metres_of(self, degrees_east: float, degrees_north: float) -> tuple[float, float]:
+        return degrees_east * self._metres_per_degree_east, degrees_north * METRES_PER_DEGREE
 
 
 def _wrapped(degrees: float) -> float:

@@ -24,7 +24,8 @@ from meshjoin.scenario.model import (
     ScheduledQuery,
     Trace,
 )
-from meshjoin.scenario.rows import read_rows, read_text
+from meshjoin.scenario.polygons import warning_about
+from meshjoin.scenario.rows import read_rows, read_text, warn
 from meshjoin.scenario.static_columns import typed_column
 
 NODE_COLUMNS = ("node", "kind", "x", "y")
@@ -50,7 +51,12 @@ def read_scenario(folder: Path | str) -> Scenario:
             readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
-    lookups = read_lookups(folder / "tables", manifest.settings.tables, stations=stations)
+    lookups = read_lookups(
+        folder / "tables", manifest.settings.tables, stations=stations, origin=manifest.origin
+    )
+    for name, lookup in lookups.items():
+        if warning := warning_about(lookup, stations):
+            warn(folder / "tables", None, f"{name}: {warning}")
     faults, links = folder / "faults.csv", folder / "links.csv"
     return Scenario(
         folder=folder,

@@ -241,6 +241,7 @@ class TableChange(BaseModel):
     first_windows_ms: dict[str, int] = Field(
         description="For each running query that reads it, the start of the first window that uses it."
     )
+    warning: str | None = Field(None, description="As when its polygons hold no station.")
 
 
 class SqlError(BaseModel):

@@ -87,3 +87,18 @@ def test_a_malformed_table_is_refused_with_a_reason_and_changes_nothing(mesh, cl
         answer = mesh.http("PUT", "/api/v1/tables/areas", mesh.access.operator_token, json=body)
         assert answer.status_code == 409 and reason in answer.json()["reason"], reason
     assert client.tables() == before
+
+
+@pytest.mark.parametrize(("south", "is_warned"), [(51.3, False), (52.3, True)])
+def test_polygons_in_degrees_hold_their_stations_or_the_operator_is_told(flooded, client, south, is_warned):
+    ring = [[-2.7, south], [-2.3, south], [-2.3, south + 0.4], [-2.7, south + 0.4], [-2.7, south]]
+    text = json.dumps({"features": [{"id": "Town", "geometry": {"type": "Polygon", "coordinates": [ring]}}]})
+    change = client.load_table("areas", text, "geojson")
+    client.submit(
+        "CREATE QUERY alarm AS SELECT DISTINCT node FROM rain JOIN areas ON ST_Within(pos, geometry) "
+        "WHERE mm > 8 WINDOW TUMBLING (SIZE 30 SECONDS)"
+    )
+    flooded.advance(240)
+    gauges = sum(station.kind == "rain" for station in client.deployment().stations)
+    assert client.latest("alarm")[0].rows == (0 if is_warned else gauges)
+    assert bool(change.warning) == is_warned

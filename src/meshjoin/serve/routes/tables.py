@@ -16,6 +16,7 @@ from meshjoin.query.sandbox.tables import lookup_table
 from meshjoin.query.statements import NAME
 from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.polygons import warning_about
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
@@ -77,7 +78,10 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
     change = backend.change(lambda base, now_ms: base.desk.load_table(now_ms, name, lookup), readers)
     if change.reason:
         raise HTTPException(409, change.reason)
-    return TableChange(name=name, version=change.version, first_windows_ms=change.first_windows_ms)
+    warning = warning_about(lookup, backend.host.deployment.stations)
+    return TableChange(
+        name=name, version=change.version, first_windows_ms=change.first_windows_ms, warning=warning
+    )
 
 
 def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
@@ -88,9 +92,14 @@ def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
         with TemporaryDirectory() as folder:
             File(folder, f"{name}.{body.format}").write_bytes(body.text.encode(errors="surrogatepass"))
             mesh = backend.host.deployment
-            return read_lookups(File(folder), mesh.settings.tables, may_round=False, stations=mesh.stations)[
-                name
-            ]
+            lookups = read_lookups(
+                File(folder),
+                mesh.settings.tables,
+                may_round=False,
+                stations=mesh.stations,
+                origin=backend.results.origin,
+            )
+            return lookups[name]
     except ScenarioError as error:
         raise HTTPException(409, str(error).removeprefix(folder + os.sep)) from None
     except OSError as error:

@@ -1,0 +1,15 @@
+# Polygons in degrees held no station, and parts that overlapped left one out
+
+**How it showed.** On an imported mesh, ordinary GeoJSON was accepted, and every window was complete with no rows in heavy rain. A gauge inside two parts of one feature was left out of a complete window.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**Cause.** Coordinates were always taken for metres, and only the form of the rings was checked. The engine counts crossings over all parts at once.
+
+**Fix.** `scenario/polygons.py` converts degrees by the mesh's origin, refuses a file whose units are in doubt, merges parts that overlap, and refuses an invalid polygon. A table that holds no station gets a warning, for what no rule can tell, such as a national grid with no `crs`. See [the rules](../docs/scenarios.md#polygons).
+
+**Test.** `tests/scenario/test_polygons.py`, and `tests/serve/routes/test_tables.py::test_polygons_in_degrees_hold_their_stations_or_the_operator_is_told`
+
+**Cost.** On a mesh with an origin, a table in metres that lies within 360 by 90 m of the base must now name its units. Invalid polygons that used to load are refused: the coast in `test_lookups_read_back_as_they_were_written` had no area, and now has one. A run whose scenario has polygons that are now read otherwise cannot be resumed. Tables that a store already holds stay as they were.
+
+**Tried and failed.** Nothing.
