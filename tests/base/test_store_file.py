@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing, suppress
+from itertools import product
 from pathlib import Path
 from random import Random
 
@@ -278,6 +279,37 @@ def test_an_index_that_hides_the_last_report_does_not_make_the_base_go_on_from_a
     if index == "reports_by_query":
         with pytest.raises(UnreadableStore, match="is damaged"):
             Archive(path, deployment_of("base", "rain")).reports(query="wet")
+
+
+@pytest.mark.parametrize("index", ["sqlite_autoindex_reports_1", "reports_by_query"])
+def test_no_flipped_bit_of_an_index_changes_the_latest_reports_or_a_windows_revisions(tmp_path, index):
+    reports = []
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        for start_ms, revision in (10, 0), (20, 0), (10, 1), (20, 1), (10, 2):
+            for query_id, name in (2, "a"), (3, "c"):
+                n, final = len(reports), revision == 2
+                report = Report(n + 1, query_id, name, start_ms, 40, 50, revision, [], [], 0, 0, 0, 0, final)
+                reports.append(report._replace(follows=n, follows_in_query=max(n - 1, 0)))
+                store.add_report(reports[-1])
+    reads = [
+        (lambda archive: archive.latest_reports("a"), reports[::2]),
+        (lambda archive: archive.latest_reports("c", 2), reports[-3::2]),
+        (lambda archive: archive.reports(query="a"), reports[::2]),
+        (lambda archive: archive.revisions(reports[0]), reports[::4]),
+        (lambda archive: archive.revisions(reports[3]), reports[3::4]),
+        (lambda archive: archive.newest(2), reports[6]),
+    ]
+    deployment, whole = deployment_of("base", "rain"), path.read_bytes()
+    with closing(sqlite3.connect(path)) as db:
+        [(page,)] = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [index])
+    assert all(read(Archive(path, deployment)) == right for read, right in reads)
+    start, end = (page - 1) * PAGE_BYTES, page * PAGE_BYTES
+    for at, bit in product([*range(start, start + 28), *range(end - 100, end)], range(8)):
+        path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
+        with (archive := Archive(path, deployment)).visit():
+            for number, (read, right) in enumerate(reads):
+                with suppress(UnreadableStore):
+                    assert read(archive) == right, (at - start, bit, number)
 
 
 def test_damaged_totals_are_not_served(tmp_path):

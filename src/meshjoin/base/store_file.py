@@ -181,7 +181,8 @@ def damage_explained(path: Path) -> Iterator[None]:
     try:
         yield
     except (sqlite3.DatabaseError, zlib.error) as error:
-        if type(error) not in (sqlite3.DatabaseError, zlib.error):  # such as a full disk
+        is_garbled = str(error).startswith("Could not decode")  # text that is no longer UTF-8
+        if type(error) not in (sqlite3.DatabaseError, zlib.error) and not is_garbled:  # such as a full disk
             raise
         raise UnreadableStore(
             f"{path} is damaged ({error}). Move it away with its -wal and -shm, put a backup or nothing in "

@@ -181,19 +181,19 @@ class Archive:
 
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
-        newest = self._select(f"SELECT report FROM newest WHERE true {_of(query)}", _given(query))
+        last = self._last_of(query)
         page = self._reports(
             f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
         )
-        for report in page:
-            self._require((report.follows if query is None else report.follows_in_query) <= after, "a report")
-            after = report.report
-        self._require(len(page) == limit or all(number <= after for (number,) in newest), "the last report")
+        self._require_chain(page, query, after, 0 if len(page) == limit else last)
         return page
 
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """The most recent ones, oldest first."""
-        return self._reports(f"true {_of(query)} ORDER BY report DESC LIMIT ?", [*_given(query), limit])[::-1]
+        last = self._last_of(query)
+        page = self._reports(f"true {_of(query)} ORDER BY report DESC LIMIT ?", [*_given(query), limit])[::-1]
+        self._require_chain(page, query, page[0].report - 1 if len(page) == limit else 0, last)
+        return page
 
     def count_after(self, number: int) -> int:
         return sum(n for (n,) in self._select("SELECT count(*) FROM reports WHERE report > ?", [number]))
@@ -202,9 +202,16 @@ class Archive:
         return next(iter(self._reports("report = ?", [number])), None)
 
     def newest(self, query_id: int) -> Report | None:
-        """The last word on the query's newest window."""
-        found = self._reports("query_id = ? ORDER BY window_start DESC, revision DESC LIMIT 1", [query_id])
-        return next(iter(found), None)
+        """The last word on the query's newest window. A `+` keeps the search from an index."""
+        for row in self._select(
+            "SELECT report, query_id, window_start FROM newest WHERE query_id = ?", [query_id]
+        ):
+            found = self._reports(
+                "report <= ? AND +query_id = ? AND +window_start = ? ORDER BY report DESC LIMIT 1", row
+            )
+            self._require(bool(found), "the last report")
+            return found[0]
+        return None
 
     def totals(self) -> list[Total]:
         def read(db: sqlite3.Connection) -> list[Total]:
@@ -253,10 +260,18 @@ class Archive:
         return sum(size_bytes for (size_bytes,) in self._select(sql, []))
 
     def revisions(self, report: Report) -> list[Report]:
-        """Every report on the same window."""
-        return self._reports(
-            "query_id = ? AND window_start = ? ORDER BY revision", [report.query_id, report.window_start]
-        )
+        """Every report on the same window. What one index does not prove whole is looked for by the other."""
+        window = report.query_id, report.window_start
+        found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)
+        if report not in found or any(
+            (each.query_id, each.window_start, each.revision) != (*window, n) for n, each in enumerate(found)
+        ):
+            found = []
+        if found and found[-1].final:
+            return found
+        later = "query = ? AND report > ? AND +query_id = ? AND +window_start = ? AND revision >= ?"
+        given = [report.query, found[-1].report if found else 0, *window, len(found)]
+        return found + self._reports(f"{later} ORDER BY report", given)
 
     def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
         """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
@@ -347,6 +362,20 @@ class Archive:
         record = self.query(query_id)
         deployment = with_tables(self._deployment, self.table_versions(), record.tables_version)
         return Answerer(plan_query(record.sql, deployment), deployment)
+
+    def _last_of(self, query: str | None) -> int:
+        """Ask before the reports are read, since more may come meanwhile."""
+        rows = self._select(f"SELECT report FROM newest WHERE true {_of(query)}", _given(query))
+        return max((number for (number,) in rows), default=0)
+
+    def _require_chain(self, page: Sequence[Report], query: str | None, after: int, up_to: int) -> None:
+        """That these are all the reports between those numbers, and of no other query."""
+        for report in page:
+            follows = report.follows if query is None else report.follows_in_query
+            is_own = query is None or report.query.lower() == query.lower()
+            self._require(is_own and follows <= after < report.report, "a report")
+            after = report.report
+        self._require(up_to <= after, "the last report")
 
     def _require(self, is_found: bool, what: str) -> None:
         """Damage to an index hides a row, so no checksum of the row's own can show it."""

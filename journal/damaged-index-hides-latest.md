@@ -1,0 +1,15 @@
+# One flipped bit in an index made the latest reports, and a window's revisions, wrong
+
+**How it showed.** `/latest?query=` gave 11 of 23 reports, and `/revisions` hid the complete one, both with 200.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**Cause.** [The fix before](damaged-index-repeats-windows.md) guarded only `Archive.reports`.
+
+**Fix.** `latest_reports` checks the same chain, which now also refuses a repeated report or another query's. `newest` uses no index. `revisions` believes its index only for an unbroken series that ends in a final report, and looks for the rest by the other index. So those two answer rightly, and leave the damage to be found by the next check. Text that is no longer UTF-8 now counts as damage too.
+
+**Test.** `tests/base/test_store_file.py::test_no_flipped_bit_of_an_index_changes_the_latest_reports_or_a_windows_revisions` flips each of 1,024 bits of both indexes.
+
+**Cost.** As for any damage that a request finds, each `/latest` that meets it gets 500 and restarts the base. For a window that is not final, `/revisions` passes over all its query's later reports.
+
+**Tried and failed.** Taking whatever the second index finds: when that is the damaged one, it repeats revisions.
