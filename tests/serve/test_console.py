@@ -223,3 +223,12 @@ def test_windows_whose_revisions_a_rollback_took_are_filled_in_again(mesh, clien
         mesh.strike_base("rollback", for_s=20)
         mesh.advance(700)
         shows_every_window()
+
+
+def test_more_tabs_than_a_browser_has_connections_all_stay_live(flooded):
+    with browsing(flooded) as page:
+        window = page.context.browser.new_context()
+        tabs = [window.new_page() for _ in range(7)]
+        for tab in tabs:
+            tab.goto(flooded.access.console_url)
+            expect(tile(tab, "Matches")).to_have_text("1 of 1 query")

@@ -1,8 +1,7 @@
 // The public API, which is all that the console uses. The token is kept for this tab alone.
 
 const ROOT = "/api/v1";
-const SAY_EVERY_MS = 1_000;
-const SILENT_STREAM_MS = 20_000; // several keep-alives
+const SILENT_STREAM_MS = 20_000;
 const ANSWER_MS = 120_000; // the base may be planning
 // Under this name the base holds the console's place, also between one stream and the next.
 const READER = `console-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
@@ -52,25 +51,23 @@ export async function download(report, format) {
 export const leave = () => request("GET", `/leave?reader=${READER}`, { keepalive: true }).catch(() => {});
 
 // EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
-// It ends soon after it has brought reports: to open the next is to tell the base how far the console has got.
+// It ends once it has caught up, since a browser has only six connections to the base for all its tabs.
+// To open the next is to tell the base how far the console has got.
 export async function* reportsAfter(number) {
   const silence = new AbortController();
   const unlessSilent = (promise) => {
     const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
     return promise.finally(() => clearTimeout(alarm));
   };
-  const path = `/stream?after=${number}&reader=${READER}&passing=true`;
+  const path = `/stream?after=${number}&reader=${READER}&passing=true&follow=false`;
   const response = await unlessSilent(request("GET", path, { signal: silence.signal }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  const sayAt = performance.now() + SAY_EVERY_MS;
-  for (let unread = "", hasNews = false; !hasNews || performance.now() < sayAt; ) {
+  for (let unread = ""; ; ) {
     const { value, done } = await unlessSilent(reader.read());
     if (done) return;
     const lines = (unread + value).split("\n");
     unread = lines.pop();
     const events = lines.filter((line) => line.startsWith("data: "));
-    hasNews ||= events.length > 0;
     yield* events.map((line) => JSON.parse(line.slice(6)));
   }
-  await reader.cancel();
 }
