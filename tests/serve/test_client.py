@@ -1,7 +1,9 @@
 """The client and the commands while the base is away, or has lost what they were reading."""
 
 import json
+import time
 from itertools import islice
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -9,6 +11,7 @@ import typer
 
 from meshjoin.cli import once, query
 from meshjoin.cli.main import EXIT_CODES
+from meshjoin.serve.errors import Unreachable
 from meshjoin.serve.questions import Asking
 from tests.serve.meshes import flood
 
@@ -85,3 +88,40 @@ def test_a_question_rides_out_a_restart_and_never_mixes_two_answers(flooded, cli
     with pytest.raises(typer.Exit):
         once.once(sql, "240", "270", as_json=True)
     assert json.loads(capsys.readouterr().out)["data"] == rows
+
+
+@pytest.mark.parametrize(("patience_s", "more_failures"), [(5, 0), (120, 3)])
+def test_a_watch_that_was_suspended_tries_again_on_waking(
+    flooded, client, monkeypatch, patience_s, more_failures
+):
+    suspended_s = []
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + sum(suspended_s), sleep=time.sleep)
+    monkeypatch.setattr("meshjoin.serve.client.time", clock)
+    failures = lambda _: suspended_s.append(3_600) or BAD_GATEWAY, *[BAD_GATEWAY] * more_failures
+    meddle(client, monkeypatch, "/stream", *failures)
+    assert next(client.watch(patience_s=patience_s)).report == 1
+
+
+def test_a_watch_still_gives_up_on_a_base_that_stays_away(client, monkeypatch):
+    meddle(client, monkeypatch, "/stream", *[BAD_GATEWAY] * 10)
+    with pytest.raises(Unreachable):
+        next(client.watch(patience_s=0.5))
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_ctrl_c_does_not_cancel_the_same_question_of_another(flooded, client, monkeypatch, is_first):
+    asking = Asking(sql="SELECT node, ts FROM rain", from_ms=240_000, to_ms=270_000)
+    with flooded.client() as other:
+        theirs = [] if is_first else [other.ask(asking)]
+
+        def interrupt(_):
+            theirs.append(other.ask(asking))
+            raise KeyboardInterrupt
+
+        meddle(client, monkeypatch, "")
+        monkeypatch.setattr(once, "time", SimpleNamespace(sleep=interrupt))
+        with pytest.raises(KeyboardInterrupt):
+            once.once(asking.sql, "240", "270")
+        flooded.advance(300)
+        assert other.question(theirs[0].id).state == "complete"
+        assert sorted(question.state for question in other.questions()) == ["cancelled", "complete"]

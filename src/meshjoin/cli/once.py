@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import secrets
 import sys
 import time
 from contextlib import suppress
@@ -50,7 +51,12 @@ def once(
         now_ms, began = mesh.status().now_ms, mesh.deployment().start
         from_ms, to_ms = time_ms(start, now_ms, began), time_ms(end, now_ms, began)
         asking = Asking.model_construct(  # the base will say what is wrong with it
-            sql=sql, from_ms=from_ms, to_ms=to_ms, patience_s=patience, override_energy=override
+            sql=sql,
+            from_ms=from_ms,
+            to_ms=to_ms,
+            patience_s=patience,
+            override_energy=override,
+            asker=secrets.token_hex(8),  # or Ctrl-C would cancel it for whoever else has asked the same
         )
         preview = mesh.preview_question(asking)
         if preview.cost:

@@ -138,9 +138,13 @@ class Client:
         A report counts as taken once the next is asked for. The stream is then soon reopened after it, which
         tells the base that a wipe need not bring its window back. The old stream is kept until the new one
         has spoken: if the run has ended, what it has already been sent is all that there will be.
+
+        Time for which this process was suspended says nothing of the base. So a try counts for no longer than
+        it can take, and only one that began with all patience spent is the last.
         """
-        heard_s = time.monotonic()
-        while time.monotonic() - heard_s <= patience_s:
+        away_s = 0.0
+        while True:
+            heard_s = time.monotonic()
             said, said_s, stream = after, time.monotonic(), self._stream(query, after)
             try:
                 lines = next(stream, None)
@@ -150,7 +154,7 @@ class Client:
                             report = schemas.Report.model_validate_json(line.removeprefix("data: "))
                             yield report
                             after = report.report
-                        heard_s = time.monotonic()
+                        heard_s, away_s = time.monotonic(), 0.0
                     if after != said and heard_s - said_s >= SAY_EVERY_S:
                         lines, said_s = _first_word(fresh := self._stream(query, after)), time.monotonic()
                         if lines:
@@ -162,7 +166,9 @@ class Client:
                 time.sleep(RECONNECT_S)
             finally:
                 stream.close()
-        raise Unreachable(self._url)
+            if away_s > patience_s:
+                raise Unreachable(self._url)
+            away_s += min(time.monotonic() - heard_s, SILENT_STREAM_S)
 
     def matches(self) -> list[schemas.Matches]:
         return self._get(list[schemas.Matches], "/matches")

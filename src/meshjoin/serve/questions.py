@@ -18,6 +18,9 @@ class Asking(Override):
     from_ms: Milliseconds
     to_ms: Milliseconds = Field(description="Readings at this very time are left out.")
     patience_s: float = Field(300, ge=60, le=86_400, description="How long to go on while nothing new comes.")
+    asker: str = Field(
+        "", pattern="^[A-Za-z0-9_-]{0,64}$", description="Askers with different names never share a question."
+    )
 
 
 class QuestionCost(BaseModel):

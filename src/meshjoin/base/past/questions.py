@@ -50,6 +50,7 @@ class Asked:
     from_ms: int
     to_ms: int
     patience_ms: int = PATIENCE_MS
+    asker: str = ""  # keeps it apart from the same question of another, who may cancel that
 
     @property
     def statement(self) -> str:

@@ -97,7 +97,7 @@ def get_answer(
 
 
 def _asked(body: Asking) -> questions.Asked:
-    return questions.Asked(body.sql, body.from_ms, body.to_ms, round(1000 * body.patience_s))
+    return questions.Asked(body.sql, body.from_ms, body.to_ms, round(1000 * body.patience_s), body.asker)
 
 
 def _described(question: questions.Question) -> Question:
