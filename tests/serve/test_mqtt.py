@@ -3,16 +3,20 @@
 import getpass
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
 import sys
 from contextlib import closing
 from itertools import islice
+from pathlib import Path
 
 import pyarrow.parquet as pq
+import pytest
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.publish import multiple
 
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.broker import Broker
@@ -27,9 +31,11 @@ from tests.serve.programs import program
 
 
 class Mosquitto:
-    """It keeps its subscribers' sessions on disk, as a broker must if they are to lose nothing."""
+    """It keeps its subscribers' sessions on disk, as a broker must if they are to lose nothing.
 
-    def __init__(self, folder):
+    With an access list, mosquitto 2.0.11 queues nothing after a restart until the subscriber is back."""
+
+    def __init__(self, folder, settings="", has_access_list=False):
         self._reserved = socket.socket()  # bound as mosquitto can share it
         self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._reserved.bind((LOOPBACK, 0))
@@ -40,12 +46,18 @@ class Mosquitto:
         self._command[-1].write_text(
             f"listener {self.port} {LOOPBACK}\nallow_anonymous true\nuser {getpass.getuser()}\n"
             f"log_dest none\npersistence true\npersistence_location {folder}/\n"
-            f"acl_file {self._access_list}\n"
+            + f"acl_file {self._access_list}\n" * has_access_list
+            + settings
         )
         self.start()
 
     def start(self):
         self._process = subprocess.Popen(self._command)
+
+    def forget(self, settings):
+        self.stop()
+        self._command[-1].write_text(self._command[-1].read_text().replace(settings, ""))
+        self.start()
 
     def let_write(self, topics):
         self._access_list.write_text(f"topic read #\ntopic readwrite {topics}\n")
@@ -171,7 +183,7 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
 
 def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
     with (
-        closing(Mosquitto(tmp_path)) as broker,
+        closing(Mosquitto(tmp_path, has_access_list=True)) as broker,
         closing(Consumer(broker.port)) as consumer,
         closing(
             VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
@@ -191,6 +203,63 @@ def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
         broker.let_write("#")
         eventually(lambda: len(consumer.messages) >= len(numbers))
         assert [json.loads(message.payload)["report"] for message in consumer.messages] == numbers
+
+
+@pytest.mark.parametrize("limit", ["max_packet_size 200\n", "message_size_limit 200\n"])
+def test_a_report_that_is_too_large_for_the_broker_is_logged_as_refused_and_waits(tmp_path, limit):
+    with (
+        closing(Mosquitto(tmp_path, limit)) as broker,
+        closing(Consumer(broker.port)) as consumer,
+        closing(
+            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        ) as mesh,
+        mesh.client() as client,
+    ):
+        mesh.advance(WARMUP_S + 170)
+        numbers, log = [report.report for report in client.reports()], mesh.folder / LOG_NAME
+        eventually(lambda: log.read_text().count("mqtt refused") + log.read_text().count("mqtt disc") > 2)
+        assert re.search("mqtt refused.*too large", log.read_text())
+        broker.forget(limit)
+        eventually(lambda: [report["report"] for report in consumer.reports()] == numbers)
+
+
+def test_a_broker_that_is_set_up_as_the_guide_says_keeps_a_long_absences_reports(tmp_path):
+    guide = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
+    settings = "".join(re.findall(r"^    (max_queued_\w+ \d+\n)", guide, re.MULTILINE))
+    with closing(Mosquitto(tmp_path, settings)) as broker:
+        Consumer(broker.port).close()
+        multiple([("basin/reports/flood", str(n), 1, False) for n in range(1_200)], LOOPBACK, broker.port)
+        with closing(Consumer(broker.port)) as consumer:
+            eventually(lambda: consumer.messages)
+            multiple([("basin/reports/flood", "end", 1, False)], LOOPBACK, broker.port)
+            eventually(lambda: consumer.messages[-1].payload == b"end")
+            assert len(consumer.messages) == 1_201
+
+
+def test_a_consumer_can_see_and_fill_the_gap_that_a_brokers_full_queue_leaves(tmp_path):
+    with (
+        closing(Mosquitto(tmp_path, "max_queued_messages 2\nmax_inflight_messages 1\n")) as broker,
+        closing(
+            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        ) as mesh,
+        mesh.client() as client,
+    ):
+        Consumer(broker.port).close()
+        mesh.advance(WARMUP_S + 350)
+        missed = client.latest()[0].report
+        eventually(lambda: Cursors.of_run(mesh.folder).broker == missed)
+        with closing(Consumer(broker.port)) as consumer:
+            eventually(lambda: len(consumer.messages) >= 2)
+            mesh.advance(30)
+            eventually(lambda: consumer.reports()[-1]["report"] > missed)
+        had = [0]
+        for report in consumer.reports():
+            if report["follows"] > had[-1]:
+                had += [
+                    each.report for each in client.reports(after=had[-1]) if each.report < report["report"]
+                ]
+            had.append(report["report"])
+        assert len(consumer.reports()) < had[-1] and had == list(range(had[-1] + 1))
 
 
 @known_issue("broker-backlog-is-slow")

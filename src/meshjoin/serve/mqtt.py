@@ -32,6 +32,7 @@ BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
 LONGEST_RECONNECT_S = 5
 AFTER_REFUSAL_S = 2
+REFUSING_HANG_UPS = 2  # on one report. The first may be an outage
 LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
 
 
@@ -41,6 +42,7 @@ class Publisher:
         self._cursor = run_folder / BROKER_NAME
         self.acknowledged = Cursors.of_run(run_folder).broker or 0
         self._answers = SimpleQueue[ReasonCode]()
+        self._hang_ups, self._was_accepted = SimpleQueue[ReasonCode](), False
         self._client = client = Client(
             CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}", protocol=MQTTProtocolVersion.MQTTv5
         )
@@ -88,8 +90,15 @@ class Publisher:
     def _deliver(self, report: Report, stop: threading.Event) -> bool:
         """The client sends it again after each reconnection, until the broker has answered."""
         topic = f"{self._broker.prefix}/reports/{report.query}"
-        self._client.publish(topic, self._results.as_json(report), AT_LEAST_ONCE)
+        payload, hang_ups = self._results.as_json(report).encode(), 0
+        self._hang_ups = SimpleQueue()
+        self._client.publish(topic, payload, AT_LEAST_ONCE)
         while not stop.is_set():
+            with suppress(Empty):
+                said, hang_ups = self._hang_ups.get_nowait(), hang_ups + 1
+                if hang_ups >= REFUSING_HANG_UPS:  # not every broker says why, or says it legibly
+                    why = f"the broker hangs up on it ({said}): its {len(payload):,} bytes may be too large"
+                    log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=why)
             with suppress(Empty):
                 if (reason := self._answers.get(timeout=POLL_S)).is_failure:
                     log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
@@ -103,6 +112,7 @@ class Publisher:
             disk.put(self._cursor, b"%d" % self.acknowledged)
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:
+        self._was_accepted = not reason.is_failure
         if reason.is_failure:
             log("mqtt refused", logging.ERROR, broker=self._broker.host, reason=str(reason))
         else:
@@ -111,4 +121,7 @@ class Publisher:
     def _on_disconnect(
         self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any
     ) -> None:
+        if self._was_accepted:
+            self._was_accepted = False
+            self._hang_ups.put(reason)
         log("mqtt disconnected", logging.WARNING, broker=self._broker.host, reason=str(reason))
