@@ -21,8 +21,9 @@ from meshjoin.base.desk import Desk
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
+from meshjoin.base.health.air import Spells
 from meshjoin.base.health.batteries import Batteries
-from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.detector import ALIVE, GONE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.health.topology import Topology
@@ -40,7 +41,7 @@ from meshjoin.base.scheduler import Scheduler
 from meshjoin.base.store import CatalogCopy, Store, StoreError
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import Outbox
-from meshjoin.net.timing import Timing, next_multiple
+from meshjoin.net.timing import LONGEST_SPELL_MS, Timing, next_multiple
 from meshjoin.planner.admission import Wear
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
@@ -52,6 +53,7 @@ from meshjoin.wire.frame import Frame
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
 AWAY_MS = 8_000  # that it may take the base to notice that a node is back
+RETURN_MS = 10_000  # from the end of a round, for a district that was cut off to find its way out
 QUIET_TRIES = 12
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 PAST_HUSH_MS = (
@@ -90,7 +92,7 @@ class Base:
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
         self.controller.reconciler.resume(now_ms, store.state("unplaced"))
-        self.topology = Topology(deployment, store.state("hellos"))
+        self.topology = Topology(deployment, store.state("hellos"), store.state("undercounted"))
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
@@ -200,7 +202,12 @@ class Base:
 
     def wear(self) -> Wear:
         end_ms = max(self._round.end_ms, 0)
-        return Wear(end_ms, self.batteries.used_j(end_ms))
+        return Wear(end_ms, self.batteries.used_j(end_ms), self.spells() == Spells.WEARING)
+
+    def spells(self) -> Spells:
+        end_ms, controller = self._round.end_ms, self.controller
+        speakers = int((controller.statistics.spoke_ms >= max(end_ms - controller.round_ms, 0)).sum())
+        return self.monitor.air.spells(end_ms, speakers)
 
     def snapshot(self, now_ms: int) -> Snapshot:
         mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)
@@ -242,10 +249,13 @@ class Base:
             if self._roll_call.is_isolated or self.past.is_starved(now_ms):
                 self.past.step(now_ms, self._standing(now_ms))
             return True
+        self._reached_ms[self.monitor.reach.reachable] = now_ms
         backlog = partial(self._backlog, now_ms, lacking)
         self._scheduler.step(now_ms, lacking, backlog, self._roll_call.called_ms)
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
-        return is_busy or not self._downlink.is_idle
+        if not is_busy and round_.phase == Phase.REPAIRING and windows.is_worth_revising:
+            windows.revise(now_ms, self._standing(now_ms))
+        return is_busy or windows.is_worth_revising or not self._downlink.is_idle
 
     def _plan(self, now_ms: int) -> None:
         """Takes up the plan that is ready, and begins the next if there is cause."""
@@ -293,6 +303,7 @@ class Base:
         ):
             if BASE not in topology.hellos or not topology.hellos[BASE].heard:
                 topology.add_hello(BASE, radio.hello())
+                topology.note_survey(radio.survey_frames, self._timing.survey_ms)
             self._scheduler.call_roll(
                 now_ms, roll_call.begin(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
             )
@@ -326,6 +337,7 @@ class Base:
                 self.store.add_batches(min(joined).start_ms, round_.end_ms, pack_batches(joined))
             if not self.topology.is_saved and self._roll_call.called_ms is None:
                 self.store.put_state("hellos", self.topology.state)
+                self.store.put_state("undercounted", self.topology.undercounted)
                 self.topology.is_saved = True
 
     @property
@@ -366,11 +378,23 @@ class Base:
         until_ms = self._round.end_ms - self.controller.round_ms * ~self.topology.is_known
         is_confirmed = self._scheduler.escalation.confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
-        is_recent = now_ms - self._reached_ms < self._deployment.settings.deadline_ms
-        may_return = is_recent & self.monitor.air.has_spells(now_ms)
+        may_return = self._may_return(now_ms)
         # Links fail by chance too. A node that is heard again at once was never out of reach.
         has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)
         return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due, may_return)
+
+    def _may_return(self, now_ms: int) -> np.ndarray:
+        """A spell could explain its silence, even if it is the first. Or it has yet to speak for itself in
+        this round, or a node has come back that may lead to it."""
+        monitor, detector, end_ms = self.monitor, self.monitor.detector, self._round.end_ms
+        deadline_ms = self._deployment.settings.deadline_ms
+        spell_ms = LONGEST_SPELL_MS if monitor.air.has_spells(now_ms) else deadline_ms // 2
+        is_recent = now_ms - np.maximum(self._reached_ms, detector.heard_ms) < spell_ms
+        is_early = now_ms - end_ms < min(
+            RETURN_MS * (1 + monitor.air.is_harsh), self.controller.round_ms // 2
+        )
+        is_early &= bool((detector.state == GONE).any())
+        return is_recent | is_early | (~monitor.reach.cut_off & (detector.returned_ms.max() > end_ms))
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
         """What incomplete windows, unread batches and questions about the past lack."""
