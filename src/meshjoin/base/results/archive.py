@@ -361,7 +361,7 @@ class Archive:
     def _load_answerer(self, query_id: int) -> Answerer:
         record = self.query(query_id)
         deployment = with_tables(self._deployment, self.table_versions(), record.tables_version)
-        return Answerer(plan_query(record.sql, deployment), deployment)
+        return Answerer(plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def _last_of(self, query: str | None) -> int:
         """Ask before the reports are read, since more may come meanwhile."""
