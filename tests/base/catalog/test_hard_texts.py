@@ -124,14 +124,18 @@ def test_a_long_chain_of_or_is_not_deep(api):
 
 
 def test_a_text_that_an_earlier_version_admitted_is_still_loaded(tmp_path, monkeypatch):
-    select = "SELECT r.node, s.node FROM rain r JOIN soil s USING (catchment) ORDER BY r.node, r.ts LIMIT 3"
+    tables = "rain r JOIN soil s USING (catchment) JOIN thresholds USING (catchment)"
+    select = f"SELECT r.node, s.node FROM {tables} ORDER BY r.node, r.ts LIMIT 3"
     sql = f"CREATE QUERY {{}} AS {select} WINDOW TUMBLING (SIZE 1 MINUTE)"
     with closing(Store(tmp_path / "store", False, 0)) as store:
         with monkeypatch.context() as earlier:
-            earlier.setattr(Sandbox, "check_new", lambda *_: None)
+            earlier.setattr(Sandbox, "tie_in", lambda *_: None)
             assert (
                 CatalogApi(Catalog(BASIN, store), lambda *_: [], False).submit(0, sql.format("old")).admitted
             )
         api = CatalogApi(Catalog(BASIN, store), lambda *_: [], False)
         assert [entry.answerer.query.name for entry in api.catalog.running] == ["old"]
         assert not api.submit(0, sql.format("new")).admitted
+        assert api.load_table(1, "thresholds", BASIN.lookups["thresholds"]).first_windows_ms.keys() == {"old"}
+        api.pause(2, "old")
+        assert api.resume(3, "old").admitted

@@ -9,7 +9,8 @@ SHOWN = f"SELECT r.node, r.ts, mm, s.node AS probe, s.ts AS probe_ts, saturation
 
 
 def admit(select):
-    SANDBOX.check_new(SANDBOX.prepare(select), select)
+    if tie := SANDBOX.tie_in(SANDBOX.prepare(select), select):
+        raise tie
 
 
 @pytest.mark.parametrize(

@@ -76,6 +76,7 @@ class Entry:
 class Planned(NamedTuple):
     deployment: Deployment
     outcome: tuple[Answerer, Cost] | QueryError
+    tie: QueryError | None = None  # for which it is refused, unless it is an admitted text that goes on
 
     def has_tables_of(self, deployment: Deployment) -> bool:
         """The very same tables: one may have been loaded or restored while it was being planned."""
@@ -91,7 +92,8 @@ def plan_and_price(sql: str, deployment: Deployment) -> Planned:
             answerer = Answerer(plan_query(sql, deployment), deployment)
             if _pairs_too_many(answerer.joins):
                 raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
-            return Planned(deployment, (answerer, cost_of(answerer, deployment)))
+            tie = answerer.sandbox.tie_in(answerer.prepared, answerer.query.sql)
+            return Planned(deployment, (answerer, cost_of(answerer, deployment)), tie)
     except QueryError as error:
         return Planned(deployment, error)
 
@@ -178,6 +180,8 @@ class Catalog:
             planned = plan_and_price(record.sql, deployment)
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
+        if planned.tie and not any(old.admitted and old.sql == record.sql for old in self.named(record.name)):
+            raise planned.tie
         answerer, cost = planned.outcome
         entry = self._entry_of(record, answerer.query, planned.deployment)
         entry.answerer, entry.cost = answerer, cost

@@ -38,9 +38,9 @@ class Answerer:
         self._deployment = deployment
         self.tree = read_select(query.select)
         self.scopes = Scopes(self.tree, deployment)
-        self._prepared = self.sandbox.prepare(query.select)
-        self.schema: pa.Schema = self._prepared.schema
-        self.tables = self._prepared.tables  # that it reads, in lower case
+        self.prepared = self.sandbox.prepare(query.select)
+        self.schema: pa.Schema = self.prepared.schema
+        self.tables = self.prepared.tables  # that it reads, in lower case
         self.pair_listing = self._as_pair_listing()
         """If there is one, it gives the same rows as `answer`, faster."""
 
@@ -48,7 +48,7 @@ class Answerer:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
-                answer = self.sandbox.run(self._prepared, readings, None, ANSWER_LIMIT_S)
+                answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S)
             else:
                 tables = self._as_tables(partials)
                 answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S)
@@ -73,7 +73,7 @@ class Answerer:
 
     @cached_property
     def _influence(self) -> Influence:
-        return Influence(self.tree, self.scopes, self.sandbox, self._prepared)
+        return Influence(self.tree, self.scopes, self.sandbox, self.prepared)
 
     @cached_property
     def _over_partials(self) -> Prepared:

@@ -45,7 +45,7 @@ from meshjoin.query.sql.statement import Statement, read_statement
 def plan_query(sql: str, deployment: Deployment, is_admitted: bool = False) -> Query:
     """Plans one CREATE QUERY statement. Raises QueryError, and nothing else, whatever the text.
 
-    One that `is_admitted` is spared the refusals that earlier versions did not make: its run must go on."""
+    One that `is_admitted` is spared a refusal that earlier versions did not make: its run must go on."""
     with as_refusals(sql):
         return _plan(sql, deployment, is_admitted)
 
@@ -77,7 +77,7 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
     statement = read_statement(sql, partial(_binds, sandbox))
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     if not is_admitted:
-        sandbox.check_new(prepared, statement.text)
+        sandbox.check_codes(prepared, statement.text)
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     inner = statement.tree.find_all(exp.Query, exp.Window)
     is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)

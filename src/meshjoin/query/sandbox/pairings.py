@@ -5,6 +5,7 @@ This finds the values that an order plainly leaves open. As in `ordering`, any d
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.tree import Node, column_name, walk
@@ -43,17 +44,35 @@ class Pairing:
 
     def _speaks_for(self, key: Node, alias: str) -> bool:
         """A bare name means the column that is shown under it. One also stands for its equal elsewhere."""
-        name, outputs = column_name(key), self.select.get("select_list", [])
-        shown = (each for each in outputs if column_name(each) == name or each.get("class") == "STAR")
-        table = _table_of(key) or _table_of(next((each for each in shown if "alias" not in each), key))
-        parts = list(walk({key: self.select.get(key) for key in ("from_table", "where_clause")}))
-        equated = (
-            {(_table_of(each), column_name(each)) for each in (part["left"], part["right"])}
+        name = column_name(key)
+        table = _table_of(key) or self._shown.get(name, self._shown.get("", ""))
+        is_equal = frozenset([(table, name), (alias, name)]) in self._equated
+        return table in ("", alias) or name in self._shared or is_equal
+
+    @cached_property
+    def _shown(self) -> dict[str, str]:
+        """The table of the first column that is shown under each name. A star has no name."""
+        plain = (each for each in reversed(self.select.get("select_list", [])) if "alias" not in each)
+        return {
+            column_name(each): _table_of(each) for each in plain if each["class"] in ("COLUMN_REF", "STAR")
+        }
+
+    @cached_property
+    def _shared(self) -> set[str]:
+        return {
+            fold_case(name)
+            for part in walk(self.select["from_table"])
+            for name in part.get("using_columns", [])
+        }
+
+    @cached_property
+    def _equated(self) -> set[frozenset[tuple[str, str]]]:
+        parts = walk({key: self.select.get(key) for key in ("from_table", "where_clause")})
+        return {
+            frozenset((_table_of(each), column_name(each)) for each in (part["left"], part["right"]))
             for part in parts
             if part.get("type") == "COMPARE_EQUAL" and "left" in part
-        )
-        is_shared = any(name in map(fold_case, part.get("using_columns", [])) for part in parts)
-        return table in ("", alias) or is_shared or {(table, name), (alias, name)} in equated
+        }
 
 
 def star_table(star: Node) -> list[str]:

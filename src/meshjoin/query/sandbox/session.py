@@ -116,12 +116,19 @@ class Sandbox:
         except QueryFailed as failure:
             raise _placed(listing.select, statement, 0, failure.reason) from None
 
-    def check_new(self, prepared: Prepared, statement: str) -> None:
-        """For what is refused only in a text that has yet to be admitted. Raises QueryError."""
+    def tie_in(self, prepared: Prepared, statement: str) -> QueryError | None:
+        """One that a join leaves open. Earlier versions admitted those, so `prepare` lets them through."""
+        try:
+            check_ordering(prepared.tree, replace(self._columns, measured=self._measured))
+        except Refusal as refusal:
+            return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
+        return None
+
+    def check_codes(self, prepared: Prepared, statement: str) -> None:
+        """Raises QueryError."""
         tables = self._tables(prepared.tables, self.no_readings, None)
         codes = pointed_codes(self._static.get(name, self.nodes) for name in sorted(tables))
         try:
-            check_ordering(prepared.tree, replace(self._columns, measured=self._measured))
             if any(codes.values()):
                 check_casts(prepared.tree, json.loads(ask("bind", prepared.select, tables)), codes)
         except Refusal as refusal:
