@@ -25,3 +25,6 @@ A step to a child always leaves a copy.
 **Cost.** The first report after a real failure comes about 35 s after its window, not 10 s. Where links have spells, those of the first two minutes come at their deadline. The busiest node of the line spends no more.
 
 **Tried and failed.** Nothing. A spell has no longest length, so one can always outlast a deadline.
+
+**Measured at `0522ac6`,** with the other mends of its time. The first battery lasts 536 days on `tarrow`, 295 on `gusty` and 173 on `scatter`, with one seed, against 536, 302 and 178 before.
+Fresh small seeds were late in none of 47, and with `--odd` in 1 of 30. Before, it was none of 30, and 1 of 18.

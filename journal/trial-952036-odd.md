@@ -1,0 +1,16 @@
+# Odd trial 952036: a district came back by a link that it did not know, and did not speak up
+
+**How it showed.** Three first reports of the window to 1980 s named a source whose partition had ended 30 s before, after 25 minutes. No other promise was broken.
+
+**Found by.** Drawn trials, after [the mend for such returns](written-off-returns-late.md).
+
+**Cause.** The source was GONE, and so was counted on to speak. Its table held only two neighbours, both inside the district, and not the one that now led out. It and one of them each took the other for a route,
+so neither solicited, and there was no failed way out to try. The backlog's probe found it at 2003 s, 13 s after the reports.
+
+**Fix.** None. It is open. A node whose batch is parked could solicit once in a round. But all its neighbours that believe in a route would answer, so the cost to a large district must be measured first.
+
+**Test.** The saved trial, in `tests/lab/still_failing/`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing yet.
