@@ -32,3 +32,5 @@ The test is `tests/stories/test_full_air.py::test_a_crowd_that_is_admitted_on_a_
 
 **Still open.** All nodes share one try, and so long a one would break the deadline of a deep mesh. So a crowd farther out is as it was. This is the known issue `crowd-jams-its-own-air`:
 `tests/stories/test_still_late.py::test_a_crowd_that_lies_three_hops_from_the_base_settles_on_a_slow_radio`.
+
+**Independent check.** That second fix measured a crowd in full frames. So 60 nodes on a radio with frames of up to 222 bytes, which had been on time, got tries of 4.6 s, were late, and lasted 71 days. A crowd is now measured in frames of at most 40 bytes, and must take the air of 24 full ones (`test_a_radio_that_allows_long_frames_does_not_make_a_crowd_of_sixty`).

@@ -14,6 +14,8 @@ from typing import Any
 
 BASE = 0
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
+CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
+USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
 MAX_NODE_ID = 65_534
 VALUE_MIN, VALUE_MAX = -32_768, 32_767
 NULL_VALUE = VALUE_MIN  # only in a nullable column. To a node, it is a number like any other
@@ -69,6 +71,10 @@ class Radio:
     wake_ms: float = 1
     tx_mw: float = 67
     rx_mw: float = 24
+
+    @property
+    def usual_airtime_us(self) -> int:
+        return self.airtime_us(min(self.payload_bytes, USUAL_FRAME_BYTES))
 
     def airtime_us(self, payload_bytes: int) -> int:
         return (self.overhead_bytes + payload_bytes) * 8_000_000 // self.bitrate
@@ -154,9 +160,8 @@ class Deployment:
         radio, stations = self.settings.radio, self.stations
         away_m = [math.hypot(each.x - stations[0].x, each.y - stations[0].y) for each in stations[1:]]
         near = sum(each <= radio.range_m for each in away_m)
-        is_crowd = (
-            near * radio.airtime_us(radio.payload_bytes) > CROWD_US and max(away_m) <= 2 * radio.range_m
-        )
+        least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
+        is_crowd = near * radio.usual_airtime_us > least_us and max(away_m) <= 2 * radio.range_m
         if (crowd := near * is_crowd) != self.settings.crowd:
             object.__setattr__(self, "settings", replace(self.settings, crowd=crowd))
 

@@ -18,10 +18,8 @@ DETOUR_REST_MS = 5_000  # when every neighbour has failed
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
 CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
 TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
-CROWD_TRIES, CROWD_FLOOD_TRIES = (
-    5,
-    12,
-)  # in which all of a crowd can send a frame. In a flood, most keep quiet
+CROWD_TRIES = 5  # in which all of a crowd can send a frame
+CROWD_FLOOD_TRIES = 12  # the same in a flood, where most keep quiet
 CROWD_SURVEY_TURNS = 8  # full frames from each node, that take as long as its short ones of the survey
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
 
@@ -42,7 +40,7 @@ class Timing(NamedTuple):
         try_ms = max(try_ms, 1)
         crowded_ms = max(try_ms, int(CROWDED_FRAMES * radio.airtime_us(radio.payload_bytes)) // 1000)
         survey_ms = max(10_000, min(settings.warmup_ms // 15, 40_000))
-        if turn_ms := settings.crowd * radio.airtime_us(radio.payload_bytes) // 1000:
+        if turn_ms := settings.crowd * radio.usual_airtime_us // 1000:
             try_ms, crowded_ms = (
                 max(try_ms, turn_ms // CROWD_TRIES),
                 max(crowded_ms, turn_ms // CROWD_FLOOD_TRIES),
