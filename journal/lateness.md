@@ -88,5 +88,5 @@ All the mends for lateness after `3f7c200`, together. Days until the first batte
 
 `scatter` has constant faults, and does not demand the season of 180 days, but it used to last it.
 
-The referee holds on 33 of its 34 scenarios. In `long-valley-damage`, which held before, six first reports name a reachable source. That is open, and has not been traced.
+The referee holds on 33 of its 34 scenarios. In `long-valley-damage`, which held before, six first reports name a reachable source. That has since been [mended](requests-hold-up-the-wave-they-ask-for.md).
 Whether fresh large trials are late less often than before has not been measured.

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from meshjoin.base.backfill.downlink import Downlink
+from meshjoin.base.backfill.downlink import QUEUED_MS, Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import FEW_SOURCES, NOTHING_LACKING, Lacking, Rechecks
 from meshjoin.base.health.batteries import Batteries
@@ -57,7 +57,7 @@ class Station:
             FloodedRequests(WORKLOAD), Rechecks(SIZE, 1000 * END_S), self.radio,
         )  # fmt: skip
         self.now_ms, self.lacking, self.backlog = 1000 * END_S, NOTHING_LACKING, {}
-        self.wave_s, self.due = WAVE_S, []
+        self.wave_s, self.due, self.called_ms = WAVE_S, [], None
         self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
 
     def lack(self, stations, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
@@ -76,7 +76,7 @@ class Station:
                 round_.apply(Event.END_IS_NEAR)
             self.downlink.expire(self.now_ms)
             each_step()
-            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog, None)
+            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog, self.called_ms)
         self.now_ms = round(1000 * until_s)
         return self
 
@@ -260,3 +260,47 @@ def test_a_few_sources_behind_suspects_are_asked_without_waiting_for_those_to_be
     base.scheduler.monitor.end_roll_call(base.now_ms, np.array(GAUGES[:16]))
     base.lack(far := GAUGES[-3:])
     assert {node for _, node in base.run_to(END_S + 6).requests()} == set(far)
+
+
+def test_those_that_answered_the_roll_call_are_asked_first_and_apart(base):
+    base.run_to(END_S + 10).lack(GAUGES[:8])
+    base.scheduler.monitor.heard(base.now_ms, [*RELAYS, *GAUGES[4:8]])
+    base.scheduler.step(base.now_ms, base.lacking, dict, base.now_ms - 1_000)
+    asked = [set(flight.orders) for flight in base.downlink._flights.values()]
+    assert asked[0] <= set(GAUGES[4:8])
+    assert all(each <= set(GAUGES[:4]) or each <= set(GAUGES[4:8]) for each in asked)
+
+
+def test_the_backlog_gives_way_to_a_roll_call_for_half_a_minute_and_not_for_all_the_hellos(base):
+    base.backlog, base.called_ms = needs(FEW, *OLD), 1000 * END_S
+    answer = Bounded(0, *OLD, ())
+
+    def answer_all():
+        for gauge in FEW:
+            base.downlink.answered(base.now_ms, gauge, answer)
+
+    turns_s = {at_s for at_s, _ in base.run_to(END_S + 2 * ROUND_S, answer_all).requests()}
+    first = {at_s for at_s in turns_s if at_s < END_S + ROUND_S}
+    assert len(first) == 1 and len(turns_s - first) > 5
+
+
+def test_nobody_is_asked_for_a_hello_while_a_roll_call_may_bring_it(base):
+    del base.scheduler.monitor.topology.hellos[FEW[0]]
+    base.called_ms = 1000 * END_S
+    assert not base.run_to(END_S + 2 * ROUND_S).radio.orders
+    base.called_ms = None
+    assert any(order.introduce for *_, order in base.run_to(END_S + 3 * ROUND_S).radio.orders)
+
+
+def test_an_overdue_backlog_is_not_kept_to_a_trickle_by_round_trips_that_are_always_long(base):
+    base.backlog, base.wave_s = needs(GAUGES, 0, 290_000), ROUND_S
+    answer, answered = Bounded(0, 0, 290_000, ()), []
+
+    def answer_slowly():
+        for at_s, gauge in base.requests()[len(answered) :]:
+            if base.now_ms >= 1000 * at_s + QUEUED_MS:
+                base.downlink.answered(base.now_ms, gauge, answer)
+                answered.append(gauge)
+
+    base.run_to(END_S + 9 * ROUND_S, answer_slowly)
+    assert sum(at_s > END_S + 8 * ROUND_S for at_s, _ in base.requests()) >= 2 * len(GAUGES)

@@ -35,10 +35,13 @@ class Backlog:
 
     def is_starved(self, now_ms: int, is_pressed: bool) -> bool:
         """`is_pressed` if a live window needs all the air just now."""
-        is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
-        return now_ms - self._fed_ms >= STARVED_MS or (is_overdue and not is_pressed)
+        return now_ms - self._fed_ms >= STARVED_MS or (self.is_overdue(now_ms) and not is_pressed)
 
-    def take_turn(self, now_ms: int, needs: Needs) -> dict[int, Order]:
+    def is_overdue(self, now_ms: int) -> bool:
+        return now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
+
+    def take_turn(self, now_ms: int, needs: Needs, is_roll_call: bool) -> dict[int, Order]:
+        """In a roll call, nodes whose links are unknown may be about to introduce themselves unasked."""
         controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
         self._fed_ms = now_ms
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
@@ -58,6 +61,6 @@ class Backlog:
         return (
             {s: order for s, order in owed.items() if reach.reachable[s] and order.parent is None}
             | dict.fromkeys(pinged, Order(ping=True))
-            | dict.fromkeys(sorted(strangers), Order(introduce=True))
+            | dict.fromkeys(() if is_roll_call else sorted(strangers), Order(introduce=True))
             | orders_for(asked, reach, self.workload)
         )

@@ -71,6 +71,7 @@ class Scheduler:
         )
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self._roll_call_ms: int | None = None
+        self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._lot_ms = 0  # when parents that can wait last went, or none was owed
         self._wanted: tuple[Needs, Lacking] = {}, NOTHING_LACKING  # in the latest step
 
@@ -82,7 +83,7 @@ class Scheduler:
         is_planless = self._is_planless(lacking)
         if not is_planless:
             self._mend(now_ms, lacking)
-        self._roll_call_ms = roll_call_ms
+        self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
         self.escalation.suspect_the_deaf(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
@@ -157,12 +158,13 @@ class Scheduler:
             district = {station for station in needs if self.controller.leads[station]}
         is_air_taken = (
             self._is_wave_near(now_ms)
-            or (self._roll_call_ms is not None and now_ms - self._roll_call_ms < ROLL_CALL_AIR_MS)
+            or self._is_roll_call_fresh(now_ms)
             or self.round.is_backed_up(now_ms)
             or (is_planless and not self.flooded.is_ready(now_ms))
         )
         if not is_air_taken and self._is_wave_stranded(needs):
             self.escalation.renew_gradient(now_ms)
+        is_air_taken |= self.flooded.is_fetching_batches(now_ms)
         routed = {station: need for station, need in needs.items() if station not in district}
         self._request(now_ms, routed, lacking, urgency == Urgency.LAST_CHANCE, is_air_taken)
         has_room = not is_air_taken or self._within_reach(needs) <= MANY_SOURCES
@@ -191,17 +193,18 @@ class Scheduler:
     def _serve_backlog(
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_pressed: bool
     ) -> None:
-        round_, is_roll_call = self.round, self._roll_call_ms is not None
+        round_, is_roll_call = self.round, self._is_roll_call_fresh(now_ms)
         is_starved = self._backlog.is_starved(now_ms, is_pressed or is_roll_call)
         is_starved &= not (self._is_wave_near(now_ms) or round_.is_still_jammed(now_ms))
         is_spare = round_.phase == Phase.REPAIRING and not is_roll_call
         is_spare &= self._within_reach(lacking.urgent) <= FEW_SOURCES
         if not (self._backlog.is_ready(now_ms) and (is_starved or is_spare)):
             return
-        orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused)
+        orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused, self._roll_call_ms is not None)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
-        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
+        is_overdue = self._backlog.is_overdue(now_ms) and not is_pressed
+        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved, is_overdue))
 
     # What they go by
 
@@ -222,6 +225,9 @@ class Scheduler:
         round_, spoke_ms = self.round, self.controller.statistics.spoke_ms
         unheard = {s: need for s, need in needs.items() if round_.due[s] and spoke_ms[s] < need.end_ms}
         return self.flooded.sent_ms < round_.end_ms and self._within_reach(unheard) > MANY_SOURCES
+
+    def _is_roll_call_fresh(self, now_ms: int) -> bool:
+        return self._roll_call_ms is not None and now_ms - self._roll_call_ms < ROLL_CALL_AIR_MS
 
     def _is_wave_near(self, now_ms: int) -> bool:
         round_ = self.round
@@ -265,11 +271,13 @@ class Scheduler:
         controller, reach = self.controller, self.monitor.reach
         orders = controller.reconciler.added_to(orders)
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
+        is_unheard = self.monitor.detector.heard_ms < self._called_ms
         if self._roll_call_ms is not None:  # whoever has yet to answer it may be dead
-            is_unheard = self.monitor.detector.heard_ms[reach.mesh.dst] < self._roll_call_ms
-            reach = reach._replace(link_etx=reach.link_etx * np.where(is_unheard, UNHEARD_PRICE, 1))
+            link_etx = reach.link_etx * np.where(is_unheard[reach.mesh.dst], UNHEARD_PRICE, 1)
+            reach = reach._replace(link_etx=link_etx)
         return self._put_on_air(
-            now_ms, self.downlink.send(now_ms, orders, reach, price, self._plan_check, spare_bytes)
+            now_ms,
+            self.downlink.send(now_ms, orders, reach, price, self._plan_check, spare_bytes, is_unheard),
         )
 
     @property

@@ -131,13 +131,13 @@ class Downlink:
                         awaited[station] = min(before[0], span[0]), max(before[1], span[1])
         return awaited
 
-    def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
-        """That orders which can wait may ask for now, if the air is to be clear again after so long."""
+    def spare_bytes(self, left_ms: int, is_starved: bool, is_overdue: bool = False) -> float:
+        """That orders which can wait may ask for now, if the air is to be clear again after so long. Those
+        that are overdue cannot wait until round trips are short, which on long harsh routes they never are."""
         drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
         spare_bytes = min(self._spare_window_bytes, drained_bytes) - self._awaited_bytes()
-        share_bytes = self._spare_window_bytes / 2 - (
-            self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
-        )
+        share_bytes = max(self._spare_window_bytes / 2, self._first_window_bytes * is_overdue)
+        share_bytes -= self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
         return max(spare_bytes, share_bytes) if is_starved else spare_bytes
 
     def begin_round(self) -> None:
@@ -158,11 +158,13 @@ class Downlink:
         price: np.ndarray,
         plan_check: int,
         spare_bytes: float | None = None,
+        is_unheard: np.ndarray | None = None,
     ) -> list[Outgoing]:
         """As many of them as there is room for, in the order of a walk round the mesh. They are urgent
         unless `spare_bytes` is given.
 
-        One for a node that is not known to be reachable is a probe."""
+        One for a node that is not known to be reachable is a probe. Those that have not answered the
+        latest roll call go after those that have, and apart, so that no answer waits for a dead branch."""
         is_urgent = spare_bytes is None
         window_bytes = (
             min(self._window_bytes, self._first_window_bytes / 3) if self.is_narrow else self._window_bytes
@@ -181,11 +183,12 @@ class Downlink:
         for flight in self._flights.values():
             price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
         shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
-        stations = sorted(orders, key=lambda station: (in_doubt[station], route(shortest, station)[::-1]))
+        doubt = np.maximum(2 * in_doubt, 0 if is_unheard is None else is_unheard)
+        stations = sorted(orders, key=lambda station: (doubt[station], route(shortest, station)[::-1]))
         size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
         while stations and room_bytes > 0:
-            group, group_bytes, is_probe = [], 0, bool(in_doubt[stations[0]])
-            while stations and group_bytes < dispatch_bytes and in_doubt[stations[0]] == is_probe:
+            group, group_bytes, is_probe, kind = [], 0, bool(in_doubt[stations[0]]), doubt[stations[0]]
+            while stations and group_bytes < dispatch_bytes and doubt[stations[0]] == kind:
                 group.append(stations.pop(0))
                 group_bytes += size_bytes[group[-1]]
             room_bytes -= group_bytes

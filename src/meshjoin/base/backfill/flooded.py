@@ -48,6 +48,10 @@ class FloodedRequests:
     def is_ready(self, now_ms: int) -> bool:
         return now_ms - self.sent_ms >= self._gap_ms
 
+    def is_fetching_batches(self, now_ms: int) -> bool:
+        """The latest flood named nobody, and has not had the time to bring what was stranded."""
+        return not (self.is_ready(now_ms) or len(self._named))
+
     def is_being_answered(self, now_ms: int, heard_ms: np.ndarray) -> bool:
         """Many that the latest flood named have spoken a moment ago, so more of their answers are queued."""
         since_ms = max(self.sent_ms, now_ms - ANSWERING_TRIES * self._try_ms)
