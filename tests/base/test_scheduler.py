@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from meshjoin.base.backfill.downlink import QUEUED_MS, Downlink
+from meshjoin.base.backfill.downlink import Downlink
 from meshjoin.base.backfill.flooded import FloodedRequests
 from meshjoin.base.backfill.needs import FEW_SOURCES, NOTHING_LACKING, Lacking, Rechecks
 from meshjoin.base.health.batteries import Batteries
@@ -290,17 +290,3 @@ def test_nobody_is_asked_for_a_hello_while_a_roll_call_may_bring_it(base):
     assert not base.run_to(END_S + 2 * ROUND_S).radio.orders
     base.called_ms = None
     assert any(order.introduce for *_, order in base.run_to(END_S + 3 * ROUND_S).radio.orders)
-
-
-def test_an_overdue_backlog_is_not_kept_to_a_trickle_by_round_trips_that_are_always_long(base):
-    base.backlog, base.wave_s = needs(GAUGES, 0, 290_000), ROUND_S
-    answer, answered = Bounded(0, 0, 290_000, ()), []
-
-    def answer_slowly():
-        for at_s, gauge in base.requests()[len(answered) :]:
-            if base.now_ms >= 1000 * at_s + QUEUED_MS:
-                base.downlink.answered(base.now_ms, gauge, answer)
-                answered.append(gauge)
-
-    base.run_to(END_S + 9 * ROUND_S, answer_slowly)
-    assert sum(at_s > END_S + 8 * ROUND_S for at_s, _ in base.requests()) >= 2 * len(GAUGES)

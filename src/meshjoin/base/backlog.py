@@ -35,10 +35,8 @@ class Backlog:
 
     def is_starved(self, now_ms: int, is_pressed: bool) -> bool:
         """`is_pressed` if a live window needs all the air just now."""
-        return now_ms - self._fed_ms >= STARVED_MS or (self.is_overdue(now_ms) and not is_pressed)
-
-    def is_overdue(self, now_ms: int) -> bool:
-        return now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
+        is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
+        return now_ms - self._fed_ms >= STARVED_MS or (is_overdue and not is_pressed)
 
     def take_turn(self, now_ms: int, needs: Needs, is_roll_call: bool) -> dict[int, Order]:
         """In a roll call, nodes whose links are unknown may be about to introduce themselves unasked."""

@@ -203,8 +203,7 @@ class Scheduler:
         orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused, self._roll_call_ms is not None)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
-        is_overdue = self._backlog.is_overdue(now_ms) and not is_pressed
-        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved, is_overdue))
+        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
 
     # What they go by
 

@@ -131,13 +131,13 @@ class Downlink:
                         awaited[station] = min(before[0], span[0]), max(before[1], span[1])
         return awaited
 
-    def spare_bytes(self, left_ms: int, is_starved: bool, is_overdue: bool = False) -> float:
-        """That orders which can wait may ask for now, if the air is to be clear again after so long. Those
-        that are overdue cannot wait until round trips are short, which on long harsh routes they never are."""
+    def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
+        """That orders which can wait may ask for now, if the air is to be clear again after so long."""
         drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
         spare_bytes = min(self._spare_window_bytes, drained_bytes) - self._awaited_bytes()
-        share_bytes = max(self._spare_window_bytes / 2, self._first_window_bytes * is_overdue)
-        share_bytes -= self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
+        share_bytes = self._spare_window_bytes / 2 - (
+            self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
+        )
         return max(spare_bytes, share_bytes) if is_starved else spare_bytes
 
     def begin_round(self) -> None:
