@@ -58,7 +58,7 @@ class Lacking(NamedTuple):
     """What the windows that have no report yet are waiting for."""
 
     urgent: Needs
-    earliest: Needs  # those of the urgent whose deadline comes first
+    earliest: Needs  # those of the urgent whose deadline comes first, or whose last chance has begun
     deadline_ms: int  # that deadline
     excused: Needs  # that a report may rightly name: they were cut off, or the base was down
 

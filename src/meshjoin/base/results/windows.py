@@ -10,7 +10,7 @@ reopened from the store when one of them is back. One that failed for a reason t
 base itself in the same way, and is tried again, ever more rarely.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -19,6 +19,7 @@ from itertools import chain, compress
 import numpy as np
 
 from meshjoin.base.backfill.needs import (
+    LAST_CHANCE_SHARE,
     MANY_SOURCES,
     NOTHING_LACKING,
     Lacking,
@@ -214,7 +215,9 @@ class Windows:
                             window, set(compress(stations, ~may_name))
                         )
                         excuses += [False] * (len(needs) - len(excuses))
-                    waiting.append((self._deadline_ms(window), needs, excuses))
+                    left_ms = self._deadline_ms(window) - now_ms
+                    is_last_chance = left_ms < LAST_CHANCE_SHARE * self._deployment.settings.deadline_ms
+                    waiting.append((self._deadline_ms(window), is_last_chance, needs, excuses))
         self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
         if waiting != self._lacking[0]:
             self._lacking = waiting, _lacking(waiting)
@@ -375,15 +378,15 @@ class Windows:
         return min([now_ms, *owing, *open_]) - KEPT_MS
 
 
-def _lacking(waiting: list[tuple[int, Needs, list[bool]]]) -> Lacking:
-    """From each window's deadline, its needs, and which of those its report may name."""
-    urgent, excused, by_deadline = [], [], defaultdict[int, list[tuple[int, Need]]](list)
-    for deadline_ms, needs, may_name in waiting:
-        for (station, need), is_excused in zip(needs.items(), may_name, strict=True):
+def _lacking(waiting: list[tuple[int, bool, Needs, list[bool]]]) -> Lacking:
+    """From each window's deadline, whether it has its last chance, its needs, and which it may name."""
+    urgent, excused = [], []
+    for deadline_ms, is_last_chance, needs, may_name in waiting:
+        for each, is_excused in zip(needs.items(), may_name, strict=True):
             if is_excused:
-                excused.append((station, need))
+                excused.append(each)
             else:
-                urgent.append((station, need))
-                by_deadline[deadline_ms].append((station, need))
-    first_ms = min(by_deadline, default=NOTHING_LACKING.deadline_ms)
-    return Lacking(gathered(urgent), gathered(by_deadline[first_ms]), first_ms, gathered(excused))
+                urgent.append((deadline_ms, is_last_chance, each))
+    first_ms = min((deadline_ms for deadline_ms, _, _ in urgent), default=NOTHING_LACKING.deadline_ms)
+    earliest = (each for ms, is_last_chance, each in urgent if is_last_chance or ms == first_ms)
+    return Lacking(gathered(each for _, _, each in urgent), gathered(earliest), first_ms, gathered(excused))
