@@ -167,15 +167,3 @@ def test_only_a_call_for_damage_is_brief():
     caller.lose(*GAUGES[:3])
     caller.call(EVERYONE)
     assert caller.flood.is_brief
-
-
-def test_busy_air_does_not_excuse_a_silent_district_whose_edge_has_failed():
-    caller, district = settled(), GAUGES[48:]
-    roll_call, monitor = caller.roll_call, caller.monitor
-    flood = roll_call.begin(now_ms := caller.now_ms, Flood(now_ms // 1000))
-    monitor.heard(now_ms + 1, sorted(set(EVERYONE) - set(district)))
-    for gauge in district[:6]:
-        monitor.broken(now_ms + 2, gauge - 8, gauge, probed=False)
-    while not roll_call.end(now_ms := now_ms + 200, now_ms, flood.stamp_s):
-        roll_call.crowded_out_ms = now_ms
-    assert (monitor.detector.state[district] != ALIVE).all()

@@ -20,7 +20,6 @@ FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try com
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS, RECENT_MS = 100_000, 30_000
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
-WALLED_SHARE = 0.3  # of the edge of a silent district
 HEALED_SHARE, COHORTS_KEPT, STRAGGLING_MS = 0.2, 8, 5_000
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
@@ -158,19 +157,6 @@ class Monitor:
                     )
                 else:
                     self._cohorts.append((missed_ms, stations[~is_back]))
-
-    def walled_off(self, silent: np.ndarray) -> np.ndarray:
-        """Those in a silent district at whose edge neighbours have given many up. No queue explains that."""
-        mesh, is_silent = self.topology.mesh, np.isin(np.arange(len(self._missed_ms)), silent)
-        is_inner = is_silent[mesh.src] & is_silent[mesh.dst]
-        graph = csr_matrix(
-            (np.ones(is_inner.sum()), (mesh.src[is_inner], mesh.dst[is_inner])), shape=(mesh.size, mesh.size)
-        )
-        district = connected_components(graph, directed=False)[1]
-        edge = np.unique(mesh.dst[~is_silent[mesh.src] & is_silent[mesh.dst] & (mesh.tries <= TRUSTED_ETX)])
-        failed = np.bincount(district[edge], ~self.is_untried[edge], mesh.size)
-        is_walled = failed > WALLED_SHARE * np.bincount(district[edge], minlength=mesh.size)
-        return silent[is_walled[district[silent]]]
 
     def end_roll_call(self, now_ms: int, silent: np.ndarray) -> None:
         newly = silent[self.detector.state[silent] == ALIVE]

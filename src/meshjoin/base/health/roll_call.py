@@ -124,15 +124,13 @@ class RollCall:
         # If many more are silent than were known to be, their answers may be taking a long way round.
         unexplained = monitor.reach.reachable[silent].sum()
         end_ms = self._latest_end_ms if 4 * unexplained > stations or is_flowing else self._earliest_end_ms
-        walled_off = monitor.walled_off(silent) if now_ms >= self._earliest_end_ms else nobody
-        unexplained -= monitor.reach.reachable[walled_off].sum()
         is_queued = (
             unexplained >= min(WIDE_NODES, MANY_SHARE * stations)
             and now_ms - last_heard_ms < flowing_ms
             and now_ms - self.crowded_out_ms < self._timing.pause_ms(monitor.air.is_harsh)
         )
         if is_queued:  # behind evidence, or before a poor link. So their silence is no sign of failure
-            end_ms, silent = self._latest_end_ms + PACKET_LIFE_MS, walled_off
+            end_ms, silent = self._latest_end_ms + PACKET_LIFE_MS, nobody
         if now_ms < end_ms and not has_everyone:
             return None
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
