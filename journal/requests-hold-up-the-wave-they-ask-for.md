@@ -11,7 +11,7 @@ those requests and their answers. It came after 70 s. The answers to the roll ca
 **Fix.** Until such a flood has had its time, requests are a trickle, as they are in a wave or a roll call.
 
 **Test.** `tests/stories/test_stranded_waves.py::test_its_sources_are_not_all_asked_while_a_flood_fetches_it_through_the_same_relays`. That story shows the needless requests, but is too small to be late.
-With this and the mends of [trial 209](trial-209.md), none of the 25 runs is late, and the least slack is 4 s. This mend alone was run with 8 seeds: none was late, where one had been and two had under 3 s to spare.
+With this and the mend of [trial 209](trial-209.md), none of the 25 runs is late, and the least slack is 4 s. This mend alone was run with 8 seeds: none was late, where one had been and two had under 3 s to spare.
 
 **Cost.** If the batches are really lost, most of their sources are asked about 7 s later.
 

@@ -8,25 +8,22 @@
 So the base took those nodes for reachable. Each dispatch to them met another dead node at the edge, which freed its orders, and they were sent again at once, in the order of a walk round the mesh.
 They filled the congestion window, and living sources that came later in that walk were still being asked with 4 s left. It is the first cause of [trial 641](trial-641.md) as well.
 
-**Fix.** Two mends that were built for that trial.
+**Fix.** Sources that have been heard since the latest roll call are asked first, and in dispatches of their own.
 
-1. Busy air does not excuse a silent district if neighbours have given up over 30% of its edge. A radio acknowledges however full its queues are, so no load produces that.
-2. Sources that have been heard since the latest roll call are asked first, and in dispatches of their own.
+**Test.** The saved trial, unchanged, and `tests/base/test_scheduler.py::test_those_that_answered_the_roll_call_are_asked_first_and_apart`.
 
-**Test.** The saved trial, unchanged. `tests/base/health/test_roll_call.py::test_busy_air_does_not_excuse_a_silent_district_whose_edge_has_failed` and
-`tests/base/test_scheduler.py::test_those_that_answered_the_roll_call_are_asked_first_and_apart`.
-
-Each incident below was run from one saved state, with other seeds of the air from there on. "After" includes [one more mend](requests-hold-up-the-wave-they-ask-for.md), and in the first three rows a shorter jam, which is no part of this fix.
+Each incident below was run from one saved state, with other seeds of the air from there on. "After" includes [one more mend](requests-hold-up-the-wave-they-ask-for.md).
 
 | incident | late runs before | after | slack before | after |
 |---|---|---|---|---|
-| 209, at 840 s | 5 of 6 | 0 of 5 | 2 s at best | 16 to 20 s |
-| 641, at 1020 s | 0 of 4 | 0 of 4 | 1 to 21 s | 21 s or more, with 29% fewer frames |
-| 641, at 1350 s | 0 of 4 | 0 of 4 | 11 s or more | 6 s or more |
-| 120, at 720 s | 0 of 10 | 1 of 10 | 11 s or more | the late run was held back as [jammed](trial-120.md) |
+| 209, at 840 s | 5 of 6 | 0 of 4 | 2 s at best | 2, 19, 22 and 23 s |
+| 641, at 1020 s | 0 of 4 | 0 of 4 | 1, 4, 12 and 21 s | 8, 11, 21 and 22 s |
+| 940112, at 990 and 1020 s | 2 of 4, by 17 sources in all | 2 of 4, by 55 | | |
 
-The first mend alone gives 209 the same slack.
+**Cost.** Dormant sources whose answers to the call are only queued are asked last.
 
-**Cost.** A living district is suspected if 30% of its edge has died and its answers are still queued. The share is a first guess, and no other was measured.
+**Tried and failed.** Suspecting a silent district, however busy the air, if neighbours have given up over 30% of its edge. It gives 209 at least 16 s of slack, and 641 at least 21 s with 29% fewer frames.
+But living nodes whose answers are queued lie next to the dead, and count as the same district. In trial 940112 it suspected about 110 of them, and in 940036 both runs with it were late, and none of four without.
+A rule that tells the two apart would be worth having.
 
-**Tried and failed.** Judging these mends by whole runs, as was done at first: one changed frame changes every later incident, which hid the gain.
+Judging such mends by whole runs, as was done at first, hid their gain: one changed frame changes every later incident.

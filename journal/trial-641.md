@@ -12,7 +12,7 @@
 - 190 nodes were cut off from 1333 s, and the call of 1368 s had no verdict until 1430 s. Source 668, at their edge, was asked at 1391 s in one dispatch with nodes beyond it. Its answer waited 7 s
   for that dead branch, and 6 s more for a spell on the last link.
 
-**Fix.** Two were built. They went in later, when [trial 209](trial-209.md) had shown their gain over several seeds of the air.
+**Fix.** Two were built. The second went in later, for [trial 209](trial-209.md), which also tells why the first did not.
 
 1. Busy air does not excuse a silent district if neighbours have given up over 30% of its edge. Switched on just before each call, the verdicts come at 995 and 1396 s, and suspect 261 and 214 nodes.
    The windows to 1020 s are then complete with 10 s to spare.
