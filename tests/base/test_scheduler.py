@@ -290,3 +290,10 @@ def test_nobody_is_asked_for_a_hello_while_a_roll_call_may_bring_it(base):
     assert not base.run_to(END_S + 2 * ROUND_S).radio.orders
     base.called_ms = None
     assert any(order.introduce for *_, order in base.run_to(END_S + 3 * ROUND_S).radio.orders)
+
+
+def test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_may_be_in_a_spell(base):
+    base.scheduler.monitor.air.is_harsh = base.downlink.is_harsh = True
+    base.run_to(END_S + 5).lack(FEW[:1], deadline_s=END_S + 22)
+    times_s = [at_s for at_s, _ in base.run_to(END_S + 22).requests()]
+    assert len(times_s) > 1 and min(np.diff(times_s)) > 7
