@@ -28,7 +28,7 @@ from tests.known_issues import known_issue, promised
 SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
-LATE_REPORTS = {"209-full": 14}  # that name a reachable source today; no more are allowed
+LATE_REPORTS = {"31333": 1}  # that name a reachable source today; no more are allowed
 
 
 def saved_in(name):
