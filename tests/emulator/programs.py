@@ -109,14 +109,27 @@ class Sink:
     rejected_frames = 0
     wake_at_ms = NEVER
     catalog_version = 0
-    is_stuck = False
+    is_stuck = is_store_rewritten = False
 
-    def __init__(self, deployment, key, store_path, strategy, now_ms, seed, durable=True, given_out=0, leg=0):
+    def __init__(
+        self,
+        deployment,
+        key,
+        store_path,
+        strategy,
+        now_ms,
+        seed,
+        durable=True,
+        given_out=0,
+        leg=0,
+        on_open=int,
+    ):
         self.outbox = []
         self.store = sqlite3.connect(store_path, isolation_level=None)
         self.store.executescript(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF; CREATE TABLE IF NOT EXISTS notes (line)"
         )
+        on_open()
         self._note("boot", now_ms)
 
     def on_frame(self, now_ms, frame):

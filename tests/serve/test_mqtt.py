@@ -11,6 +11,7 @@ from contextlib import closing
 from itertools import islice
 
 import pyarrow.parquet as pq
+import pytest
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
@@ -167,6 +168,36 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
         eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
         lost = waiting - {report["window_start_ms"] for report in consumer.reports()}
         assert not lost
+
+
+@pytest.mark.parametrize(
+    "says_so",
+    [True, pytest.param(False, marks=known_issue("a subscriber that is away loses rows in a wipe"))],
+)
+def test_a_subscriber_gets_the_rows_of_reports_that_the_broker_held_for_it_through_a_wipe(tmp_path, says_so):
+    """To the base, one that is away is one that fetches no more rows."""
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(
+            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        ) as mesh,
+        mesh.client() as client,
+    ):
+        mesh.rain()
+        mesh.advance(WARMUP_S + 80)
+        last = mesh.call(lambda base, _: base.store.last_report)
+        had = client.report(last)
+        assert list(client.rows(last))
+        if says_so:
+            assert mesh.http("GET", f"/api/v1/reports?after={last}&limit=1&reader=subscriber").is_success
+        mesh.advance(90)
+        held = mesh.call(lambda base, _: base.store.last_report)
+        eventually(lambda: Cursors.of_run(mesh.folder).broker == held)
+        mesh.strike_base("wipe", 10)
+        mesh.advance(240)
+        first = next(client.reports())
+        promised(first.window_start_ms == had.window_start_ms + 30_000, first)
+        assert list(client.rows(first.report))
 
 
 def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):

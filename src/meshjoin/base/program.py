@@ -4,6 +4,7 @@ It owns the parts, and passes values between them. `Round` has the phases of eac
 decides what may be asked of the mesh in each.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -72,11 +73,12 @@ class Base:
         durable: bool = True,
         given_out: int = 0,
         leg: int = 0,
+        on_open: Callable[[], None] = lambda: None,
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         settings, size = deployment.settings, len(deployment.stations)
         self._deployment, self._timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg)
+        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg, on_open)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
@@ -144,6 +146,10 @@ class Base:
     def catalog_version(self) -> int | None:
         """None while the catalog lacks changes that have been confirmed."""
         return None if self.orders.is_restoring else self.store.catalog_version
+
+    @property
+    def is_store_rewritten(self) -> bool:
+        return self.store.is_rewritten
 
     @property
     def is_stuck(self) -> bool:

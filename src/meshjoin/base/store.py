@@ -15,7 +15,7 @@ Reports and readings are kept for good, so a restart may read only their index w
 import json
 import sqlite3
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -26,6 +26,7 @@ from meshjoin.base.errors import StoreError, UncertainCommit
 from meshjoin.base.renumbering import renumber
 from meshjoin.base.store_file import (
     begin_checksums,
+    commits_in,
     connect,
     count_commit,
     damage_explained,
@@ -70,13 +71,21 @@ AFTER_THE_LAST_FRAME = (
 
 class Store:
     def __init__(
-        self, path: Path, durable: bool, now_ms: int, key: bytes = b"", given_out: int = 0, leg: int = 0
+        self,
+        path: Path,
+        durable: bool,
+        now_ms: int,
+        key: bytes = b"",
+        given_out: int = 0,
+        leg: int = 0,
+        on_open: Callable[[], None] = lambda: None,
     ) -> None:
         """Raises UnreadableStore, or StoreError if there is no room even to open it.
 
         A new store is marked as that of the mesh which has this key. `given_out` is the highest number
         that may have been used although the mesh's clock does not show it, since that has been set back.
-        `leg` names the part of the run since it was last resumed, and goes in with the first commit."""
+        `leg` names the part of the run since it was last resumed, and goes in with the first commit.
+        `on_open` is called before that."""
         try:
             self._db = db = connect(path, isolation_level=None)
             is_new = not has_schema(db, path)
@@ -93,8 +102,10 @@ class Store:
                 db.execute("COMMIT")
             with damage_explained(path):
                 require_whole(db, "state")
+            self._commits = commits_in(db)
         except sqlite3.OperationalError as error:
             raise StoreError(f"the base's store cannot be opened: {error}") from error
+        on_open()
         self.refusal: str | None = None
         """While it is set, every write fails for that reason."""
         self.failure: str | None = None
@@ -111,6 +122,13 @@ class Store:
     def close(self) -> None:
         self._db.close()
 
+    @property
+    def is_rewritten(self) -> bool:
+        """By another program, as when SQLite restores a backup into it. A commit on top would hide that."""
+        with suppress(sqlite3.OperationalError), damage_explained(self._path):
+            return commits_in(self._db) != self._commits
+        return False
+
     @contextmanager
     def transaction(self, now_ms: int | None = None) -> Iterator[None]:
         """All the writes inside it, or none. One that is inside another is part of it."""
@@ -123,7 +141,9 @@ class Store:
         try:
             with db:
                 db.execute("BEGIN IMMEDIATE")
-                changes = db.total_changes
+                changes, commits = db.total_changes, commits_in(db)
+                if commits != self._commits:
+                    raise StoreError("the base's store has been written over by another program")
                 db.executemany("INSERT INTO notices VALUES (?, ?)", self._unsaved_notices)
                 if self._unsaved_leg:
                     self.put_state(LEG, self._unsaved_leg)
@@ -132,14 +152,17 @@ class Store:
                     db.execute("INSERT OR REPLACE INTO clock (rowid, written_ms) VALUES (1, ?)", [now_ms])
                 yield
                 if db.total_changes > changes:
-                    count_commit(db)
+                    commits = count_commit(db)
         except sqlite3.OperationalError as error:
             self.failure = f"the base's store cannot be written: {error}"
-            if error.sqlite_errorname in AFTER_THE_LAST_FRAME and not write_over_failed_commit(
-                db, self._path
-            ):
-                raise UncertainCommit(self.failure) from error
+            if error.sqlite_errorname in AFTER_THE_LAST_FRAME:
+                is_ruled_out = write_over_failed_commit(db, self._path)
+                with suppress(sqlite3.OperationalError):
+                    self._commits = commits_in(db)
+                if not is_ruled_out:
+                    raise UncertainCommit(self.failure) from error
             raise StoreError(self.failure) from error
+        self._commits = commits
         self.failure, self._unsaved_notices, self._unsaved_leg = None, [], 0
 
     # Numbers are read from the tables each time, so a transaction that is undone uses none up.

@@ -39,10 +39,14 @@ _SPAN_CHECKSUM = (  # in plain SQL, since a season has half a million chunks. No
 )
 
 
-def count_commit(db: sqlite3.Connection) -> None:
-    """Inside the transaction."""
-    [(commits,)] = db.execute("PRAGMA application_id")
-    db.execute(f"PRAGMA application_id = {commits + 1}")
+def commits_in(db: sqlite3.Connection) -> int:
+    return db.execute("PRAGMA application_id").fetchone()[0]
+
+
+def count_commit(db: sqlite3.Connection) -> int:
+    """Inside the transaction. Returns the new count."""
+    db.execute(f"PRAGMA application_id = {(commits := commits_in(db) + 1)}")
+    return commits
 
 
 def write_over_failed_commit(db: sqlite3.Connection, path: Path) -> bool:

@@ -205,6 +205,20 @@ def test_but_it_is_taken_once_the_other_has_had_its_time(cluster, live, run, mon
     assert logged_s(run, 2) == [52, 62, 72, 82, 92]
 
 
+def test_a_machine_whose_share_has_begun_anew_elsewhere_can_replace_another(cluster, live, run, monkeypatch):
+    def bring_back_the_one_that_was_replaced():
+        cluster.up.add("a" if any(cluster.disk("new").glob("*-0")) else "b")
+
+    monkeypatch.setattr(fleet, "RETURN_WITHIN_S", 0)
+    script(
+        live,
+        (15, then_heard(live, lambda: [cluster.cut_power(machine) for machine in "ab"])),
+        (25, then_heard(live, cluster.up.add, "new")),
+        (45, then_heard(live, bring_back_the_one_that_was_replaced)),
+    )
+    assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
+
+
 @known_issue("empty-machine-is-taken-too-soon")
 def test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs(cluster, live, run):
     script(

@@ -8,11 +8,15 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.base.program import Base
+from meshjoin.base.store import Store
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.emulator.processes.remote_base import RemoteBase
+from tests.emulator.meshes import fault
+from tests.emulator.processes.test_driver import script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_ends_with_every_window,
     assert_has_every_window,
@@ -86,3 +90,71 @@ def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint
         LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
+
+
+class SwappedWhileStarting(Base):
+    """Its store is open by then."""
+
+    def __init__(self, deployment, key, store_path, strategy, now_ms, *others, **options):
+        super().__init__(deployment, key, store_path, strategy, now_ms, *others, **options)
+        if now_ms == 260_000:
+            restore(store_path.parent, store_path.parent.with_suffix(".sqlite"))
+
+
+@pytest.mark.parametrize("how", ["deleted", "replaced", "replaced once open"])
+def test_a_store_that_is_lost_while_the_base_is_starting_is_made_good(tmp_path, monkeypatch, how):
+    scenario, run, boot = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
+
+    def boot_on_another_store(base, now_ms):
+        if now_ms == 260_000 and how != "replaced once open":
+            restore(run, run.with_suffix(".sqlite"))
+            if how == "deleted":
+                (run / "base.sqlite").unlink()
+        boot(base, now_ms)
+
+    monkeypatch.setattr(RemoteBase, "boot", boot_on_another_store)
+    software = Software(base=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'Base'}")
+    script(live := LiveRun(scenario, run, Options(200, software=software)), (160, lambda: back_up(run)))
+    assert live.failures == 0
+    assert_has_every_window(scenario, run, unexplained=1)
+
+
+def test_a_backup_that_is_copied_over_it_then_is_not_opened_under_the_old_log(tmp_path, monkeypatch):
+    scenario, run, boot = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
+
+    def boot_on_another_store(base, now_ms):
+        if now_ms == 260_000:
+            shutil.copyfile(run.with_suffix(".sqlite"), run / "base.sqlite")
+        boot(base, now_ms)
+
+    monkeypatch.setattr(RemoteBase, "boot", boot_on_another_store)
+    with pytest.raises(UnreadableStore, match="belongs to another store"):
+        script(LiveRun(scenario, run, Options(200)), (160, lambda: back_up(run)))
+    assert (run / "base.sqlite").read_bytes() == run.with_suffix(".sqlite").read_bytes()
+
+
+def restore_through_sqlite(run):
+    with (
+        closing(sqlite3.connect(run.with_suffix(".sqlite"))) as backup,
+        closing(sqlite3.connect(run / "base.sqlite")) as store,
+    ):
+        backup.backup(store)
+
+
+def test_a_backup_that_sqlite_restores_into_the_running_store_is_made_good(tmp_path):
+    scenario, run = with_a_late_query(), tmp_path / "run"
+    live = LiveRun(scenario, run, Options(200))
+    script(live, (160, lambda: back_up(run)), (260, lambda: restore_through_sqlite(run)))
+    assert live.failures == 0
+    assert_has_every_window(scenario, run, unexplained=1)
+
+
+def test_no_commit_goes_on_top_of_such_a_restore_to_hide_it(tmp_path):
+    (run := tmp_path / "run").mkdir()
+    with closing(Store(run / "base.sqlite", True, 0)) as store:
+        back_up(run)
+        store.put_state("shelf", "confirmed")
+        restore_through_sqlite(run)
+        with pytest.raises(StoreError, match="another program"):
+            store.put_state("shelf", "later")
+        assert store.state("shelf") is None

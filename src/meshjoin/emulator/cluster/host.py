@@ -65,7 +65,7 @@ class Cluster(Protocol):
         """Of the disks of the other shares."""
 
     def note_vacated(self, address: str) -> None:
-        """A share's disk has turned up elsewhere, so whatever machine has that address is a new one."""
+        """A share has gone on elsewhere, so whatever machine has that address is free to replace another."""
 
 
 class RayHost:
@@ -198,7 +198,7 @@ class RayHost:
             self._is_searching = False
             if reply != self.mark:
                 self._report(Trouble.EMPTY_DISK)
-            elif self.address != self.home:
+            if self.address != self.home:
                 self._cluster.note_vacated(self.home)
             if (reply, self.address) != (self.mark, self.home):  # a disk may come back at a new address
                 self.mark, self.home = reply, self.address

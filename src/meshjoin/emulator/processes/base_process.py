@@ -14,9 +14,11 @@ from pkgutil import resolve_name
 from typing import Any
 
 from meshjoin import disk
-from meshjoin.base.store_file import StoreWatch
+from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.store_file import StoreWatch, require_own_log
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
+from meshjoin.emulator.losses import Progress
 from meshjoin.emulator.processes.children import attach
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.processes.service import BaseHandle, Service
@@ -56,7 +58,7 @@ class BaseProcess:
         result: object = None
         self._die_if_the_store_is_gone(now_ms)
         if method == "boot":
-            self._boot(now_ms)
+            self._boot(now_ms, *args)
         elif method == "poll":
             self._start_service()
             self._handle.run_calls(self._base)
@@ -71,27 +73,39 @@ class BaseProcess:
             result = self._base.is_stuck
         return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], result)
 
-    def _boot(self, now_ms: int) -> None:
+    def _boot(self, now_ms: int, judged: Progress) -> None:
+        """Only on the store that the emulator has judged: it has been told what that one lacks."""
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
         arguments = setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed
 
+        archive = resolve_name(firmware.software.archive)(setup.store_path, setup.deployment)
+
+        def watch() -> None:
+            self._watch = StoreWatch(setup.store_path)
+            self._watch.is_disturbed()  # its first look
+            if archive.progress() != tuple(judged):
+                _die(now_ms)
+
         def start() -> Any:
             disk.prove_room(setup.store_path.parent)
-            return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0, leg=setup.leg)
+            try:
+                require_own_log(setup.store_path)
+            except UnreadableStore:
+                _die(now_ms)  # the emulator finds the same, and says so
+            given_out = setup.numbers.now() if setup.numbers else 0
+            return make(*arguments, given_out=given_out, leg=setup.leg, on_open=watch)
 
         self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
-        self._watch = StoreWatch(setup.store_path)
-        self._watch.is_disturbed()  # its first look
+        self._die_if_the_store_is_gone(now_ms)
         if now_ms == 0:
             self._start_service()
 
     def _die_if_the_store_is_gone(self, now_ms: int) -> None:
         """SQLite would go on committing to a file that nobody else can find. To the emulator this is a crash,
         after which it makes good the loss. Each confirmation takes an event, so none gets past."""
-        if self._watch and self._watch.is_disturbed():
-            log.warning("At %.0f s, the base's store was moved or deleted. The base restarts.", now_ms / 1000)
-            os.kill(os.getpid(), signal.SIGKILL)
+        if self._watch and (self._watch.is_disturbed() or self._base.is_store_rewritten):
+            _die(now_ms)
 
     def _start_service(self) -> None:
         """After a restart it waits for the first poll, which follows the changes that the store has lost,
@@ -99,6 +113,11 @@ class BaseProcess:
         if self._unstarted and self._base.catalog_version is not None:
             self._handle.start(self._unstarted)
             self._unstarted = None
+
+
+def _die(now_ms: int) -> None:
+    log.warning("At %.0f s, the base's store was replaced or deleted. The base restarts.", now_ms / 1000)
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 if __name__ == "__main__":
