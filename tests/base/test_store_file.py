@@ -1,5 +1,6 @@
 """Which files `--resume` takes for a sound store. It must refuse none that a kill or a rollback leaves."""
 
+import errno
 import os
 import shutil
 import sqlite3
@@ -17,6 +18,7 @@ from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.store import QueryRecord, Report, Store, TableVersion
+from meshjoin.base.store_file import StoreWatch
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
 from tests.stories.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
@@ -401,3 +403,17 @@ def test_nor_after_a_power_cut_which_takes_no_earlier_commit_either(tmp_path, ba
     require_sound(path)
     with closing(Store(path, True, 0)) as store:
         assert store.state("shelf") == "confirmed" or bad_syncs > 1
+
+
+def test_a_read_that_fails_tells_the_watch_nothing_and_it_looks_again(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "the disk has failed")
+
+    watch = StoreWatch(path := with_a_report(tmp_path / "base.sqlite"))
+    assert not watch.is_disturbed()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", fail)
+        assert not watch.is_disturbed()
+    path.write_bytes(b"")
+    assert watch.is_disturbed()
+    watch.forget()

@@ -101,6 +101,12 @@ class StoreWatch:
         self._count = -1
 
     def is_disturbed(self) -> bool:
+        """A disk that fails a read has shown nothing, and is the store's own trouble to report."""
+        with suppress(OSError):
+            return self._has_changed()
+        return False
+
+    def _has_changed(self) -> bool:
         inodes, count = set(), -1
         with suppress(FileNotFoundError):
             for path in (str(self._path), f"{self._path}-wal"):

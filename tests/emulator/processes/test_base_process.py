@@ -35,7 +35,7 @@ def test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lo
     firmware = Firmware(MESHJOIN, DEPLOYMENT.settings, KEY, 1, 0)
     process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, Service("unused"), None))
     with Disk().mounted() as disk:
-        process.respond("boot", 10_000)
+        process.respond("boot", 10_000, (0, 0))
         if is_full:
             disk.fill()
         process.respond("restore", 10_000, *copy)
@@ -55,7 +55,7 @@ def test_a_base_whose_disk_fills_as_it_starts_waits_for_room(tmp_path, monkeypat
     with Disk().mounted() as disk:
         disk.fill()
         monkeypatch.setattr(time, "sleep", lambda _: disk.refusals > 2 and disk.make_room())
-        process.respond("boot", 10_000)
+        process.respond("boot", 10_000, (0, 0))
         monkeypatch.undo()
         process.respond("close", 10_000)
     assert disk.refusals > 2

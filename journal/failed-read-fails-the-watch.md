@@ -1,0 +1,15 @@
+# A read that the disk failed counted as a failure of the base's program
+
+**How it showed.** By reading. An error in the watch's read of the store's first page was an exception in the base, or in the emulator, and could end the run.
+
+**Found by.** An independent tester of the operator's tools.
+
+**Cause.** [The watch](store-deleted-while-running.md) expected no error but a missing file.
+
+**Fix.** Such a look tells nothing. The watch keeps what it last saw, and looks again at the next event.
+
+**Test.** `tests/base/test_store_file.py::test_a_read_that_fails_tells_the_watch_nothing_and_it_looks_again`
+
+**Cost.** A copy over the store goes unnoticed for as long as its first page cannot be read.
+
+**Tried and failed.** Nothing.
