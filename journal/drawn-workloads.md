@@ -44,6 +44,9 @@ Seeds 927-933, of 900 nodes too, followed with [the mend for polls](poll-and-enr
 The shortest life was 194 days, and the longest wait for a window 23 s. Six first refusals were for the base's memory, and cannot be forced in. The rest were for energy, and ten of the twelve
 that would have fitted had under 250 days. Of the 13 large meshes, nine had a refusal and four of those ran nothing. No price was changed.
 
+Thirty more followed at `497d29a`: 257-266 and 1241-1260. Of those, 14 had a refusal, and 8 of these would have fitted. All 3,138 windows were complete within 15 s, but two that were admitted fell short of the season, as they do at `42876b1`.
+Both are at 5 kbit/s. 1259 counts 139 days over six minutes in which a front arrives, and 195 over an hour. 1253 counts 140, and 122 over an hour: [its orders cost too much](orders-outweigh-a-slow-radio.md).
+
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
 **Cost.** None.

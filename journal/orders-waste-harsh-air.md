@@ -10,6 +10,6 @@
 
 **Test.** `tests/planner/test_plan.py::test_in_harsh_air_a_move_must_gain_much_more_to_be_worth_its_order`
 
-**Cost.** In harsh air, wear is evened out later.
+**Cost.** In harsh air, wear is evened out later. At `32f9eb7`, tarrow, gusty and scatter last 536, 308 and 176 days, against 536, 302 and 178 at `42876b1`. Other mends lie between.
 
 **Tried and failed.** Nothing. What is left is mostly roll calls, one in five minutes or so. Rarer ones would make reports late.

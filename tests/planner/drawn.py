@@ -26,7 +26,7 @@ SELECTS = (
 )
 
 
-def drawn_workload(seed: int, folder: Path, nodes=None, longest_s=WINDOWS_S[-1]) -> Scenario:
+def drawn_workload(seed: int, folder: Path, nodes=None, longest_s=WINDOWS_S[-1], for_s=360) -> Scenario:
     dice = Random(f"admission {seed}")
     sizes_s = [dice.choice([s for s in WINDOWS_S if s <= longest_s]) for _ in range(dice.randint(1, 5))]
     nodes = nodes or round(12 * 10 ** dice.random())
@@ -46,7 +46,7 @@ def drawn_workload(seed: int, folder: Path, nodes=None, longest_s=WINDOWS_S[-1])
         hardware=replace(hardware, ram_bytes=dice.choice((32_768, 32_768, 8_192))),
         radio=radio,
         warmup_s=warmup_s,
-        duration_s=max(warmup_s + 360, *(-(-warmup_s // size_s) * size_s + size_s for size_s in sizes_s)),
+        duration_s=max(warmup_s + for_s, *(-(-warmup_s // size_s) * size_s + size_s for size_s in sizes_s)),
         weather=dice.choice(tuple(Weather)),
         history=dice.choice((Past.TYPICAL, Past.TYPICAL, Past.NONE)),
         jitter_ms=dice.choice((0, 5, 300, 2_500)),
