@@ -6,10 +6,10 @@
 
 **Cause.** The planner prices an order at 2.6 mJ for each node, which is right at 20 kbit/s. Here it costs nearly four times that, as do the waves that a move is to spare. So it moved paths every few rounds. It also takes a summary's sources to speak in every round, and these spoke in one of four.
 
-**Fix.** None yet. Pricing orders by the bit rate gives 193 days, and 264 for workload 1259, which has 195. That changes the air on slow radios, and the stories that use them have not been run on it.
+**Fix.** Orders are priced by the bit rate. That gives 193 days, and 264 for workload 1259, which had 195. Over their first six minutes they still count 159 and 171.
 
-**Test.** `tests/planner/test_drawn_workloads.py::test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders`, an expected failure
+**Test.** `tests/planner/test_drawn_workloads.py::test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders`
 
-**Cost.** None.
+**Cost.** On a slow radio, wear is evened out later.
 
 **Tried and failed.** Scaling only the price of the dispatch, and not the least gain of a move: 181 days.

@@ -17,7 +17,7 @@ from random import Random
 
 import numpy as np
 
-from meshjoin.deployment import BASE
+from meshjoin.deployment import BASE, Radio
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
@@ -36,7 +36,7 @@ from meshjoin.wire.plan import Mode
 HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
 LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
 REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
-DISPATCH_MJ = 2.6  # that it costs each node on its way
+DISPATCH_MJ = 2.6  # that it costs each node on its way, on the default radio
 HARSH_DISPATCHES = 10  # that one is worth in harsh air, with its repeats and the repairs when it fails
 MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 ANNEALING_PASSES = 24
@@ -163,12 +163,14 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
         ranked = tree.hottest_first()
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
         mended, price = list(tree.parent), tree.price
-        gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], LEAST_GAIN_MJ)
+        slowness = max(Radio().bitrate / settings.radio.bitrate, 1)  # an order costs that much more
+        least_mj = slowness * LEAST_GAIN_MJ
+        gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], least_mj)
         gain_mj += tree.reroute(
-            random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), LEAST_GAIN_MJ
+            random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), least_mj
         )
         moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
-        dispatches = HARSH_DISPATCHES if snapshot.is_harsh else 1
+        dispatches = slowness * (HARSH_DISPATCHES if snapshot.is_harsh else 1)
         if moved and gain_mj * REPAID_ROUNDS < dispatches * _dispatch_mj(mesh, price, moved):
             return tree_of(mended)
     return tree
