@@ -14,4 +14,4 @@
 
 **Independent check.** `14-10` was still taken for an hour and an offset. An offset now needs minutes before it, and is under 15 hours.
 
-**Independent check.** A span, as in `2026-03-01 10:00-10:15`, was still read as a time with a zone, ten hours off. It is now set aside like the rest. A zone west of Greenwich needs a `T` or seconds.
+**Independent check.** A span, as in `2026-03-01 10:00-10:15`, was still read as a time with a zone, ten hours off. To refuse that spelling also refused New York's times, as a second check found. Now a file is refused if one station has more than two western zones (`test_spans_of_time_are_not_taken_for_times_with_zones`).

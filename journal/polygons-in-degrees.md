@@ -13,3 +13,5 @@
 **Cost.** On a mesh with an origin, a table in metres that lies within 360 by 90 m of the base must now name its units. Invalid polygons that used to load are refused: the coast in `test_lookups_read_back_as_they_were_written` had no area, and now has one. A run whose scenario has polygons that are now read otherwise cannot be resumed. Tables that a store already holds stay as they were.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** A zone whose corners lie in a line, as the generator can draw, was refused too, and with it the saved trial `135-odd`. Such a zone now loads as it did, and that trial is its test.

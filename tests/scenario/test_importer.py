@@ -263,10 +263,7 @@ def test_readings_too_far_apart_for_the_clock_stop_the_import(tmp_path):
 
 @pytest.mark.parametrize(
     "time",
-    [
-        *("2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00"),
-        *("2026-03-01 14-10", "2026-03-01 10:00-10:15"),
-    ],
+    ["2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00", "2026-03-01 14-10"],
 )
 def test_a_time_that_python_would_misread_is_set_aside(tmp_path, time):
     scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
@@ -286,3 +283,12 @@ def test_codes_that_would_become_one_number_are_kept_apart(tmp_path):
     scenario, remarks = imported(tmp_path, with_column("reach", "2", "1.1", "1.10"), MM)
     assert sorted(static(scenario, "reach")) == ["1.1", "1.10", "2"]
     assert "both 1.1 and 1.10" in remarks.changes[0]
+
+
+@pytest.mark.parametrize("span", ["2026-03-01 10:{}-10:{}", "20260301T10{}-10{}"])
+def test_spans_of_time_are_not_taken_for_times_with_zones(tmp_path, span):
+    rows = "".join(f"\nMill,{span.format(start, start + 10)},3" for start in (10, 20, 30))
+    with pytest.raises(ScenarioError, match="is a span"):
+        imported(tmp_path, TWO_GAUGES, "station,time,mm" + rows)
+    rows = "".join(f"\nMill,2026-03-01 10:{start}-05:00,3" for start in (10, 11, 12))
+    assert measured(imported(tmp_path, TWO_GAUGES, "station,time,mm" + rows)[0]) == {"mm": ["3"] * 3}

@@ -45,8 +45,10 @@ def geometry_in(cell: object) -> Geometry | None:
 
 
 def made_valid(geometry: Geometry) -> Geometry:
-    """Parts that overlap are merged. A ring that crosses itself has no clear inside: raises BadPolygon."""
-    parts = list(_shapes(geometry))
+    """Parts that overlap are merged. A ring that crosses itself has no clear inside: raises BadPolygon.
+
+    One whose corners lie in a line plainly has none."""
+    parts = [part for part in _shapes(geometry) if part.convex_hull.area]
     for part in parts:
         if not part.is_valid:
             raise BadPolygon(f"the polygon is not valid: {shapely.is_valid_reason(part)}")

@@ -5,10 +5,10 @@ the options, because each of them either loses something or changes what a query
 """
 
 import re
-from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from decimal import ROUND_HALF_UP, Decimal
 
 import numpy as np
@@ -23,7 +23,6 @@ READING_COLUMNS = ("station", "time")
 MOST_PLACES = 9
 
 _TIME = re.compile(  # Python alone takes anything for the separator, and any fraction for one of a second
-    r"(?!.{10} \d\d:\d\d ?-\d\d:\d\d)"  # and the end of a span, as in 10:00-10:15, for a zone
     r"\d{4}-?\d\d-?\d\d([Tt ]\d\d(Z|:?\d\d(:?\d\d([.,]\d+)?)? ?(Z|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?"
 )
 
@@ -83,8 +82,19 @@ def _parsed(table: str, kinds: Mapping[str, str], sources: Sources, remarks: Rem
             reading = Reading(row, _time(row), _values(row, sources, markers, remarks))
             if reading.values and readings.setdefault((station, reading.time), reading) is not reading:
                 raise row.error(f"{station} already has a reading at this time")
+    _require_no_spans(readings.values())
     remarks.changes += [f"{path}: {marker} is taken as no value ({n} cells)" for marker, n in markers.items()]
     return list(readings.values())
+
+
+def _require_no_spans(readings: Iterable[Reading]) -> None:
+    """10:00-10:15 reads as a time with a zone. But a station has at most two zones, in winter and summer."""
+    zones = defaultdict[str, set[timedelta]](set)
+    for reading in readings:
+        if (offset := reading.time.utcoffset()) and offset < timedelta(0):
+            (own := zones[reading.row.cells["station"]]).add(offset)
+            if len(own) > 2:
+                raise reading.row.error(f"time must be a moment, but {reading.row.cells['time']!r} is a span")
 
 
 def _values(row: Row, sources: Sources, markers: Counter[str], remarks: Remarks) -> dict[str, Decimal]:
