@@ -52,6 +52,8 @@ def test_under_a_join_one_tables_node_and_ts_do_not_settle_the_others_columns(se
         f"SELECT * FROM (SELECT r.*, s.node p, s.ts t, saturation {PAIRS}) ORDER BY node, ts, p, t LIMIT 3",
         f"SELECT node, mm FROM ({SHOWN}) ORDER BY node, ts LIMIT 3",
         "SELECT a.mm, b.mm FROM rain a JOIN rain b ON a.node = b.node ORDER BY a.node, a.ts, b.ts LIMIT 3",
+        "SELECT b.mm FROM rain a JOIN rain b ON a.node = b.node AND b.ts = a.ts - 10 "
+        "ORDER BY a.node, a.ts LIMIT 3",
         "SELECT a.mm, b.mm FROM rain a JOIN rain b USING (node) ORDER BY node, a.ts, b.ts LIMIT 3",
         "SELECT * FROM rain r SEMI JOIN soil s ON r.catchment = s.catchment ORDER BY r.node, r.ts LIMIT 3",
     ],

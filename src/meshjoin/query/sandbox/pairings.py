@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from meshjoin.query.model import fold_case
-from meshjoin.query.sandbox.tree import Node, column_name, walk
+from meshjoin.query.sandbox.tree import Node, column_name, function_name, walk
 
 
 @dataclass(frozen=True)
@@ -69,10 +69,19 @@ class Pairing:
     def _equated(self) -> set[frozenset[tuple[str, str]]]:
         parts = walk({key: self.select.get(key) for key in ("from_table", "where_clause")})
         return {
-            frozenset((_table_of(each), column_name(each)) for each in (part["left"], part["right"]))
+            frozenset(
+                (_table_of(each), column_name(each)) for each in map(_shifted, (part["left"], part["right"]))
+            )
             for part in parts
             if part.get("type") == "COMPARE_EQUAL" and "left" in part
         }
+
+
+def _shifted(side: Node) -> Node:
+    """The column of which it is a sum with constants, as in `ts - 10000`, or else itself."""
+    columns = [part for part in walk(side) if column_name(part)]
+    is_sum = all(function_name(part) in ("", "+", "-") for part in walk(side))
+    return columns[0] if is_sum and len(columns) == 1 else side
 
 
 def star_table(star: Node) -> list[str]:
