@@ -34,3 +34,4 @@ The test is `tests/stories/test_full_air.py::test_a_crowd_that_is_admitted_on_a_
 `tests/stories/test_still_late.py::test_a_crowd_that_lies_three_hops_from_the_base_settles_on_a_slow_radio`.
 
 **Independent check.** That second fix measured a crowd in full frames. So 60 nodes on a radio with frames of up to 222 bytes, which had been on time, got tries of 4.6 s, were late, and lasted 71 days. A crowd is now measured in frames of at most 40 bytes, and must take the air of 24 full ones (`test_a_radio_that_allows_long_frames_does_not_make_a_crowd_of_sixty`).
+The same check found that a crowd's tree was never changed, so one relay of 28 nodes at 1,200 bit/s lasted 159 days, not 282. Moves that repay their orders are now made, which gives 244. And under a deadline of 10 s the longer tries halved a battery's life, so they are used only where a frame from each node takes at most a third of the deadline. The two tests after that one show these.

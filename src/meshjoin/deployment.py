@@ -161,7 +161,8 @@ class Deployment:
         away_m = [math.hypot(each.x - stations[0].x, each.y - stations[0].y) for each in stations[1:]]
         near = sum(each <= radio.range_m for each in away_m)
         least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
-        is_crowd = near * radio.usual_airtime_us > least_us and max(away_m) <= 2 * radio.range_m
+        most_us = 1000 * self.settings.deadline_ms // 3  # longer tries would not fit into a round
+        is_crowd = least_us < near * radio.usual_airtime_us <= most_us and max(away_m) <= 2 * radio.range_m
         if (crowd := near * is_crowd) != self.settings.crowd:
             object.__setattr__(self, "settings", replace(self.settings, crowd=crowd))
 

@@ -1,5 +1,7 @@
 """Nothing fails here. The air is nearly full, or a window needs much at once, and yet it is on time."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from meshjoin.deployment import Radio
@@ -84,3 +86,19 @@ def test_a_radio_that_allows_long_frames_does_not_make_a_crowd_of_sixty():
     mesh = placed(places, seconds=300, radio=Radio(bitrate=5_000, payload_bytes=222))
     mesh.running(query(within_m=40), until_s=400).measure(rain=9.0, soil=96.0)
     assert not late_windows(mesh.run_to(661))
+
+
+def test_the_relays_of_a_crowd_are_relieved():
+    dice, places = np.random.default_rng(1), [("base", 0, 0)]
+    places += [("soil" if n % 3 else "rain", *dice.integers(-85, 85, 2).tolist()) for n in range(28)]
+    mesh = placed(places, seconds=7_200, radio=Radio(bitrate=1_200))
+    mesh.running(query(size_s=120), until_s=400).measure(rain=9.0, soil=96.0)
+    first = mesh.run_to(1_000).base.controller.parent
+    assert mesh.run_to(7_200).base.controller.parent != first
+
+
+def test_a_deadline_that_a_crowds_times_would_not_fit_keeps_the_usual_ones():
+    places = [("base", 0, 0)] + [("rain", n, 0) for n in range(1, 181)]
+    usual = placed(places).deployment
+    hurried = replace(usual, settings=replace(usual.settings, deadline_ms=10_000))
+    assert usual.settings.crowd and not hurried.settings.crowd

@@ -152,7 +152,7 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
         return tree_of(shapes.shortened(mesh, gathering, shunned, USABLE_ETX, deepest + 1))
     sound = shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
     tree = tree_of(shapes.shortened(mesh, sound, shunned, USABLE_ETX, deepest + 1))
-    if Timing.of(settings).is_crowd:  # every hop takes the same air, and so would every order
+    if is_fresh and Timing.of(settings).is_crowd:  # each hop takes its air, so only moves that repay are made
         return tree
     random = Random(snapshot.now_ms)
     if is_fresh:
