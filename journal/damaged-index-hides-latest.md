@@ -13,3 +13,6 @@
 **Cost.** As for any damage that a request finds, each `/latest` that meets it gets 500 and restarts the base. For a window that is not final, `/revisions` passes over all its query's later reports.
 
 **Tried and failed.** Taking whatever the second index finds: when that is the damaged one, it repeats revisions.
+
+**Independent check.** The base itself still trusted an index as it took old windows off the shelf, so damage could hide an open window, or its latest revision. `Store.open_reports_starting` now reads the table instead. The test is `test_no_flipped_bit_of_an_index_hides_an_open_window_or_its_latest_revision`.
+Each hour of windows that is taken down now costs a pass over all later reports: about 28 ms for each day since, with 40 queries of 30 s windows. By extrapolation that is 5 s for an hour that is half a year old.

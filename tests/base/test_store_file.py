@@ -314,6 +314,24 @@ def test_no_flipped_bit_of_an_index_changes_the_latest_reports_or_a_windows_revi
                     assert read(archive) == right, (at - start, bit, number)
 
 
+def test_no_flipped_bit_of_an_index_hides_an_open_window_or_its_latest_revision(tmp_path):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.put_query(QueryRecord(2, "a", "", True, None, None, 0))
+        for n, (start_ms, revision) in enumerate([(10, 0), (20, 0), (30, 0), (20, 1), (30, 1), (40, 0)], 1):
+            end_ms = start_ms + 10
+            store.add_report(
+                Report(n, 2, "a", start_ms, end_ms, 15 * n, revision, [], [], 0, 0, 0, 0, n == 5)
+            )
+        right = store.open_reports_starting(20, 50)
+        assert [report.report for report in right] == [4, 6]
+        [(page,)] = store._db.execute("SELECT rootpage FROM sqlite_master WHERE name GLOB '*index_reports_1'")
+    whole, end = path.read_bytes(), page * PAGE_BYTES
+    for at, bit in product([end - PAGE_BYTES + 4, *range(end - 50, end)], range(8)):
+        path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
+        with closing(Store(path, False, 0)) as store, suppress(UnreadableStore):
+            assert store.open_reports_starting(20, 50) == right, (at, bit)
+
+
 def test_damaged_totals_are_not_served(tmp_path):
     damage(path := with_a_report(tmp_path / "base.sqlite"), "totals", b"wet", b"wat")
     with pytest.raises(UnreadableStore, match="is damaged"):

@@ -268,23 +268,12 @@ class Store:
 
     def open_reports(self, since_ms: int) -> list[Report]:
         """The latest revision of each recent window, where more may follow."""
-        # No window is reported before it ends, so the search can start from the last report before that.
-        older = "SELECT report FROM reports WHERE reported_at < ?1 ORDER BY report DESC LIMIT 1"
-        latest = (
-            f"SELECT max(report) FROM reports NOT INDEXED WHERE report > coalesce(({older}), 0) "
-            "AND window_end >= ?1 GROUP BY query_id, window_start"
-        )
-        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY report"
-        return self._reports(sql, [since_ms])
+        return self._open_reports("window_end >= ?1", "report", [since_ms])
 
     def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
         """The same, of the windows that start in this span, however long ago."""
-        latest = (
-            "SELECT max(report) FROM reports WHERE query_id IN (SELECT id FROM queries) "
-            "AND window_start >= ? AND window_start < ? GROUP BY query_id, window_start"
-        )
-        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY window_start, report"
-        return self._reports(sql, [from_ms, until_ms])
+        where = "window_start >= ?1 AND window_start < ?2 AND query_id IN (SELECT id FROM queries)"
+        return self._open_reports(where, "window_start, report", [from_ms, until_ms])
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
@@ -372,7 +361,15 @@ class Store:
         """The most recent, oldest first."""
         return (recent_notices(self._db) + self._unsaved_notices)[-RECENT_NOTICES:]
 
-    def _reports(self, sql: str, parameters: Sequence[int]) -> list[Report]:
+    def _open_reports(self, where: str, order: str, parameters: Sequence[int]) -> list[Report]:
+        """Of windows that end no sooner than the first parameter. Damage to an index could hide one."""
+        # No window is reported before it ends, so the search can start from the last report before that.
+        older = "SELECT report FROM reports WHERE reported_at < ?1 ORDER BY report DESC LIMIT 1"
+        latest = (
+            f"SELECT max(report) FROM reports NOT INDEXED WHERE report > coalesce(({older}), 0) "
+            f"AND {where} GROUP BY query_id, window_start"
+        )
+        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY {order}"
         with damage_explained(self._path):
             return [Report.of_row(row) for row in self._db.execute(sql, parameters)]
 
