@@ -14,3 +14,7 @@ One that it did plan adds no time, as the contract says, but [the catalog is put
 **Cost.** A run with such trouble in its last ten minutes is longer. On a disk that never mends it does not end by itself. Ctrl-C keeps `resume.log`.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** It found two flaws. Syncs that hung, instead of failing, left the base no way to say that it was stuck, and the run finished with 12 of 43 windows. Now a base whose process falls silent gets the extra time too, so a run whose base never answers again does not end by itself.
+And a script that loaded a table every minute kept the extra time from ever ending: its last 120 s were counted from the store's clock, which changes of the catalog also move. They now count from the last report.
+The tests are `test_a_run_does_not_end_while_its_base_hangs`, `test_changes_of_the_catalog_do_not_prolong_the_extra_time` and `test_but_reports_do`, in the same file.

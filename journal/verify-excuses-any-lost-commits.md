@@ -13,3 +13,5 @@
 **Cost.** A store that is deleted by hand under a running base is still made good, but the verdict then names that one violation, since a base could have done the same to itself. The tests of that now demand it, and no other.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** The release before kept no `resumed_ms`, so its runs failed for a restore in a stop, even if this release had finished them. The verifier now also knows a stop by its outage, a crash of every node for 5 s. The test is `tests/emulator/processes/test_restore_cut_short.py::test_a_restore_in_a_stop_is_excused_though_an_older_release_kept_no_list_of_stops`.

@@ -61,6 +61,7 @@ class BaseMote(Mote):
         self._deployment = scenario.deployment
         self._watch = StoreWatch(folder.store_path)
         self._is_starting = False  # from a boot until the next backup
+        self._last_report = 0  # that the store has been seen to hold
 
     def start(self, device: Device) -> None:
         super().start(device)
@@ -187,7 +188,11 @@ class BaseMote(Mote):
         return archive
 
     def _note_progress(self) -> None:
-        self.losses.seen = max(self.losses.seen, self._folder.archive().progress())
+        archive, losses = self._folder.archive(), self.losses
+        last = archive.last_report(self._given_out + NUMBERS_PER_MS) if self._folder.can_be_resumed else 0
+        losses.seen = max(losses.seen, archive.progress())
+        if last != self._last_report:
+            self._last_report, losses.reported_ms = last, losses.seen[0]
 
     def _boot(self) -> None:
         self.note_restore(self._agenda.now_ms - 2)  # so that it is over

@@ -45,7 +45,8 @@ class Losses:
         default_factory=list
     )  # by the faults that have begun their harm
     restored_ms: list[int] = field(default_factory=list)
-    stuck_ms: int = 0  # when the base was last unable to commit
+    stuck_ms: int = 0  # when the base was last unable to commit, or fell silent
+    reported_ms: int = 0  # the store's time when it was last seen to have a new report, in a live run
     disowned: list[tuple[int, int]] = field(default_factory=list)
     """For each loss: clients are told to discard the reports after the first number, up to the second."""
     is_restoring: bool = False  # from before a restore first changes anything, until it has been seen through

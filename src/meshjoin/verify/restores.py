@@ -12,6 +12,8 @@ from meshjoin.deployment import BASE
 from meshjoin.scenario.model import Fault
 from meshjoin.verify.outages import FOREVER_MS, LOSES_LOG
 
+STOP_MS = 5_000  # of mesh time, from a stop until the resumed run boots
+
 
 def as_restored(faults: Sequence[Fault], restored_ms: Collection[int]) -> Iterator[Fault]:
     losses = [fault for fault in faults if BASE in fault.nodes and fault.kind in LOSES_LOG]
@@ -26,6 +28,13 @@ def as_restored(faults: Sequence[Fault], restored_ms: Collection[int]) -> Iterat
             yield replace(fault, nodes=others)
             own = replace(own, nodes=(BASE,))
         yield own
+
+
+def stops_among(faults: Sequence[Fault], nodes: int) -> Iterator[int]:
+    """Older releases listed no stops, but each is on record as a short crash of every node."""
+    for fault in faults:
+        if (fault.kind, fault.end_ms, len(fault.nodes)) == ("crash", fault.start_ms + STOP_MS, nodes):
+            yield fault.start_ms
 
 
 def _is_restore(fault: Fault, restored_ms: Collection[int]) -> bool:

@@ -13,7 +13,7 @@ from meshjoin.verify.air import AirCheck
 from meshjoin.verify.energy import Energy, charges_for, days_once_recovered, energy_of, flat_batteries
 from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import Record, Report, read_frames, read_record
-from meshjoin.verify.restores import as_restored
+from meshjoin.verify.restores import as_restored, stops_among
 from meshjoin.verify.results import ResultCheck
 from meshjoin.verify.stopped import cut_short, prolonged
 from meshjoin.verify.submissions import History
@@ -91,7 +91,9 @@ def verify(
     A run that was stopped early is judged as far as it got.
     """
     record = read_record(run)
-    excused_ms = tuple(ms for ms in record.restored_ms if operated or ms - 1 in record.resumed_ms)
+    nodes = len(scenario.deployment.stations)
+    stops_ms = {*record.resumed_ms, *stops_among([*scenario.faults, *also_faults], nodes)}
+    excused_ms = tuple(ms for ms in record.restored_ms if operated or ms - 1 in stops_ms)
     operated = operated or record.speed is not None
     scenario = replace(
         scenario, faults=tuple(as_restored([*scenario.faults, *also_faults], record.restored_ms))

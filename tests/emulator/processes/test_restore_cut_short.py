@@ -18,7 +18,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault
-from tests.emulator.processes.test_driver import script
+from tests.emulator.processes.test_driver import pid_of, script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_has_every_window,
     back_up,
@@ -147,3 +147,57 @@ def test_a_loss_that_the_scenario_puts_over_its_end_leaves_the_queries_on_record
     assert summary.ended_ms == scenario.deployment.settings.finish_ms
     assert [text["name"] for text in json.loads((tmp_path / "queries.json").read_text())] == ["wet", "late"]
     assert verify(as_it_happened(scenario, tmp_path), tmp_path).violations == ()
+
+
+class ChangedEveryMinute(Base):
+    changed_ms = 0
+
+    def on_timer(self, now_ms, battery_mj):
+        super().on_timer(now_ms, battery_mj)
+        if now_ms > self.changed_ms + 60_000:
+            self.changed_ms = now_ms
+            with self.store.transaction(now_ms):
+                self.store.raise_catalog_version()
+
+
+def test_changes_of_the_catalog_do_not_prolong_the_extra_time(tmp_path):
+    software = Software(base=f"{__name__}:ChangedEveryMinute")
+    live = LiveRun(with_a_late_query(), tmp_path, Options(400, software=software))
+    drill = Fault(300_000, 310_000, "rollback", (0,), 30_000)
+    script(live, (300, lambda: live.world.inject(drill)), (1_200, live.stop))
+    assert live.is_over and live.world.agenda.now_ms == 910_000
+
+
+def test_but_reports_do(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshjoin.emulator.processes.overtime.CATCH_UP_MS", 1_000)
+    scenario = with_a_late_query()
+    settings = replace(scenario.deployment.settings, drain_ms=30_000)
+    scenario = replace(scenario, deployment=replace(scenario.deployment, settings=settings))
+    live = LiveRun(scenario, tmp_path, Options(200))
+    script(live, (420, lambda: live.world.inject(Fault(420_000, 429_500, "rollback", (0,), 1_000))))
+    [last] = Archive(tmp_path / "base.sqlite", scenario.deployment).latest_reports(limit=1)
+    assert live.world.agenda.now_ms >= last.reported_at + 120_000 > 430_500
+
+
+def test_a_run_does_not_end_while_its_base_hangs(tmp_path):
+    """As it does in a sync that never returns."""
+    scenario = with_a_late_query()
+    live = LiveRun(scenario, tmp_path, Options(200, patience_s=1))
+    script(
+        live,
+        (300, lambda: os.kill(pid_of(tmp_path, 0), signal.SIGSTOP)),
+        (700, lambda: os.kill(pid_of(tmp_path, 0), signal.SIGCONT)),
+    )
+    assert_has_every_window(scenario, tmp_path)
+
+
+def test_a_restore_in_a_stop_is_excused_though_an_older_release_kept_no_list_of_stops(tmp_path):
+    live = LiveRun(scenario := with_a_late_query(), run := tmp_path / "run", Options(200))
+    script(live, (200, lambda: back_up(run)), (300, live.stop))
+    restore(run, run.with_suffix(".sqlite"))
+    LiveRun(scenario, run, Options(200, resume=True)).run()
+    facts = json.loads((run / "run.json").read_text())
+    del facts["resumed_ms"]
+    (run / "run.json").write_text(json.dumps(facts))
+    assert facts["restored_ms"]
+    assert_has_every_window(scenario, run)

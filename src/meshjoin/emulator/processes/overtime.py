@@ -24,16 +24,15 @@ def finish_ms(world: World) -> int:
     planned_ms = world.settings.finish_ms
     if (caught_up_ms := _caught_up_ms(world)) <= planned_ms:
         return planned_ms
-    return max(caught_up_ms, world.base.losses.seen[0] + QUIET_MS)
+    return max(caught_up_ms, world.base.losses.reported_ms + QUIET_MS)
 
 
-def note_stuck(world: World) -> None:
+def note_stuck(world: World, trouble: str = "store cannot be written") -> None:
     """The base cannot commit, so its time to catch up begins anew."""
     now_ms, losses = world.agenda.now_ms, world.base.losses
     if not losses.stuck_ms or now_ms > losses.stuck_ms + QUIET_MS:
         log.warning(
-            "At %.0f s, the base's store cannot be written. The run does not end until it has caught up.",
-            now_ms / 1000,
+            "At %.0f s, the base's %s. The run does not end until it has caught up.", now_ms / 1000, trouble
         )
     losses.stuck_ms = now_ms
 

@@ -129,6 +129,12 @@ class RemoteBase(RemoteDevice):
             while self._unconfirmed:
                 self._resolve(*self._unconfirmed.pop(0), None)
 
+    def silence_changed(self, silent: bool) -> None:
+        """A sync that hangs leaves the base no way to say that it is stuck."""
+        super().silence_changed(silent)
+        if silent:
+            note_stuck(self._context.world, "process does not answer")
+
     def _resolve(self, ticket: int, result: object, error: str | None) -> None:
         super().call("resolve", self._agenda.now_ms, ticket, result, error)
 
