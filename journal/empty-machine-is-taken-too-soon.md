@@ -15,3 +15,5 @@
 **Tried and failed.** Still open: a new machine that joins while the only lost one reboots is taken at once, as is any after those five minutes (`test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs`, expected to fail). It cannot be told from a replacement.
 Two designs were worked through, and not built. To make every replacement wait only moves the limit, and nodes take no readings while they wait: 100 minutes' worth at twenty times real time.
 To merge the old logs in later comes too late, since the nodes have already told the base of the hole. Those logs stay on their machine's disk.
+
+**Independent check.** The wait does not save the last of several either. If two are lost and an empty one joins, it is taken as soon as one of the two is back, though the other follows 10 s later (`test_nor_does_one_that_joins_while_two_reboot_one_after_the_other`, expected to fail). Until then, the run sees exactly what it sees when one of the two has been replaced, so the same two designs apply.

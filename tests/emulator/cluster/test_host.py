@@ -230,6 +230,19 @@ def test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs
     promised(outages(run) == [("crash", "2")], outages(run))
 
 
+@known_issue("empty-machine-is-taken-too-soon")
+def test_nor_does_one_that_joins_while_two_reboot_one_after_the_other(cluster, live, run):
+    script(
+        live,
+        (15, then_heard(live, lambda: [cluster.cut_power(machine) for machine in "ab"])),
+        (25, then_heard(live, cluster.up.add, "new")),
+        (35, then_heard(live, cluster.up.add, "a")),
+        (55, then_heard(live, cluster.up.add, "b")),
+    )
+    assert logged_s(run, 1) == saved_s(run, 1)
+    promised(sorted(outages(run)) == [("crash", "1"), ("crash", "2")], outages(run))
+
+
 def test_a_wipe_whose_confirmation_is_lost_does_not_take_the_next_lifes_readings(cluster, run, monkeypatch):
     """The wipe and the boot wait for one call. The reply to the call that boots the node never comes."""
     live = LiveRun(line(faults=[fault("wipe", 15, 16, 2)]), run, replace(FAST, machines=Fleet()))
