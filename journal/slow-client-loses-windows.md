@@ -22,3 +22,10 @@ A `Client` that has read reports makes one more request as it closes, with its t
   To hold every nameless request's place would repeat windows for clients that have them, which the contract forbids.
 - If the last client other than the console left long ago, a wipe still fetches all since, as far back as the logs (`test_a_reader_that_left_long_ago_does_not_make_a_wipe_fetch_without_bound`).
   A bound would take those windows from a client that does return, and to lose them is worse than to be late. To send them behind the new ones would break their order.
+
+**Independent check.** It found four flaws. Each now has a test in `tests/serve/test_places.py`.
+
+- A `Client` that was never closed was kept alive by its exit handler, so a poller that made one for each poll ran out of files, and each held its place for an hour. It now leaves when it is collected, which can take up to a second.
+- Places were kept by name and query, but silence by name alone. One old read of all reports, by a client that went on to follow one query, made a wipe repeat everything since. Each place now lapses by itself. For that hour the repeats remain, since the client may come back to it.
+- Beyond the bound on doubted windows, what any client had been sent counted for all, so a named client over 5,000 windows behind lost some. What was sent is now kept by name too, in one more part of `clients.cursor`. New windows wait behind all that such a client lacks.
+- `query watch` could not hold its place from one start to the next. It takes `--reader`. Without that, a stopped watch is like a client with no name: to hold every one's place would repeat windows after each Ctrl-C.

@@ -1,15 +1,19 @@
 """A client that gives its name holds its own place, and only for as long as it may still want it."""
 
+import gc
 import json
 import subprocess
 import sys
+import weakref
 from contextlib import closing
 
 import pytest
 
+from meshjoin.emulator import readers
 from meshjoin.serve import cursors
 from meshjoin.serve.client import Client
 from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
+from tests.cli.test_scenario import meshjoin
 from tests.known_issues import known_issue, promised
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually
 from tests.serve.test_console import browsing
@@ -131,3 +135,57 @@ def test_a_cursor_from_before_there_were_names_still_counts(tmp_path):
         json.dumps({"said": {"": 5}, "streams": {}, "sent": {}, "glanced": {}})
     )
     assert Cursors.of_run(tmp_path).of("flood") == 5
+
+
+def test_a_client_that_is_dropped_unclosed_is_collected_and_gives_up_its_place(mesh):
+    client = Client(mesh.access.url, mesh.access.viewer_token)
+    assert list(client.reports())
+    eventually(lambda: Cursors.of_run(mesh.folder).clients.places)
+    dropped = weakref.ref(client)
+    del client
+    gc.collect()
+    assert dropped() is None
+    eventually(lambda: not Cursors.of_run(mesh.folder).clients.places)
+
+
+def test_a_place_that_a_client_no_longer_asks_about_lapses_while_it_follows_another_query(tmp_path):
+    noted = ClientCursors(tmp_path)
+    noted.note_said("", 2, one := Reader("one"))
+    noted.note_said("flood", 9, Reader("two"))
+    noted.note_said("other", 8, one)
+    with noted.streaming("other", 8, one):
+        noted.note_time(HOLD_MS)
+        noted.note_said("flood", 9, Reader("two"))
+        assert cursor_after(noted, tmp_path) == 2
+        noted.note_time(HOLD_MS + 1)
+        assert cursor_after(noted, tmp_path) == 9
+    assert Cursors.of_run(tmp_path).clients.places == {"one/other": 8, "two/flood": 9}
+
+
+def test_no_bound_takes_windows_from_a_named_client_that_was_never_sent_them(mesh, monkeypatch):
+    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)
+    with Client(mesh.access.url, mesh.access.viewer_token, reader="slow") as slow:
+        had = list(slow.reports())
+        overtake_and_wipe(mesh)
+        assert_each_window_comes_once(slow, had)
+
+
+@pytest.mark.parametrize("path", ["stream?follow=false", "reports?limit=100"])
+def test_what_a_named_client_was_sent_is_only_in_doubt(mesh, path):
+    last = mesh.http("GET", "/api/v1/latest").json()[-1]["report"]
+    assert mesh.http("GET", f"/api/v1/{path}&reader=Quiet&query=Flood").is_success
+    eventually(lambda: Cursors.of_run(mesh.folder).at_best("flood") == last)
+    assert Cursors.of_run(mesh.folder).of("flood") == 0
+
+
+def test_a_watch_that_is_given_a_name_misses_no_window_between_two_starts(mesh, monkeypatch):
+    monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.viewer_token)
+
+    def starts_ms(after, count):
+        options = f"--after={after}", f"--count={count}", "--reader=desk", "--json", "--run", mesh.access.url
+        reports = list(map(json.loads, meshjoin("query", "watch", *options).stdout.splitlines()))
+        return reports[-1]["report"], {report["window_start_ms"] for report in reports}
+
+    last, [first_ms] = starts_ms(0, 1)
+    overtake_and_wipe(mesh)
+    assert starts_ms(last, 3)[1] >= {first_ms + 30_000, first_ms + 60_000}

@@ -97,11 +97,14 @@ def watch(
     rows: Annotated[
         bool, Option("--rows", help="Print the rows that each report adds, or all a summary's.")
     ] = False,
+    reader: Annotated[
+        str, Option(metavar="NAME", help="Hold its place for an hour after it stops, to go on with --after.")
+    ] = "",
     run: Run = None,
     as_json: Json = False,
 ) -> None:
     """Print reports as they are published. A restart of the base loses and repeats none."""
-    with connect(run) as mesh:
+    with connect(run, reader) as mesh:
         query = mesh.query(name).name if name else ""
         if after is None:
             after = max((report.report for report in mesh.latest(query)), default=0)

@@ -6,10 +6,11 @@ with Client.for_run("runs/tonight") as mesh:
         print(report.status, list(mesh.rows(report.report, scope="report")))
 """
 
-import atexit
 import json
+import os
 import secrets
 import time
+import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -41,9 +42,10 @@ class Client:
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "") -> None:
-        """The base holds its place among the reports until it is closed, and beyond if `reader` names it."""
+        """The base holds its place among the reports until it is closed or dropped. With `reader`, beyond."""
         self._url = url.rstrip("/")
-        self._reader, self._is_named, self._must_leave = reader or secrets.token_hex(8), bool(reader), False
+        self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
+        self._leave: Callable[[], object] | None = None
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         try:
             self._http = httpx.Client(
@@ -72,7 +74,8 @@ class Client:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._leave()
+        if self._leave:
+            self._leave()
         self._http.close()
 
     def deployment(self) -> schemas.Deployment:
@@ -259,18 +262,9 @@ class Client:
             raise Unreachable(self._url) from error
 
     def _place(self, query: str, after: int) -> dict[str, Any]:
-        if not (self._is_named or self._must_leave):
-            self._must_leave = True
-            atexit.register(self._leave)
+        if not (self._is_named or self._leave):
+            self._leave = weakref.finalize(self, _leave, self._http, self._reader, os.getpid())
         return {"query": query, "after": after, "reader": self._reader}
-
-    def _leave(self) -> None:
-        """Or a wipe would bring back, for every client, windows that this one no longer wants."""
-        if self._must_leave:
-            self._must_leave = False
-            atexit.unregister(self._leave)
-            with suppress(ApiError):
-                self._request("GET", "/leave", params={"reader": self._reader}, timeout=LEAVE_S)
 
     def _stream(self, query: str, after: int) -> Generator[list[str], None, None]:
         parameters = self._place(query, after)
@@ -302,6 +296,13 @@ def patiently(read: Callable[[], T], patience_s: float = PATIENCE_S) -> T:
             return read()
         time.sleep(RECONNECT_S)
     return read()
+
+
+def _leave(http: httpx.Client, reader: str, owner_pid: int) -> None:
+    """Or a wipe would bring back, for every client, windows that this one no longer wants."""
+    if os.getpid() == owner_pid:  # a forked copy does not speak for it
+        with suppress(httpx.HTTPError, OverflowError, UnicodeError):
+            http.get("/leave", params={"reader": reader}, timeout=LEAVE_S)
 
 
 def _first_word(stream: Iterator[list[str]]) -> list[str]:

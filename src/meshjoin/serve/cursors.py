@@ -4,8 +4,8 @@ The broker's cursor is the last report that it has acknowledged. A client's is t
 said it is past, by asking for what follows. That a report was written to its socket proves nothing.
 
 Clients share the furthest cursor, but each open stream holds it where that began. So does a client that gives
-its name, at its own place, until it leaves or has long been silent. Nothing else can tell a client that is
-behind from one that has moved on. A *passing* client will not come back once it has left.
+its name, at its own place, until it leaves or has long not asked for those reports. Nothing else can tell a
+client that is behind from one that has moved on. A *passing* client will not return once it has left.
 """
 
 import json
@@ -33,6 +33,7 @@ class Clients(NamedTuple):
     glanced: Numbers  # 0 for each whose latest reports were asked for, which says nothing of a place
     places: Numbers  # how far each client with a name has got, by "<client>/<query>"
     passing: Numbers  # 0 for each that none but passing clients have asked for
+    reach: Numbers  # for each of the places, the last report that its client was sent or has said it is past
 
 
 class Reader(NamedTuple):
@@ -52,11 +53,11 @@ class Cursors(NamedTuple):
         """A reader whose cursor cannot be read has had nothing."""
         broker, path = run_folder / BROKER_NAME, run_folder / CLIENTS_NAME
         acknowledged = 0 if broker.exists() else None
-        clients = Clients({EVERY_QUERY: 0} if path.exists() else {}, {}, {}, {}, {}, {})
+        clients = Clients({EVERY_QUERY: 0} if path.exists() else {}, {}, {}, {}, {}, {}, {})
         with suppress(FileNotFoundError, ValueError):
             acknowledged = int(broker.read_text())
         with suppress(FileNotFoundError, ValueError, TypeError, KeyError, AttributeError):
-            kept = {"places": {}, "passing": {}} | json.loads(path.read_text())  # an older form lacks them
+            kept = {"places": {}, "passing": {}, "reach": {}} | json.loads(path.read_text())  # once lacking
             clients = Clients(*({name: int(n) for name, n in kept[part].items()} for part in Clients._fields))
         return cls(acknowledged, clients)
 
@@ -70,7 +71,8 @@ class Cursors(NamedTuple):
     def at_best(self, query: str) -> int | None:
         """The number beyond which a reader surely lacks them."""
         said = self._said(query)
-        return self._least(max(said + _of(self.clients.sent, query)) if said else None)
+        shared = max(said + _of(self.clients.sent, query)) if said else None
+        return self._least(shared, *_of_each_client(self.clients.reach, query))
 
     def _said(self, query: str) -> list[int]:
         """Nothing, if all who said it were passing and have gone."""
@@ -78,16 +80,7 @@ class Cursors(NamedTuple):
         return said if len(said) > len(_of(self.clients.passing, query)) or self._holds(query) else []
 
     def _holds(self, query: str) -> list[int]:
-        return [*_of(self.clients.streams, query), *self._places(query)]
-
-    def _places(self, query: str) -> Iterable[int]:
-        """A client that asks both for one query's reports and for all has got as far as either says."""
-        furthest: Numbers = {}
-        for key, number in self.clients.places.items():
-            client, _, name = key.partition("/")
-            if name in (EVERY_QUERY, query.lower()):
-                furthest[client] = max(number, furthest.get(client, 0))
-        return furthest.values()
+        return [*_of(self.clients.streams, query), *_of_each_client(self.clients.places, query)]
 
     def _least(self, *numbers: int | None) -> int | None:
         return min((each for each in (self.broker, *numbers) if each is not None), default=None)
@@ -97,6 +90,20 @@ def _of(numbers: Numbers, query: str) -> list[int]:
     return [numbers[name] for name in (EVERY_QUERY, query.lower()) if name in numbers]
 
 
+def _of_each_client(places: Numbers, query: str) -> Iterable[int]:
+    """A client that asks both for one query's reports and for all has got as far as either says."""
+    furthest: Numbers = {}
+    for key, number in places.items():
+        client, _, name = key.partition("/")
+        if name in (EVERY_QUERY, query.lower()):
+            furthest[client] = max(number, furthest.get(client, 0))
+    return furthest.values()
+
+
+def _key(reader: Reader, query: str) -> str:
+    return f"{reader.name}/{query}".lower()
+
+
 class ClientCursors:
     """For any thread. Only `save` waits for the disk."""
 
@@ -104,10 +111,12 @@ class ClientCursors:
         self._path, self.stop = run_folder / CLIENTS_NAME, threading.Event()  # the service's, once it runs
         self._lock, self._saving = threading.RLock(), threading.Lock()
         self._saved = Cursors.of_run(run_folder).clients
-        self._said, _, self._sent, self._glanced, self._places, self._passing = map(dict, self._saved)
+        self._said, _, self._sent, self._glanced, self._places, self._passing, self._reach = map(
+            dict, self._saved
+        )
         self._streams: list[tuple[str, int, str]] = []
         self._now_ms = now_ms  # none could be heard while the base was away, so each has its time anew
-        self._heard_ms = {key.partition("/")[0]: now_ms for key in self._places}
+        self._heard_ms = dict.fromkeys(self._places, now_ms)
 
     def knows(self, query: str) -> bool:
         return query.lower() in self._said or query.lower() in self._glanced
@@ -124,26 +133,30 @@ class ClientCursors:
                 self._passing[query.lower()] = 0
             self._raise(self._said, query, after)
             if reader.name:
-                self._raise(self._places, f"{reader.name}/{query}", after)
-                self._heard_ms[reader.name.lower()] = self._now_ms
+                self._raise(self._places, key := _key(reader, query), after)
+                self._raise(self._reach, key, after)
+                self._heard_ms[key] = self._now_ms
                 while sum(map(len, self._places)) > MOST_PLACES_LENGTH:
-                    self.note_left(min(self._heard_ms, key=self._heard_ms.__getitem__))
+                    self._release(min(self._heard_ms, key=self._heard_ms.__getitem__))
 
     def note_left(self, name: str) -> None:
         with self._lock:
-            self._heard_ms.pop(name.lower(), None)
-            self._places = {k: n for k, n in self._places.items() if k.partition("/")[0] != name.lower()}
+            for key in [key for key in self._places if key.partition("/")[0] == name.lower()]:
+                self._release(key)
 
     def note_time(self, now_ms: int) -> None:
-        """A client whose stream is open is not silent."""
+        """Each of a client's places lapses by itself, but not while its stream is open."""
         with self._lock:
             self._now_ms = now_ms
-            self._heard_ms |= {name: now_ms for *_, name in self._streams if name in self._heard_ms}
-            for name in [name for name, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
-                self.note_left(name)
+            self._heard_ms |= {key: now_ms for *_, key in self._streams if key in self._heard_ms}
+            for key in [key for key, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
+                self._release(key)
 
-    def note_sent(self, query: str, number: int) -> None:
-        self._raise(self._sent, query, number)
+    def note_sent(self, query: str, number: int, reader: Reader = NAMELESS) -> None:
+        with self._lock:
+            self._raise(self._sent, query, number)
+            if (key := _key(reader, query)) in self._places:
+                self._raise(self._reach, key, number)
 
     def note_glance(self, query: str) -> None:
         self._raise(self._glanced, query, 0)
@@ -152,7 +165,7 @@ class ClientCursors:
     def streaming(self, query: str, after: int, reader: Reader = NAMELESS) -> Iterator[None]:
         """A stream that the service itself ends, as it stops, still counts."""
         with self._lock:
-            self._streams.append(stream := (query.lower(), after, reader.name.lower()))
+            self._streams.append(stream := (query.lower(), after, _key(reader, query)))
         try:
             yield
         finally:
@@ -165,10 +178,14 @@ class ClientCursors:
             with self._lock:
                 earliest = {query: after for query, after, _ in sorted(self._streams, reverse=True)}
                 parts = self._said, earliest, self._sent, self._glanced, self._places, self._passing
-                clients = Clients(*map(dict, parts))
+                clients = Clients(*map(dict, (*parts, self._reach)))
             if clients != self._saved:
                 disk.put(self._path, json.dumps(clients._asdict()).encode(), durably=not any(self._saved))
                 self._saved = clients
+
+    def _release(self, key: str) -> None:
+        for part in self._places, self._reach, self._heard_ms:
+            part.pop(key, None)
 
     def _raise(self, numbers: Numbers, query: str, number: int) -> None:
         with self._lock:

@@ -73,7 +73,7 @@ def list_reports(
     """In order of publication. For the next page, pass the last `report` as `after`."""
     backend.note_reader(query, after, reader)
     if page := backend.archive.reports(after, query or None, limit):
-        backend.cursors.note_sent(query, page[-1].report)
+        backend.cursors.note_sent(query, page[-1].report, reader)
     return [backend.results.describe(report) for report in page]
 
 
@@ -183,7 +183,7 @@ class _Stream(StreamingResponse):
     """For as long as it is open, its client counts as being where it began."""
 
     def __init__(self, backend: Backend, reader: Reader, after: int, query: str, follow: bool) -> None:
-        events = _events(backend, after, query.lower() or None, follow)
+        events = _events(backend, reader, after, query.lower() or None, follow)
         unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
         super().__init__(events, headers=unbuffered, media_type="text/event-stream")
         self._cursors, self._place = backend.cursors, (query, after, reader)
@@ -194,7 +194,9 @@ class _Stream(StreamingResponse):
             await super().__call__(scope, receive, send)
 
 
-async def _events(backend: Backend, after: int, query: str | None, follow: bool) -> AsyncIterator[str]:
+async def _events(
+    backend: Backend, reader: Reader, after: int, query: str | None, follow: bool
+) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_s = time.monotonic()
     while (head := backend.tally.last_report) > after or follow:
@@ -211,7 +213,7 @@ async def _events(backend: Backend, after: int, query: str | None, follow: bool)
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
         if events:
-            backend.cursors.note_sent(query or EVERY_QUERY, after)
+            backend.cursors.note_sent(query or EVERY_QUERY, after, reader)
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
