@@ -10,6 +10,8 @@
 
 **Test.** `tests/scenario/test_polygons.py::test_a_features_id_is_a_column`
 
-**Cost.** Such a table has one more column, so a run of a scenario that has one cannot be resumed across this change.
+**Cost.** Such a table has one more column.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** That column changed the fingerprint, so an earlier run could be neither resumed nor verified. Such a run now [keeps its tables as it read them](polygons-in-degrees.md) (`tests/cli/test_earlier_run.py`).

@@ -8,10 +8,12 @@ from datetime import UTC, datetime
 import pytest
 import shapely
 
+from meshjoin.deployment import Station
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.model import Origin, ScenarioError
+from meshjoin.scenario.polygons import warning_about
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.geometry import lies_within
@@ -114,3 +116,17 @@ def test_a_scenarios_own_polygons_may_be_in_degrees_and_are_converted_once(tmp_p
 def test_a_features_id_is_a_column(load, properties, kept):
     lookup = load(polygon(box(0, 0, 9, 9)), feature={"id": "E07", "properties": properties})
     assert dict(zip(lookup.columns[:-1], lookup.rows[0], strict=False)) == kept
+
+
+def test_one_stray_coordinate_does_not_turn_degrees_into_metres(load):
+    near = box(-6, 50, 1.8, 58.7)
+    assert holds(load(parts(near, box(-170, -90.00000000000003, 170, -60)), LAKES), 0, 111)
+    with pytest.raises(ScenarioError, match='"units"'):
+        load(mistyped := parts(near, box(10, 10, 20, 200)), LAKES)
+    assert holds(load(mistyped, LAKES, units="metres"), 15, 111)
+
+
+def test_a_polygon_round_the_base_alone_does_not_silence_the_warning(load):
+    stations = [Station(0, "base", 0, 0), Station(1, "rain", 0, 111)]
+    assert warning_about(load(polygon(box(-17, -35, 51, 37))), stations)
+    assert not warning_about(load(polygon(box(-17, -35, 51, 137))), stations)

@@ -136,13 +136,13 @@ def run(
         if force or cluster:
             raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
         if broker and is_finished(out):
-            raise typer.Exit(0 if _send_backlog(broker, _prepare(scenario, out, force=False), out) else 1)
+            raise typer.Exit(0 if _send_backlog(broker, _prepare(scenario, out, False, resume), out) else 1)
         speed, strategy, seed = _as_before(out, speed, strategy, seed)
         if (out / ACCESS_NAME).exists():
             access = Access.load(out)
             host, port = host or access.host, port or access.port
     with reserve_port(host or LOOPBACK, port) as reserved, _machines(cluster, medium_port) as machines:
-        loaded = _prepare(scenario, out, force)
+        loaded = _prepare(scenario, out, force, resume)
         host, port = reserved.getsockname()
         access = access.resumed(host, port) if access else Access.new(host, port)
         service = Service(
@@ -268,12 +268,14 @@ def _broker(url: str | None) -> Broker | None:
         raise typer.BadParameter(str(error), param_hint="--mqtt") from None
 
 
-def _prepare(folder: Path, out: Path, force: bool) -> Scenario:
+def _prepare(folder: Path, out: Path, force: bool, resume: bool = False) -> Scenario:
     """An earlier run is removed only once the scenario is known to be good."""
-    from meshjoin.emulator.run_folder import clear
-    from meshjoin.scenario.read import read_scenario
+    from meshjoin.emulator.processes.run_log import noted_fingerprint
+    from meshjoin.emulator.run_folder import clear, facts_of
+    from meshjoin.scenario.fingerprint import read_as_noted
 
-    scenario = read_scenario(folder)
+    noted = (noted_fingerprint(out) or facts_of(out).get("fingerprint")) if resume else None
+    scenario = read_as_noted(folder, noted)
     if force:
         clear(out)
     return scenario

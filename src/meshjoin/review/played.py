@@ -3,9 +3,9 @@
 from pathlib import Path
 
 from meshjoin.emulator.run_folder import facts_of
-from meshjoin.scenario.fingerprint import require_scenario
+from meshjoin.scenario.fingerprint import read_as_noted, require_scenario
 from meshjoin.scenario.model import Scenario, ScenarioError
-from meshjoin.scenario.read import as_it_happened, read_scenario
+from meshjoin.scenario.read import as_it_happened
 from meshjoin.scenario.rows import read_json
 
 
@@ -26,7 +26,7 @@ def as_played(run: Path, given: Path | None) -> Scenario:
 
 def as_planned(run: Path, folder: Path) -> Scenario:
     """By any other scenario than its own, a run would be judged wrongly. Not every run notes its own."""
-    scenario = read_scenario(folder)
-    if noted := facts_of(run).get("fingerprint"):
+    scenario = read_as_noted(folder, noted := facts_of(run).get("fingerprint"))
+    if noted:
         require_scenario(run, noted, scenario)
     return scenario

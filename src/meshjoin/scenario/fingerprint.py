@@ -6,7 +6,32 @@ from pathlib import Path
 
 import numpy as np
 
-from meshjoin.scenario.model import Scenario
+from meshjoin.scenario.model import Scenario, ScenarioError
+from meshjoin.scenario.read import read_scenario
+from meshjoin.scenario.rows import warn
+
+READ_AS_GIVEN = (
+    "this run began before polygons were checked or converted from degrees, and keeps them as given, "
+    "in metres and without ids. `meshjoin table load` reads a file by the present rules"
+)
+
+
+def read_as_noted(folder: Path, noted: str | None) -> Scenario:
+    """With its tables as the run that noted this fingerprint read them, or published rows would change."""
+
+    def earlier() -> Scenario | None:
+        if noted and fingerprint(scenario := read_scenario(folder, tables_as_given=True)) == noted:
+            warn(folder / "tables", None, READ_AS_GIVEN)
+            return scenario
+        return None
+
+    try:
+        present = read_scenario(folder)
+    except ScenarioError:
+        if scenario := earlier():
+            return scenario
+        raise
+    return present if not noted or fingerprint(present) == noted else earlier() or present
 
 
 def require_scenario(run: Path, noted: str | None, scenario: Scenario) -> None:

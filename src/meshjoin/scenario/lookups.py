@@ -35,7 +35,9 @@ def read_lookups(
     may_round: bool = True,
     stations: Sequence[Station] = (),
     origin: Origin | None = None,
+    as_given: bool = False,
 ) -> dict[str, Lookup]:
+    """`as_given` is for the runs that began before polygons were checked or converted, and ids were kept."""
     coded = _columns_of_codes(stations)
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
     lookups = {}
@@ -45,7 +47,9 @@ def read_lookups(
         if path.stem.lower() in taken:
             raise ScenarioError.at(path, None, f"there is already a table called {path.stem}")
         taken.add(path.stem.lower())
-        cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path, origin)
+        cells = (
+            _csv_cells(path, as_given) if path.suffix == ".csv" else _geojson_cells(path, origin, as_given)
+        )
         if not cells or len({name.lower() for name in cells}) < len(cells):
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
         columns = [
@@ -76,12 +80,12 @@ def _check_text(path: Path, cells: Mapping[str, Sequence[str]]) -> None:
             raise ScenarioError.at(path, None, f"the column {name!r} holds half of a character")
 
 
-def _csv_cells(path: Path) -> Mapping[str, Sequence[str]]:
+def _csv_cells(path: Path, as_given: bool) -> Mapping[str, Sequence[str]]:
     _check_width(path, names := read_header(path))
     rows = list(read_rows(path, ()))
     cells = {name: [row.cells[name] for row in rows] for name in names if name}
     _check_text(path, cells)
-    for index, cell in enumerate(cells.get(GEOMETRY_COLUMN, ())):
+    for index, cell in enumerate(() if as_given else cells.get(GEOMETRY_COLUMN, ())):
         if (given := geometry_in(cell)) and (valid := _valid(path, f"row {index + 1}", given)) is not given:
             cells[GEOMETRY_COLUMN][index] = _cell(valid)
     return cells
@@ -99,9 +103,9 @@ def _check_width(path: Path, names: Collection[str]) -> None:
         raise ScenarioError.at(path, None, f"has {len(names):,} columns, and may have {MOST_COLUMNS}")
 
 
-def _geojson_cells(path: Path, origin: Origin | None) -> Mapping[str, Sequence[str]]:
+def _geojson_cells(path: Path, origin: Origin | None, as_given: bool) -> Mapping[str, Sequence[str]]:
     try:
-        return _feature_cells(path, json.loads(read_text(path)), origin)
+        return _feature_cells(path, json.loads(read_text(path)), origin, as_given)
     except BadPolygon as error:
         raise ScenarioError.at(path, None, str(error)) from None
     except json.JSONDecodeError as error:
@@ -110,7 +114,9 @@ def _geojson_cells(path: Path, origin: Origin | None) -> Mapping[str, Sequence[s
         raise ScenarioError.at(path, None, TOO_LARGE) from None
 
 
-def _feature_cells(path: Path, document: Any, origin: Origin | None) -> Mapping[str, Sequence[str]]:
+def _feature_cells(
+    path: Path, document: Any, origin: Origin | None, as_given: bool
+) -> Mapping[str, Sequence[str]]:
     features = document.get("features") if isinstance(document, dict) else None
     if not isinstance(features, list):
         raise ScenarioError.at(path, None, "must be a GeoJSON FeatureCollection")
@@ -121,8 +127,10 @@ def _feature_cells(path: Path, document: Any, origin: Origin | None) -> Mapping[
     names = dict.fromkeys(name for each in properties for name in each)
     _check_width(path, names)
     cells = {name: [_cell(each.get(name)) for each in properties] for name in names}
-    _check_text(path, cells := _ids(features, cells) | cells)
+    _check_text(path, cells := cells if as_given else _ids(features, cells) | cells)
     shapes = ({key: feature["geometry"][key] for key in ("type", "coordinates")} for feature in features)
+    if as_given:
+        return cells | {GEOMETRY_COLUMN: list(map(_cell, shapes))}
     valid = [_valid(path, f"feature {number}", shape) for number, shape in enumerate(shapes, start=1)]
     return cells | {GEOMETRY_COLUMN: list(map(_cell, in_metres(valid, document, origin)))}
 

@@ -12,10 +12,11 @@ from typing import Any
 
 import shapely
 
-from meshjoin.deployment import GEOMETRY_COLUMN, Lookup, Station
+from meshjoin.deployment import BASE, GEOMETRY_COLUMN, Lookup, Station
 from meshjoin.scenario.model import Origin
 
 FARTHEST_M = 1e15  # beyond this, a double cannot tell one metre from the next
+POLE_DEGREES = 90.001  # files of the whole world overshoot it by rounding
 NEAR_DEGREES = 5  # in metres, a polygon this near the origin's longitude and latitude would be a room
 
 Geometry = dict[str, Any]
@@ -67,8 +68,13 @@ def in_metres(
     if origin is None:
         raise BadPolygon("is in degrees, but this mesh has no origin: give the metres of its x and y")
     boxes = [part.bounds for geometry in geometries for part in _shapes(geometry)]
-    could_be_degrees = all(max(-w, e) <= 360 and max(-s, n) <= 90 for w, s, e, n in boxes)
+    could_be_degrees = all(max(-w, e) <= 360 and max(-s, n) <= POLE_DEGREES for w, s, e, n in boxes)
     if not could_be_degrees:
+        if units is None and any(_is_near(box, origin) for box in boxes if max(-box[0], box[2]) <= 360):
+            raise BadPolygon(
+                "has a polygon near the mesh in degrees, and a coordinate too large to be degrees: "
+                'correct that, or add "units": "metres" to the file'
+            )
         if units is None and not collection.get("crs"):
             return geometries
         raise BadPolygon("is not in degrees of longitude and then latitude: convert it to WGS 84")
@@ -86,6 +92,7 @@ def warning_about(lookup: Lookup, stations: Sequence[Station]) -> str | None:
         row[lookup.columns.index(GEOMETRY_COLUMN)] for row in lookup.rows if GEOMETRY_COLUMN in lookup.columns
     ]
     parts = [part for geometry in map(geometry_in, cells) if geometry for part in _shapes(geometry)]
+    stations = [station for station in stations if station.node != BASE]  # it is at 0, 0 in any units
     x, y = [station.x for station in stations], [station.y for station in stations]
     if not parts or any(shapely.contains_xy(part, x, y).any() for part in parts):
         return None

@@ -35,7 +35,7 @@ SCHEDULE_COLUMNS = ("query", "submit_s", "drop_s")
 MAX_COORDINATE_M = 20_000_000  # half way round the Earth
 
 
-def read_scenario(folder: Path | str) -> Scenario:
+def read_scenario(folder: Path | str, tables_as_given: bool = False) -> Scenario:
     folder = Path(folder)
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such scenario folder")
@@ -52,7 +52,11 @@ def read_scenario(folder: Path | str) -> Scenario:
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
     lookups = read_lookups(
-        folder / "tables", manifest.settings.tables, stations=stations, origin=manifest.origin
+        folder / "tables",
+        manifest.settings.tables,
+        stations=stations,
+        origin=manifest.origin,
+        as_given=tables_as_given,
     )
     for name, lookup in lookups.items():
         if warning := warning_about(lookup, stations):

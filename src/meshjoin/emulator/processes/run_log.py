@@ -75,7 +75,7 @@ class RunLog:
         """Put a new world where the log ends."""
         state, folder, past = self._written, world.folder, Past()
         uncharged: list[LoggedFrame] = []
-        for entry in (marshal.loads(data) for data in self._entries()):
+        for entry in (marshal.loads(data) for data in _entries(self._path)):
             frames, saved = entry.pop("frames", []), entry.pop("saved", [])
             folder.frames.rows += frames
             folder.saved.rows += saved
@@ -160,15 +160,15 @@ class RunLog:
         self._path.touch()
         mark = self._mark_path.read_bytes() if self._mark_path.exists() else b""
         synced_bytes = _MARK.unpack(mark)[0] if len(mark) == _MARK.size else 0
-        end = sum(_HEAD.size + len(data) for data in self._entries())
+        end = sum(_HEAD.size + len(data) for data in _entries(self._path))
         if end < synced_bytes or (not end and self._path.with_name(KEY_NAME).exists()):  # the key comes later
             raise OSError(
                 f"{self._path} is damaged after {end} bytes, or is of another version. {_CLOCK_WOULD_GO_BACK}"
             )
         if end:
-            require_scenario(self._path.parent, marshal.loads(next(self._entries()))["scenario"], scenario)
+            require_scenario(self._path.parent, noted_fingerprint(self._path.parent), scenario)
         end_ms = 0
-        for entry in map(marshal.loads, self._entries()):
+        for entry in map(marshal.loads, _entries(self._path)):
             end_ms, self.legs = entry.get("now_ms", end_ms), entry.get("legs", self.legs)
         for path, at_ms in written_ms.items():
             if at_ms > end_ms + RESUME_AFTER_MS:
@@ -198,15 +198,22 @@ class RunLog:
         with self._mark_path.open("r+b") as mark:
             mark.write(_MARK.pack(self._path.stat().st_size))
 
-    def _entries(self) -> Iterator[bytes]:
-        """Up to the first that is not whole."""
-        size = self._path.stat().st_size
-        with self._path.open("rb") as file:
-            while len(head := file.read(_HEAD.size)) == _HEAD.size:
-                length, checksum = _HEAD.unpack(head)
-                if length > size or crc32(data := file.read(length), _CHECKSUM_SEED) != checksum:
-                    return
-                yield data
+
+def noted_fingerprint(run_folder: Path) -> str | None:
+    """Of the scenario that a run began with. None if it has no log."""
+    first = next(_entries(path), None) if (path := run_folder / LOG_NAME).exists() else None
+    return marshal.loads(first)["scenario"] if first else None
+
+
+def _entries(path: Path) -> Iterator[bytes]:
+    """Up to the first that is not whole."""
+    size = path.stat().st_size
+    with path.open("rb") as file:
+        while len(head := file.read(_HEAD.size)) == _HEAD.size:
+            length, checksum = _HEAD.unpack(head)
+            if length > size or crc32(data := file.read(length), _CHECKSUM_SEED) != checksum:
+                return
+            yield data
 
 
 def _tells_the_base(frame: LoggedFrame) -> bool:
