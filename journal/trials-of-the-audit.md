@@ -5,7 +5,7 @@
 | seed | `42876b1` | `8538d5e` | the incident now |
 |---|---|---|---|
 | 940002 | 0 | 5 | The base comes back just before a window ends. Batches of the two rounds before keep coming, so it takes the air for jammed, and asks nobody until the deadline |
-| 940003 | 354 findings in all | 14, and 480 late revisions | 866 sources share one link in harsh air, and its queues are 20 to 30 s long |
+| 940003 | 19, and 335 late revisions | 14, and 480 late revisions | 866 sources share one link in harsh air, and its queues are 20 to 30 s long |
 | 940009 | 0 | 0 | |
 | 940012 | 55, and 113 late revisions | 53 | 192 nodes pause while a wiped base still fetches its backlog. Probes for them fill the window of requests |
 | 940025 | 0 | 0 | |
