@@ -13,3 +13,6 @@
 **Cost.** A queue with no limit grows for a consumer that never returns.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** The request that the guide advised for a gap left a cursor for good, so a later wipe repeated every window since. It now advises a passing reader that leaves.
+`tests/serve/test_places.py::test_a_subscriber_that_fills_a_gap_as_the_guide_says_leaves_no_cursor` makes the requests that the guide names.

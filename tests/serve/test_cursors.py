@@ -124,8 +124,10 @@ def test_a_client_that_is_behind_another_misses_no_window_in_a_wipe(tmp_path):
         mesh.advance(WARMUP_S + 80)
         had = list(slow.reports())
         mesh.advance(90)
-        assert list(quick.reports())[-1].report > had[-1].report
+        newest = list(quick.reports())[-1]
+        assert newest.report > had[-1].report
         wipe(mesh)
+        assert newest.window_start_ms in {r.window_start_ms for r in slow.reports(after=had[-1].report)}
         assert_each_window_comes_once(slow, had)
 
 

@@ -2,10 +2,12 @@
 
 import gc
 import json
+import re
 import subprocess
 import sys
 import weakref
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -166,7 +168,8 @@ def test_no_bound_takes_windows_from_a_named_client_that_was_never_sent_them(mes
     monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)
     with Client(mesh.access.url, mesh.access.viewer_token, reader="slow") as slow:
         had = list(slow.reports())
-        overtake_and_wipe(mesh)
+        newest = overtake_and_wipe(mesh)[-1]
+        assert newest.window_start_ms in {r.window_start_ms for r in slow.reports(after=had[-1].report)}
         assert_each_window_comes_once(slow, had)
 
 
@@ -189,3 +192,13 @@ def test_a_watch_that_is_given_a_name_misses_no_window_between_two_starts(mesh, 
     last, [first_ms] = starts_ms(0, 1)
     overtake_and_wipe(mesh)
     assert starts_ms(last, 3)[1] >= {first_ms + 30_000, first_ms + 60_000}
+
+
+def test_a_subscriber_that_fills_a_gap_as_the_guide_says_leaves_no_cursor(mesh):
+    guide = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
+    advice = guide.partition("**So look for gaps.**")[2].partition("\n\n")[0]
+    fetch, *rest = re.findall("`(/[^`]+)`", advice.replace("LAST", "0"))
+    assert mesh.http("GET", f"/api/v1{fetch}").json()
+    eventually(lambda: Cursors.of_run(mesh.folder).has_reader("flood"))
+    assert all(mesh.http("GET", f"/api/v1{path}").is_success for path in rest)
+    eventually(lambda: not Cursors.of_run(mesh.folder).has_reader("flood"))
