@@ -2,6 +2,7 @@
 
 import sqlite3
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 
@@ -10,7 +11,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.verify.violation import Promise
 from tests.base.test_judging import PROBES, RAIN, behind_six_gauges
 from tests.known_issues import promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, line_of
+from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, line_of
 
 EVERY_WINDOW = dict.fromkeys(range(240_000, 1_140_000, 30_000), 9)
 
@@ -187,6 +188,15 @@ def test_one_recovery_in_a_short_run_is_not_held_against_the_season():
     spent_mj = mesh.run_to(420).radio_mj(1)
     assert mesh.run_to(600).radio_mj(1) == spent_mj
     promised((verdict := mesh.verdict(operated=True)).ok, verdict.violations)
+
+
+def test_nor_does_a_recovery_let_the_quiet_after_the_run_hide_a_drain():
+    deployment = behind_six_gauges(heard=6).deployment
+    settings = replace(deployment.settings, duration_ms=840_000, drain_ms=1_200_000)
+    mesh = Mesh(replace(deployment, settings=settings))
+    mesh.in_air(loss=0.15, burst_ms=3_000, burst_from_ms=540_000, burst_until_ms=840_000).running(PROBES)
+    mesh.fault("wipe", 0, for_s=5)
+    assert list(mesh.verdict().broken()) == [Promise.WITHIN_BUDGET]
 
 
 def test_but_a_drain_that_outlasts_the_recovery_is():

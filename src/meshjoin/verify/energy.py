@@ -103,7 +103,8 @@ def energy_of(charges: Charges, deployment: Deployment) -> Energy:
 def days_once_recovered(charges: Charges, deployment: Deployment, starts_ms: Sequence[int]) -> float | None:
     """Until the first battery is empty, if the recovery after each of these starts is paid for only once.
 
-    None if there is none after warm-up."""
+    None if there is none after warm-up. The drain is quiet, so it must not thin the rate: its end can only
+    lower the days, or make up a sample that would be too short."""
     settings, nodes = deployment.settings, deployment.stations[1:]
     is_recovery = np.zeros(settings.finish_ms // 1000 + 1, bool)  # by second
     for at_ms in starts_ms:
@@ -111,11 +112,19 @@ def days_once_recovered(charges: Charges, deployment: Deployment, starts_ms: Seq
     is_recovery[-LAST_SAMPLE_S - 1 :] = False
     if not is_recovery[settings.warmup_ms // 1000 : settings.duration_ms // 1000].any():
         return None
-    settled_ms = 1000 * int((~is_recovery[settings.warmup_ms // 1000 : -1]).sum())
     counted = (charges.at_us >= settings.warmup_ms * 1000) & (charges.at_us < settings.finish_ms * 1000)
     payer, joules = charges.payer[counted], charges.joules[counted]
-    is_once = is_recovery[charges.at_us[counted] // 1_000_000]
-    once_j, rest_j = (np.bincount(payer, joules * part, len(nodes) + 1)[1:] for part in (is_once, ~is_once))
-    power_mw = np.maximum(1e6 * rest_j / settled_ms + settings.hardware.idle_mw, 1e-12)
-    left_j = np.array([deployment.battery_j(station) for station in nodes]) - once_j
+    second = charges.at_us[counted] // 1_000_000
+
+    def spent_j(seconds: Integers) -> NDArray[np.float64]:
+        return np.bincount(payer, joules * np.isin(second, seconds), len(nodes) + 1)[1:].astype(float)
+
+    settled = np.flatnonzero(~is_recovery[:-1])
+    settled = settled[settled >= settings.warmup_ms // 1000]
+    owed = settled[settled < settings.duration_ms // 1000]
+    with_end = np.union1d(owed, settled[-LAST_SAMPLE_S:])
+    samples = with_end[: max(len(owed), LAST_SAMPLE_S)], with_end
+    radio_mw = np.max([1000 * spent_j(seconds) / len(seconds) for seconds in samples], axis=0)
+    power_mw = np.maximum(radio_mw + settings.hardware.idle_mw, 1e-12)
+    left_j = np.array([deployment.battery_j(each) for each in nodes]) - spent_j(np.flatnonzero(is_recovery))
     return float((1000 * left_j / power_mw).min()) / SECONDS_PER_DAY
