@@ -10,7 +10,7 @@ unknown size, and were left out. Where `FROM` comes first, the parser hangs the 
 
 **Fix.** `query/answers/unnesting.py` also merges a subquery that joins, ranks, or groups by station or by time. Each of
 its tables is marked with how many of a station's readings the grouping leaves. The reader's conditions then count as
-they would in one SELECT. A SELECT that reads a `UNION` is priced as one for each side, and the dearest counts. **Still not counted:** a subquery with `LIMIT`, one that groups
+they would in one SELECT. A SELECT that reads a `UNION` is priced as one for each side, and [they add up](union-is-priced-by-one-side.md). **Still not counted:** a subquery with `LIMIT`, one that groups
 several stations together, or one whose ranking the reader tests. A window of theirs that overflows is reported as
 incomplete, with the reason.
 

@@ -263,6 +263,33 @@ def test_however_the_union_is_written_and_only_if_the_rows_are_many(submit, sele
     assert decision.admitted if admitted else "the base (node 0) would need" in decision.reason, decision
 
 
+BY_GAUGE = " UNION ALL ".join(f"FROM rain WHERE node % 12 = {each}" for each in range(12))
+PLACES, SHOWN = "SELECT node, pos FROM rain", "SELECT node, ts, pos, mm FROM rain"
+
+
+@pytest.mark.parametrize(
+    ("select", "admitted"),
+    [
+        (f"SELECT {COLUMNS} FROM ({BY_GAUGE}) r JOIN soil s {NEAR}", False),
+        (f"SELECT {COLUMNS} FROM ({BY_GAUGE}) r JOIN soil s {NEAR} ORDER BY ALL LIMIT 200000", True),
+        (f"WITH r(n, t, pos, x) AS ({SHOWN} UNION ALL {SHOWN}) FROM r JOIN soil s {NEAR}", False),
+        (f"FROM ({SHOWN}) r(n, t, pos, x) JOIN soil s {NEAR}", False),
+        (f"FROM ({PLACES} UNION ALL {PLACES} UNION {PLACES}) r JOIN soil s {NEAR}", True),
+        (f"FROM ({PLACES} UNION ALL {PLACES} EXCEPT {PLACES} WHERE mm > 5) r JOIN soil s {NEAR}", True),
+    ],
+    ids=["parts", "parts with a limit", "named", "named subquery", "made a set", "except"],
+)
+def test_the_sides_of_a_union_add_up_whatever_their_columns_are_called(submit, select, admitted):
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12))
+    assert decision.admitted if admitted else "the base (node 0) would need" in str(decision.reason), decision
+
+
+def test_so_does_the_time_that_they_take(submit):
+    parts = " UNION ALL ".join(f"FROM soil WHERE node % 4 = {each}" for each in range(4))
+    select = f"SELECT max(a.saturation * b.saturation) FROM ({parts}) a, soil b"
+    assert "282,240,000 combinations" in str(submit(select, "TUMBLING (SIZE 70 MINUTES)").reason)
+
+
 @known_issue("rows that admission cannot count")
 def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
     select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000000) r JOIN soil s {NEAR}"

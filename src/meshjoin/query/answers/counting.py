@@ -9,7 +9,7 @@ that are near enough from west to east, which on a large map is fifteen times as
 with ST_Distance it tries them all.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from math import ceil, inf, prod
 from typing import NamedTuple
@@ -21,7 +21,7 @@ from sqlglot import exp, parse_one
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.keys import keys_of, power_of
 from meshjoin.query.answers.station_joins import StationJoin, Use
-from meshjoin.query.answers.unnesting import kept_power, query_behind
+from meshjoin.query.answers.unnesting import is_split, kept_power, query_behind
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, qualified, required_of
 from meshjoin.query.sandbox.process import QueryFailed
@@ -55,12 +55,17 @@ class Counter:
 
     def combinations(self, are_tried: bool = False) -> Iterator[Count]:
         """For each join in the query: those that it keeps, or else those that DuckDB tries."""
+        parts = []
         for scope in self._scopes:
-            join = StationJoin(scope, self._scopes)
+            join, counts = StationJoin(scope, self._scopes), list[Count]()
             for use in (use for use in join.uses() if use.pairs_readings):
                 each_has = self._each_has(join, use)
                 for clauses in _with_one_strip(use.clauses) if are_tried else [use.clauses]:
-                    yield from self._count(clauses, each_has)
+                    counts += self._count(clauses, each_has)
+            yield from counts
+            if is_split(scope.select):
+                parts.append(counts)
+        yield _total(parts)
 
     def rows(self, query: exp.Expr | None, is_summary: bool, is_set: bool = False) -> set[Count]:
         """For each SELECT whose rows are the answer's. Nothing comes of one that is not understood.
@@ -95,7 +100,10 @@ class Counter:
         if isinstance(query, exp.SetOperation):
             is_set = is_set or bool(query.args.get("distinct"))
             sides = [query.this] if isinstance(query, exp.Except) else [query.this, query.expression]
-            counts = [count for side in sides for count in self.rows(side, True, is_set)]
+            parts = [self.rows(side, True, is_set) for side in sides]
+            counts = [count for part in parts for count in part]
+            if isinstance(query, exp.Union):
+                counts.append(_total(parts))
         elif scope := next((scope for scope in self._scopes if scope.select is query), None):
             keys = keys_of(scope, is_summary, is_set)
             counts = list(self._own_rows(scope, keys))
@@ -183,6 +191,12 @@ class Counter:
             sandbox = self._sandbox
             self._answers[select] = sandbox.run(sandbox.prepare(select), sandbox.no_readings)
         return self._answers[select]
+
+
+def _total(parts: Iterable[Iterable[Count]]) -> Count:
+    """Of the worst count of each part."""
+    worst = (max(part, key=lambda count: (count.passing(1), count), default=Count()) for part in parts)
+    return Count(*map(sum, zip(*worst, strict=True)))
 
 
 def _column(source: Source, name: str) -> str:

@@ -17,6 +17,7 @@ from meshjoin.query.sql.scalars import is_scalar
 from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
 MOST_MERGES, MOST_PARTS = 16, 500  # a merge copies expressions, so that a statement could grow without end
+MOST_SPLITS, PARTS_PER_SPLIT = 24, 150  # each UNION that is written adds to those limits
 
 _CLAUSES = (
     *("distinct", "expressions", "from_", "joins", "where"),
@@ -34,15 +35,20 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
         if join.side in ("FULL", "RIGHT"):
             join.set("side", None)
             join.set("kind", None)
+    for named in list(tree.find_all(exp.CTE, exp.Subquery)):
+        names, is_recursive = named.alias_column_names, named.parent and named.parent.args.get("recursive")
+        if names and not is_recursive and _name_columns(named.this, names):
+            named.args["alias"].set("columns", None)
     for scope in Scopes(tree, deployment):
         _mark_extremes(scope)
-    for _ in range(MOST_MERGES):
+    splits = min(len(list(tree.find_all(exp.SetOperation))), MOST_SPLITS)
+    for _ in range(MOST_MERGES + 2 * splits):
         scopes = {id(scope.select): scope for scope in Scopes(tree, deployment)}
         items = [clause.this for clause in tree.find_all(exp.From, exp.Join)]
         behind = ((item, scopes.get(id(query_behind(item)))) for item in items)
         found = next(((item, inner) for item, inner in behind if inner and _can_merge(item, inner)), None)
         union = next(filter(_can_split, items), None) if tree.find(exp.Join) else None
-        if not (found or union) or sum(1 for _ in tree.walk()) > MOST_PARTS:
+        if not (found or union) or sum(1 for _ in tree.walk()) > MOST_PARTS + splits * PARTS_PER_SPLIT:
             break
         if found:
             _merge(*found)
@@ -55,6 +61,11 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
 def kept_power(table: exp.Expr) -> float:
     """Of a station's n readings, the subqueries that were merged leave n ** power rows."""
     return table.meta.get("kept_power", 1)
+
+
+def is_split(select: exp.Expr) -> bool:
+    """Whether it does only a part of the work of a SELECT that reads a UNION."""
+    return select.meta.get("is_split", False)
 
 
 def query_behind(item: exp.Expr) -> exp.Expr | None:
@@ -148,23 +159,38 @@ def _can_split(item: exp.Expr) -> bool:
 
 
 def _split(item: exp.Expr) -> exp.Expr:
-    """Its SELECT becomes a UNION of two, each of which reads one side. Returns the statement."""
+    """Its SELECT becomes a UNION of two, each of which reads one side. Of an EXCEPT or an INTERSECT it
+    reads only the first. Returns the statement."""
     union, outer, alias = query_behind(item), item.parent_select, item.alias_or_name or "unnamed"
     assert isinstance(union, exp.SetOperation) and outer
     commons, halves = outer.args.pop("with_", None), []
-    for side in (union.this, union.expression if isinstance(union, exp.Union) else union.this):
+    outer.meta["is_split"] = True
+    for side in (union.this, union.expression) if isinstance(union, exp.Union) else (union.this,):
         side = side.unnest().copy()
-        if isinstance(side, exp.Select):
-            if union.args.get("distinct") and not side.args.get("distinct"):
-                side.set("distinct", exp.Distinct())
-            if not (union.args.get("by_name") or side.is_star or union.is_star):
-                for each, name in zip(list(side.expressions), union.named_selects, strict=False):
-                    if name and fold_case(name) != fold_case(each.output_name):
-                        each.replace(exp.alias_(each.unalias(), name, quoted=True))
+        if union.args.get("distinct") and not side.args.get("distinct"):
+            side.set("distinct", exp.Distinct() if isinstance(side, exp.Select) else True)
+        if not (union.args.get("by_name") or union.is_star):
+            _name_columns(side, union.named_selects)
         item = item.replace(side.subquery(exp.to_identifier(alias, quoted=True)))
         halves.append(outer.copy().subquery())
-    both = exp.Union(this=halves[0], expression=halves[1], distinct=False, with_=commons)
+    if len(halves) == 1:
+        outer.set("with_", commons)
+        return outer.root()
+    limit = outer.args.get("limit")
+    both = exp.Union(this=halves[0], expression=halves[1], distinct=False, with_=commons, limit=limit)
     return outer.replace(both).root()
+
+
+def _name_columns(query: exp.Expr, names: list[str]) -> bool:
+    """Returns whether it could: the text must show which column is which."""
+    while isinstance(query, exp.Subquery | exp.SetOperation) and not query.args.get("by_name"):
+        query = query.this
+    if not isinstance(query, exp.Select) or query.is_star or not query.expressions:
+        return False
+    for each, name in zip(list(query.expressions), names, strict=False):
+        if name and fold_case(name) != fold_case(each.output_name):
+            each.replace(exp.alias_(each.unalias(), name, quoted=True))
+    return True
 
 
 def _renamed(inner: Scope, alias: str) -> tuple[exp.Select, dict[str, exp.Expr]]:
