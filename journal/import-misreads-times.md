@@ -15,3 +15,5 @@
 **Independent check.** `14-10` was still taken for an hour and an offset. An offset now needs minutes before it, and is under 15 hours.
 
 **Independent check.** A span, as in `2026-03-01 10:00-10:15`, was still read as a time with a zone, ten hours off. It is now set aside like the rest. A zone west of Greenwich needs a `T` or seconds.
+
+**Independent check.** That rule went by spelling. It refused New York's `2026-03-01 10:00-05:00`, and still misread `2026-03-01T10:00-10:15`. Now a station's times are looked at together: an end is a zone if it is a real one, there are at most two, and they do not move with the start. The same span on every day, such as `09:00-10:00`, cannot be told from a zone, and is read as ISO 8601 says. The tests are `test_spans_are_set_aside_however_they_are_spelt` and the next.

@@ -286,3 +286,25 @@ def test_codes_that_would_become_one_number_are_kept_apart(tmp_path):
     scenario, remarks = imported(tmp_path, with_column("reach", "2", "1.1", "1.10"), MM)
     assert sorted(static(scenario, "reach")) == ["1.1", "1.10", "2"]
     assert "both 1.1 and 1.10" in remarks.changes[0]
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        ("2026-03-01T10:00-10:15", "2026-03-01T10:15-10:30"),
+        ("20260301 10:00-11:00", "20260301 11:00-12:00"),
+        ("2026-03-01 0800-0900", "2026-03-01 0900-1100", "2026-03-01 1100-1400"),
+    ],
+)
+def test_spans_are_set_aside_however_they_are_spelt(tmp_path, times):
+    spans = "".join(f"\nMill,{time},3" for time in times)
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + spans)
+    assert measured(scenario) == {"mm": ["1", "2"]} and len(remarks.unused) == len(times)
+
+
+@pytest.mark.parametrize("times", [("10:00-05:00", "11:00-05:00"), ("01:00-05:00", "03:00-04:00")])
+def test_a_zone_west_of_greenwich_is_no_span(tmp_path, times):
+    lines = "".join(f"\nMill,2026-03-08 {time},3" for time in times)
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, "station,time,mm" + lines)
+    first_ms, second_ms = scenario.readings[1].ts
+    assert second_ms - first_ms == 3_600_000 and not remarks.unused

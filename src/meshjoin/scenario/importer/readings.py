@@ -5,7 +5,7 @@ the options, because each of them either loses something or changes what a query
 """
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -23,9 +23,10 @@ READING_COLUMNS = ("station", "time")
 MOST_PLACES = 9
 
 _TIME = re.compile(  # Python alone takes anything for the separator, and any fraction for one of a second
-    r"(?!.{10} \d\d:\d\d ?-\d\d:\d\d)"  # and the end of a span, as in 10:00-10:15, for a zone
     r"\d{4}-?\d\d-?\d\d([Tt ]\d\d(Z|:?\d\d(:?\d\d([.,]\d+)?)? ?(Z|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?"
 )
+_SPAN_OR_ZONE = re.compile(r"[\d-]+[Tt ](\d\d):?(\d\d) ?-(\d\d):?(\d\d)")  # 10:00-10:15, or 10:00-05:00
+_WESTERN_ZONES = {*range(0, 721, 60), 150, 210, 270, 570}  # in minutes behind Greenwich
 
 
 @dataclass(frozen=True)
@@ -73,14 +74,16 @@ def _parsed(table: str, kinds: Mapping[str, str], sources: Sources, remarks: Rem
     others = {kind for kind, file in sources.readings.items() if file == path and kind != table}
     readings: dict[tuple[str, datetime], Reading] = {}
     markers: Counter[str] = Counter()
-    for row in read_field_rows(path, READING_COLUMNS, remarks):
+    rows = list(read_field_rows(path, READING_COLUMNS, remarks))
+    spans = _spans(rows)
+    for row in rows:
         station = row.cells["station"]
         if kinds.get(station) in others:
             continue
         with remarks.setting_aside():
             if kinds.get(station) != table:
                 raise row.error(f"{station!r} is not a usable station of a kind that this file was given for")
-            reading = Reading(row, _time(row), _values(row, sources, markers, remarks))
+            reading = Reading(row, _time(row, spans), _values(row, sources, markers, remarks))
             if reading.values and readings.setdefault((station, reading.time), reading) is not reading:
                 raise row.error(f"{station} already has a reading at this time")
     remarks.changes += [f"{path}: {marker} is taken as no value ({n} cells)" for marker, n in markers.items()]
@@ -101,9 +104,28 @@ def _values(row: Row, sources: Sources, markers: Counter[str], remarks: Remarks)
     return values
 
 
-def _time(row: Row) -> datetime:
+def _spans(rows: Sequence[Row]) -> set[tuple[str, str]]:
+    """The stations and times whose end only looks like a zone. A station keeps to its zone, or to two with
+    summer time, whereas its spans keep to one length."""
+    by_station = defaultdict[str, dict[str, tuple[int, int]]](dict)
+    for row in rows:
+        if found := _SPAN_OR_ZONE.fullmatch(row.cells["time"]):
+            start, end = (60 * int(found[at]) + int(found[at + 1]) for at in (1, 3))
+            by_station[row.cells["station"]][found[0]] = start, end
+    spans = set[tuple[str, str]]()
+    for station, times in by_station.items():
+        ends = Counter(end for _, end in times.values())
+        lengths = Counter(end - start for start, end in times.values() if end > start)
+        are_spans = len(ends) > 2 or max(lengths.values(), default=0) > max(ends.values())
+        spans |= {(station, at) for at, (_, end) in times.items() if are_spans or end not in _WESTERN_ZONES}
+    return spans
+
+
+def _time(row: Row, spans: set[tuple[str, str]]) -> datetime:
+    text = row.cells["time"]
+    is_time = _TIME.fullmatch(text) and (row.cells["station"], text) not in spans
     try:
-        time = datetime.fromisoformat(row.cells["time"] if _TIME.fullmatch(row.cells["time"]) else "")
+        time = datetime.fromisoformat(text if is_time else "")
     except ValueError:
         raise row.error(f"time must look like 2026-03-01T14:05:00Z, not {row.cells['time']!r}") from None
     if time.year not in YEARS:
