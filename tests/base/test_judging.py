@@ -252,3 +252,44 @@ def test_a_replaced_text_keeps_its_room_in_the_plan_until_its_last_window_ends()
     ).admitted  # it shares its plan
     assert decisions(mesh.run_to(480), refused) == (False, False)
     assert decisions(mesh.run_to(605), refused) == (True, True)
+
+
+def in_spells(warmup_s=240, **air):
+    deployment = behind_six_gauges(heard=6).deployment
+    settings = replace(deployment.settings, warmup_ms=1000 * warmup_s, duration_ms=1_500_000)
+    return Mesh(replace(deployment, settings=settings)).in_air(**{"loss": 0.15, "burst_ms": 3_000} | air)
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_a_query_whose_own_traffic_reveals_the_spells_is_judged_by_them(seed):
+    mesh = in_spells().running(seed=seed).run_to(400)
+    submit(mesh, PROBES)
+    [record] = mesh.run_to(600).archive.queries()
+    assert record.state == "refused" and "failing in spells" in record.reason
+
+
+def test_the_quiet_that_follows_a_refusal_is_not_taken_for_calm_air():
+    mesh = in_spells().running(PROBES, seed=2).run_to(800)
+    assert states(mesh) == {"probes": "refused"}
+    assert decisions(mesh, PROBES) == (False, False)
+
+
+@known_issue("spells-are-found-too-late")
+def test_a_query_is_refused_for_spells_though_its_first_window_comes_soon():
+    mesh = in_spells(warmup_s=120).running(PROBES)
+    [record] = mesh.run_to(300).archive.queries()
+    assert "failing in spells" in (record.reason or record.warning)
+    promised(record.state == "refused", "it runs on with a warning, and lasts half the season")
+
+
+def test_a_gale_that_has_passed_long_before_the_first_window_costs_no_query():
+    mesh = in_spells(warmup_s=900, burst_until_ms=200_000)
+    assert states(mesh.running(PROBES).run_to(930)) == {"probes": "running"}
+
+
+@pytest.mark.parametrize("seed", [3, 4])
+def test_nor_does_a_fault_in_the_survey_though_the_air_has_brief_spells(seed):
+    mesh = in_spells(loss=0.22, burst_ms=500).running(PROBES, seed=seed, until_s=2)
+    mesh.fault("sleep", *range(1, 6), for_s=11)
+    [record] = mesh.run_to(300).archive.queries()
+    assert record.state == "running" and not record.warning

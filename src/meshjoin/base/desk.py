@@ -26,6 +26,7 @@ from meshjoin.query.model import QueryError
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 SPELLS_FOUND_LATER = "It had been judged before the air was known"
+NEW_QUERY_MS = 300_000  # in which a query's own traffic shows whether the air is wearing
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -67,6 +68,7 @@ class Desk(CatalogApi):
         self._knowledge, self._explainer = knowledge, explainer
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each, self._spells = False, Spells.NONE
+        self._is_wearing = False
 
     def begin_planning(
         self, texts: Sequence[str], is_to_run: bool, table: TableVersion | None = None
@@ -109,11 +111,8 @@ class Desk(CatalogApi):
         """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
         not fit all together, they are judged in the order of their admission, one at each call.
 
-        So is all that runs, if the air proves harsh in the warm-up. Thin counts were then no fault."""
-        is_warming_up = now_ms < self._workload.deployment.settings.warmup_ms
-        if is_warming_up and (spells := self._knowledge.spells()) > self._spells:
-            self._spells = spells
-            self._judged_on_the_map.update(each.query for each in self.catalog.running)
+        So is what was admitted before the air was known."""
+        self._note_spells(now_ms)
         if not self._has_survey:  # nor may the earlier life have had one, which admitted what it has left
             self._judged_on_the_map.update(each.query for each in self.catalog.running)
             self._has_survey = self._knowledge.surveyed_mesh() is not None
@@ -124,8 +123,9 @@ class Desk(CatalogApi):
         if not can_tell or self._knowledge.surveyed_mesh() is None:
             return
         at_best = Mesh.at_best(self._workload.deployment, topology.hellos)
-        if self._spells:
-            at_best = self._judged_mesh() or at_best
+        counted = self._judged_mesh() if self._spells else None
+        if counted and (self._spells == Spells.WEARING or counted.is_mostly_thin):
+            at_best = counted  # it was the air that thinned the counts, and no fault
         likely = at_best.as_the_base_hears(topology.hellos)
         running = self.catalog.running
         first = next((each for each in running if each.query in self._judged_on_the_map), None)
@@ -149,6 +149,23 @@ class Desk(CatalogApi):
 
     def close(self) -> None:
         self._explainer.close()
+
+    def _note_spells(self, now_ms: int) -> None:
+        """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
+        meets no spells, so a new query is in doubt too whenever the air proves wearing."""
+        left_ms = self._workload.deployment.settings.warmup_ms - now_ms
+        if left_ms > NEW_QUERY_MS:
+            return  # a gale may yet pass before the first window
+        spells, was_wearing = self._knowledge.spells(), self._is_wearing
+        self._is_wearing = spells == Spells.WEARING
+        if left_ms > 0 and spells > self._spells:
+            doubted = self.catalog.running
+        elif self._is_wearing and not was_wearing:
+            doubted = [e for e in self.catalog.running if now_ms < e.record.submitted_ms + NEW_QUERY_MS]
+        else:
+            return
+        self._spells = spells
+        self._judged_on_the_map.update(each.query for each in doubted)
 
     @cached_property
     def _mapped_mesh(self) -> Mesh:

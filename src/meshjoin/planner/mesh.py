@@ -88,6 +88,12 @@ class Mesh:
         quality = cls.surveyed(deployment, hellos).uninterrupted(hellos).quality
         return cls(deployment, np.maximum(quality, good * may_be_good))
 
+    @property
+    def is_mostly_thin(self) -> bool:
+        """Whether most links deliver under half of what the data sheet says."""
+        heard = self.quality[self.quality > 0]
+        return 2 * int((heard < (1 - self.deployment.settings.radio.loss) / 2).sum()) > len(heard)
+
     def as_the_base_hears(self, hellos: Mapping[int, Hello]) -> "Mesh":
         """Of a base that missed the survey or has lost its counts: without those of its links that neither
         end lists. That is no proof, since either may have been asleep when the other asked."""

@@ -13,6 +13,7 @@ REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
 PASSING_MS = 60_000  # after the air is called harsh, in which spells may still be news of one fault
 WEARING_SHARE = 1 / 3  # of the sources that speak. Spells of half a second trouble fewer, and cost far less
+UNTESTED_MS = 3_600_000  # for which wearing air is taken to go on, if the mesh falls too quiet to meet spells
 
 
 class Spells(IntEnum):
@@ -28,6 +29,7 @@ class Air:
         self._told_ms = self._harsh_since_ms = 0
         self._enough = FEWEST_SPELLS + nodes // NODES_PER_SPELL
         self._spells: dict[int, int] = {}  # by station: when it last met one
+        self._wearing_ms = self._wearing_speakers = 0  # when it last was, and the most that spoke in it
 
     def note_spell(self, now_ms: int, station: int) -> None:
         self._spells[station] = now_ms
@@ -37,10 +39,15 @@ class Air:
         return self.is_harsh or 2 * self._spells_since(now_ms - CALM_MS) >= self._enough
 
     def spells(self, now_ms: int, speakers: int) -> Spells:
-        if not self.is_harsh:
-            return Spells.NONE
+        """Only those that send meet spells. So silence, as after a refusal, is no sign of calm."""
         met = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - CALM_MS))
-        return Spells.WEARING if met >= max(self._enough, WEARING_SHARE * speakers) else Spells.SOME
+        if self.is_harsh and met >= max(self._enough, WEARING_SHARE * speakers):
+            self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
+            return Spells.WEARING
+        if 2 * speakers < self._wearing_speakers and now_ms - self._wearing_ms < UNTESTED_MS:
+            return Spells.WEARING
+        self._wearing_speakers = 0
+        return Spells.SOME if self.is_harsh else Spells.NONE
 
     @property
     def state(self) -> int | None:
