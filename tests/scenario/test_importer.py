@@ -263,10 +263,7 @@ def test_readings_too_far_apart_for_the_clock_stop_the_import(tmp_path):
 
 @pytest.mark.parametrize(
     "time",
-    [
-        *("2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00"),
-        *("2026-03-01 14-10", "2026-03-01 10:00-10:15"),
-    ],
+    ["2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00", "2026-03-01 14-10"],
 )
 def test_a_time_that_python_would_misread_is_set_aside(tmp_path, time):
     scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
@@ -288,23 +285,10 @@ def test_codes_that_would_become_one_number_are_kept_apart(tmp_path):
     assert "both 1.1 and 1.10" in remarks.changes[0]
 
 
-@pytest.mark.parametrize(
-    "times",
-    [
-        ("2026-03-01T10:00-10:15", "2026-03-01T10:15-10:30"),
-        ("20260301 10:00-11:00", "20260301 11:00-12:00"),
-        ("2026-03-01 0800-0900", "2026-03-01 0900-1100", "2026-03-01 1100-1400"),
-    ],
-)
-def test_spans_are_set_aside_however_they_are_spelt(tmp_path, times):
-    spans = "".join(f"\nMill,{time},3" for time in times)
-    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + spans)
-    assert measured(scenario) == {"mm": ["1", "2"]} and len(remarks.unused) == len(times)
-
-
-@pytest.mark.parametrize("times", [("10:00-05:00", "11:00-05:00"), ("01:00-05:00", "03:00-04:00")])
-def test_a_zone_west_of_greenwich_is_no_span(tmp_path, times):
-    lines = "".join(f"\nMill,2026-03-08 {time},3" for time in times)
-    scenario, remarks = imported(tmp_path, TWO_GAUGES, "station,time,mm" + lines)
-    first_ms, second_ms = scenario.readings[1].ts
-    assert second_ms - first_ms == 3_600_000 and not remarks.unused
+@pytest.mark.parametrize("span", ["2026-03-01 10:{}-10:{}", "20260301T10{}-10{}"])
+def test_spans_of_time_are_not_taken_for_times_with_zones(tmp_path, span):
+    rows = "".join(f"\nMill,{span.format(start, start + 10)},3" for start in (10, 20, 30))
+    with pytest.raises(ScenarioError, match="is a span"):
+        imported(tmp_path, TWO_GAUGES, "station,time,mm" + rows)
+    rows = "".join(f"\nMill,2026-03-01 10:{start}-05:00,3" for start in (10, 11, 12))
+    assert measured(imported(tmp_path, TWO_GAUGES, "station,time,mm" + rows)[0]) == {"mm": ["3"] * 3}

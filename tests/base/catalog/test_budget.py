@@ -263,7 +263,7 @@ def test_however_the_union_is_written_and_only_if_the_rows_are_many(submit, sele
     assert decision.admitted if admitted else "the base (node 0) would need" in decision.reason, decision
 
 
-BY_GAUGE = " UNION ALL ".join(f"FROM rain WHERE node % 12 = {each}" for each in range(12))
+BY_GAUGE = " UNION ALL ".join(f"FROM rain WHERE node = {each}" for each in range(1, 24, 2))
 PLACES, SHOWN = "SELECT node, pos FROM rain", "SELECT node, ts, pos, mm FROM rain"
 
 
