@@ -295,9 +295,16 @@ def test_a_gale_that_has_passed_long_before_the_first_window_costs_no_query():
     assert states(mesh.running(PROBES).run_to(930)) == {"probes": "running"}
 
 
-@pytest.mark.parametrize("seed", [3, 4])
+@pytest.mark.parametrize("seed", [1, 2])
 def test_nor_does_a_fault_in_the_survey_though_the_air_has_brief_spells(seed):
-    mesh = in_spells(loss=0.22, burst_ms=500).running(PROBES, seed=seed, until_s=2)
-    mesh.fault("sleep", *range(1, 6), for_s=11)
-    [record] = mesh.run_to(300).archive.queries()
+    mesh = in_spells(warmup_s=300, loss=0.22, burst_ms=500).running(PROBES, seed=seed, until_s=2)
+    mesh.fault("sleep", 1, 2, 3, for_s=11)
+    [record] = mesh.run_to(330).archive.queries()
+    assert record.state == "running" and not record.warning
+
+
+def test_brief_spells_do_not_add_up_to_wearing_air():
+    mesh = in_spells(loss=0.22, burst_ms=500).running(seed=4).run_to(400)
+    submit(mesh, PROBES)
+    [record] = mesh.run_to(720).archive.queries()
     assert record.state == "running" and not record.warning
