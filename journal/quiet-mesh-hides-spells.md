@@ -12,4 +12,4 @@
 
 **Cost.** After a gale that passes, a mesh that has fallen quiet prices spells for up to an hour. An operator can override that. A base that restarts forgets them.
 
-**Tried and failed.** It takes a minute or two of traffic to tell wearing air from a fault, and a query is not refused once its first window has ended. With windows of 30 s, five seeds each: submitted at 400 s, all were refused; at 1,200 s, three; after a warm-up of 120 s, two. The rest run on with a warning, and **still do not last the season**. To price the first few spells would refuse what fits in half-second ones, which reach that level in seven seeds of eight. What is left to try is to probe the air of a quiet mesh, or to put off the first window.
+**Tried and failed.** It takes a minute or two of traffic to tell wearing air from a fault, and a query is not refused once its first window has ended. With windows of 30 s, five seeds each: submitted at 400 s, all were refused; at 1,200 s, three; after a warm-up of 120 s, two. The rest run on with a warning, and **still do not last the season**. To price the first few spells would refuse what fits in half-second ones. What is left to try is to probe the air of a quiet mesh, or to put off the first window.

@@ -213,7 +213,7 @@ class Base:
     def spells(self) -> Spells:
         end_ms, controller = self._round.end_ms, self.controller
         speakers = int((controller.statistics.spoke_ms >= max(end_ms - controller.round_ms, 0)).sum())
-        return self.monitor.air.spells(end_ms, speakers)
+        return self.monitor.air.spells(end_ms, speakers, controller.round_ms)
 
     def snapshot(self, now_ms: int) -> Snapshot:
         mesh = self._mesh_state() if self.surveyed_mesh() else self._mesh_state()._replace(quality=None)

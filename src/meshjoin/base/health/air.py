@@ -13,7 +13,7 @@ REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
 PASSING_MS = 60_000  # after the air is called harsh, in which spells may still be news of one fault
 WEARING_SHARE = 1 / 3  # of the sources that speak. Spells of half a second trouble fewer, and cost far less
-WEARING_WITHIN_MS = 90_000  # given minutes, even the brief ones trouble that many
+WEARING_WITHIN_MS = 60_000  # or two rounds. Given minutes, even the brief ones trouble that many
 UNTESTED_MS = 3_600_000  # for which wearing air is taken to go on, if the mesh falls too quiet to meet spells
 
 
@@ -39,9 +39,9 @@ class Air:
         """It is harsh, or half as many nodes as that takes have met a spell."""
         return self.is_harsh or 2 * self._spells_since(now_ms - CALM_MS) >= self._enough
 
-    def spells(self, now_ms: int, speakers: int) -> Spells:
+    def spells(self, now_ms: int, speakers: int, round_ms: int) -> Spells:
         """Only those that send meet spells. So silence, as after a refusal, is no sign of calm."""
-        within_ms = CALM_MS if self._wearing_speakers else WEARING_WITHIN_MS
+        within_ms = CALM_MS if self._wearing_speakers else min(max(WEARING_WITHIN_MS, 2 * round_ms), CALM_MS)
         met = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - within_ms))
         if self.is_harsh and met >= max(self._enough, WEARING_SHARE * speakers):
             self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
