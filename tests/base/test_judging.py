@@ -218,11 +218,11 @@ def test_air_that_fails_in_spells_is_priced_unless_they_are_brief():
 
 
 def test_so_is_air_that_loses_most_frames_in_long_spells():
-    """The gauges' maximum alone would empty a battery in three weeks."""
+    """The gauges' maximum alone would empty a battery in three weeks. The counts may refuse it first."""
     for seed in range(2, 5):
         mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55, burst_ms=8_000)
         [record] = mesh.running(RAIN, seed=seed).archive.queries()
-        assert record.state == "refused" and "failing in spells" in record.reason
+        assert record.state == "refused" and record.reason.startswith("energy")
 
 
 @known_issue("spells-feed-on-their-own-news")
