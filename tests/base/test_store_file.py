@@ -22,6 +22,7 @@ from meshjoin.base.store import QueryRecord, Report, Store, TableVersion
 from meshjoin.base.store_file import StoreWatch
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
 
 PAGE_BYTES = 4096
@@ -330,6 +331,28 @@ def test_no_flipped_bit_of_an_index_hides_an_open_window_or_its_latest_revision(
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
         with closing(Store(path, False, 0)) as store, suppress(UnreadableStore):
             assert store.open_reports_starting(20, 50) == right, (at, bit)
+
+
+RECENT, SHELVED = lambda store: store.open_reports(0), lambda store: store.open_reports_starting(10, 50)
+
+
+@pytest.mark.parametrize(
+    ("damage", "read"),
+    [
+        *product(["final = 1", "reported_at = -1"], [RECENT, SHELVED]),
+        ("window_end = -1", RECENT),
+        pytest.param("window_start = 99", SHELVED, marks=known_issue("damaged-row-hides-an-old-window")),
+    ],
+)
+def test_nor_does_damage_to_its_row(tmp_path, damage, read):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.put_query(QueryRecord(2, "a", "", True, None, None, 0))
+        store.add_report(Report(1, 2, "a", 10, 20, 25, 0, [], [], 0, 0, 0, 0, False))
+        assert read(store)
+    with closing(sqlite3.connect(path)) as db, db:
+        db.execute(f"UPDATE reports SET {damage}")
+    with closing(Store(path, False, 0)) as store, suppress(UnreadableStore):
+        promised(read(store), "it is hidden")
 
 
 def test_damaged_totals_are_not_served(tmp_path):

@@ -32,6 +32,7 @@ from meshjoin.base.store_file import (
     damage_explained,
     keep_checksum,
     require_whole,
+    without_checksum,
     write_over_failed_commit,
 )
 from meshjoin.base.store_tables import (
@@ -268,12 +269,12 @@ class Store:
 
     def open_reports(self, since_ms: int) -> list[Report]:
         """The latest revision of each recent window, where more may follow."""
-        return self._open_reports("window_end >= ?1", "report", [since_ms])
+        return self._open_reports("window_end >= ?1", "report", [since_ms], checked="true")
 
     def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
         """The same, of the windows that start in this span, however long ago."""
         where = "window_start >= ?1 AND window_start < ?2 AND query_id IN (SELECT id FROM queries)"
-        return self._open_reports(where, "window_start, report", [from_ms, until_ms])
+        return self._open_reports(where, "window_start, report", [from_ms, until_ms], checked=where)
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
@@ -361,8 +362,9 @@ class Store:
         """The most recent, oldest first."""
         return (recent_notices(self._db) + self._unsaved_notices)[-RECENT_NOTICES:]
 
-    def _open_reports(self, where: str, order: str, parameters: Sequence[int]) -> list[Report]:
-        """Of windows that end no sooner than the first parameter. Damage to an index could hide one."""
+    def _open_reports(self, where: str, order: str, parameters: Sequence[int], checked: str) -> list[Report]:
+        """Of windows that end no sooner than the first parameter. Damage to an index could hide one, and so
+        could damage to a row that is passed over, unless it is `checked`."""
         # No window is reported before it ends, so the search can start from the last report before that.
         older = "SELECT report FROM reports WHERE reported_at < ?1 ORDER BY report DESC LIMIT 1"
         latest = (
@@ -370,7 +372,10 @@ class Store:
             f"AND {where} GROUP BY query_id, window_start"
         )
         sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY {order}"
+        passed = f"report >= coalesce(({older}), 0) AND ({checked} OR reported_at < ?1)"
         with damage_explained(self._path):
+            for row in self._db.execute(f"SELECT * FROM reports NOT INDEXED WHERE {passed}", parameters):
+                without_checksum(row)
             return [Report.of_row(row) for row in self._db.execute(sql, parameters)]
 
     def _checked(self, sql: str, parameters: Sequence[object], *parts: str) -> Iterator[Any]:
