@@ -23,3 +23,14 @@ and seed 3 is late at four ends of windows, in 64 reports, where it was at two. 
 Not tried: a relay that leaves a link which works, but too slowly for its wave; a brief roll call after a restart; and [replay](lateness.md).
 
 At `2f1e556` it holds. Nothing was done for its cause, so that is luck: two mends for energy had changed the air.
+
+## Late again at `8538d5e`, in another incident
+
+13 reports of the windows to 1230 s name up to 8 reachable sources, whose answers came a second late. A partition takes 282 nodes at 1146 s. The roll calls end with no verdict, or
+not at all, so until 1290 s the base holds about 250 of those to be within reach. Requests for them fill the downlink's window, and each is awaited for 30 to 50 s. The 8, whose batch was lost, find
+no room until 1271 s, although they answered the call at 1241 s. That request dies on the link from the base to node 16, and the next is too late. The verdict of a jam, kept alive by batches that cover nobody, costs 12 s more.
+
+No recent change of the scheduler causes it. Replayed from 1215 s, it is late with 6 of 12 seeds of the air, and with 2 of 4 under the scheduler of `42876b1`. Changes to the nodes were not tried apart.
+
+**A mend was built:** what is owed by nodes that are in doubt, or unheard since the roll call, takes no room in the window from those that have been heard. Together with that of [412](trial-412.md), the whole
+trial holds, and the replay is late with 3 of the 12. In the one of those that was traced, the batch of some 70 sources is lost, and the window stays full of requests for the partition until the deadline.
