@@ -45,3 +45,29 @@ anything jammed or a roll call backs off, and up to 1440 s no link refuses a pac
 
 The mends for wrong answers stay, so the test of trial 120 allows its present 177 late reports, where it allowed 95. Trial 641 now holds, and is held to that.
 Nothing was aimed at it, so that is luck and no mend: [its cause](lateness.md) remains. With this fix all the other 39 large saved trials hold.
+
+## Late again at `8538d5e`
+
+14 reports of the window to 2010 s name up to 6 reachable sources, and one of the window to 1380 s names one.
+
+**Cause.** The verdict of a jam again. A partition heals at 2025 s, and the batches parked behind it come over 40 s late. From 2034 to 2056 s the base asks for nobody, though 130 sources are
+lacking and no answer is awaited after 2044 s: the timely wave of 2040 s keeps the verdict alive, into the last chance. When it lapses, the starved backlog (76 requests) and 58 parents set out together
+with the urgent requests. The window to 1380 s goes the same way, from 1414 to 1431 s.
+
+The scheduler's changes since `42876b1` are not the cause. From the same state its old rules are late in 2 of 3 seeds of the air, the same two as the new.
+The whole trial holds at `42876b1` on these faults. Which change to the nodes or the planner led to another state was not traced.
+
+**Tried, and not in yet.** In its last chance a window is asked for despite a jam, and if it lacks more than a few, parents and the backlog wait. Replayed from 2025 s:
+
+| | seeds of the air that are late |
+|---|---|
+| `8538d5e` | 5 of 8 |
+| asking despite the jam | 1 of 3 |
+| parents and the backlog wait | 2 of 3 |
+| both | **0 of 8** |
+| both, but only for up to 200 sources | 1 of 3 |
+| they wait, and only late batches keep the verdict alive | 0 of 3 |
+| they wait, and a trickle is asked for throughout a jam | 1 of 3 |
+
+With both, the window to 1380 s holds in 3 of 3 seeds from 1395 s. In real overload it changes little: over three seeds, 741 sources are named against 729 in an incident of trial 940002, and 4 against 14 in one of trial 120.
+It came too late to be run on all the large trials.
