@@ -70,4 +70,4 @@ The whole trial holds at `42876b1` on these faults. Which change to the nodes or
 | they wait, and a trickle is asked for throughout a jam | 1 of 3 |
 
 With both, the window to 1380 s holds in 3 of 3 seeds from 1395 s. In real overload it changes little: over three seeds, 741 sources are named against 729 in an incident of trial 940002, and 4 against 14 in one of trial 120.
-It came too late to be run on all the large trials.
+With it, whole runs of 6071 and 12055 are on time. It came too late to be run on the other large trials.
