@@ -89,4 +89,6 @@ All the mends for lateness after `3f7c200`, together. Days until the first batte
 `scatter` has constant faults, and does not demand the season of 180 days, but it used to last it.
 
 The referee holds on 33 of its 34 scenarios. In `long-valley-damage`, which held before, six first reports name a reachable source. That has since been [mended](requests-hold-up-the-wave-they-ask-for.md).
-Whether fresh large trials are late less often than before has not been measured.
+
+At `8538d5e`, 5 of the fresh large seeds 960001 to 960032 fail: 960001, 960004, 960009, 960010 and 960014. In 960004 revisions also take over 600 s. None gave a wrong answer, and none was traced. That is no better than the 9 of 70 at `fc189c9`.
+Shortly before that commit the referee held on all 34 scenarios, and gave 534 days on `tarrow`, 634 on `dry`, 325 on `gusty`, 182 on `heavy` and 177 on `scatter`.

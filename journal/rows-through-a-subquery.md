@@ -24,3 +24,5 @@ and `test_a_summary_of_the_same_readings_with_few_rows_is_admitted` for the reve
 **Independent check.** The fix erred both ways. It refused "the latest reading of each gauge" when that was written as a join on `max(ts)`, which now leaves one reading.
 And it still admitted a named `WINDOW`, a `QUALIFY` that ranks nothing, and `GROUP BY ts // 1000`. A second check found two `QUALIFY`s that this refused, and three more that were admitted. All are now among those tests' cases.
 Where the text does not show that a `QUALIFY` keeps many rows, it is taken to keep one of each partition.
+
+**Independent check.** Since a union's sides are added up, each is priced as the whole join. So twelve thresholds written as a union of constants, or ten bands of values, are refused at ten times their size (`test_a_union_of_constants_does_not_multiply_the_price_of_a_join`, expected to fail). The sum stays, since without it an admitted window was lost. A lookup table does the same job.

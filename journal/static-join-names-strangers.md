@@ -13,3 +13,5 @@
 **Cost.** Planning such a query lists its pairs of stations, and the plan gains up to two columns. Where the condition is neither an equality nor a distance, some sources are still paired needlessly.
 
 **Independent check.** Only a short list of functions was asked about, so `split_part`, a collation or a great-circle distance still paired everyone. Now any condition is, unless it has a lambda or a correlated subquery. Those may read other values than the two stations', and remain as an expected failure.
+
+A third check found **wrong answers** from these mends, before they were released: a comprehension's variable was taken for a column or an alias, and so was a table's own name, which left true pairs out of complete windows. A condition is now asked about only if every part of it is of a kind that is known to be safe (`test_a_name_that_duckdb_binds_to_something_else_takes_no_source_away`).

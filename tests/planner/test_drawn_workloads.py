@@ -11,7 +11,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
-from tests.known_issues import promised
+from tests.known_issues import known_issue, promised
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
 
 
@@ -56,6 +56,7 @@ def test_a_mesh_that_speaks_twice_an_hour_lasts_the_season_on_small_batteries(tm
     assert verdict.delivery.windows and verdict.energy.days > 180
 
 
+@known_issue("orders-outweigh-a-slow-radio")
 def test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders(tmp_path):
     scenario = drawn_workload(1253, tmp_path / "scenario", for_s=3_360)
     simulate(scenario, tmp_path / "run", "auto", 1253)

@@ -35,7 +35,7 @@ def meddle(client, monkeypatch, path, *answers):
 
     monkeypatch.setattr(client._http, "send", sent)
     for command in (query, once):
-        monkeypatch.setattr(command, "connect", lambda _: client)
+        monkeypatch.setattr(command, "connect", lambda *_: client)
 
 
 @pytest.mark.parametrize(

@@ -319,3 +319,13 @@ def test_rows_that_are_chosen_for_a_gap_in_a_nullable_column_are_counted(submit,
     village = replace(village, settings=replace(village.settings, tables=tables))
     select = f"SELECT {COLUMNS} FROM rain r {join} soil s {NEAR} WHERE s.saturation IS NULL"
     assert not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=village).admitted
+
+
+@known_issue("union-is-priced-many-times")
+def test_a_union_of_constants_does_not_multiply_the_price_of_a_join(submit):
+    limits = " UNION ALL ".join(f"SELECT {n} AS n, {n / 2} AS most" for n in range(1, 13))
+    tables = f"({limits}) v JOIN rain r ON r.node = n AND r.mm > most JOIN soil s {NEAR}"
+    window, village = "TUMBLING (SIZE 5 MINUTES)", villages(1, 12)
+    assert submit(f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}", window, "flat", village).admitted
+    decision = submit(f"SELECT {COLUMNS} FROM {tables}", window, deployment=village)
+    promised(decision.admitted, decision.reason)

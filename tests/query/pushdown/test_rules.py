@@ -375,3 +375,20 @@ def test_so_does_a_condition_with_a_correlated_subquery():
     body = "rain r JOIN soil s ON (SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
     found = {node for pair in pairs_of(body) for node in pair}
     promised(found == {2, 12, 22, 8, 15}, found)
+
+
+@pytest.mark.parametrize(
+    ("name", "select"),
+    [
+        ("s", f"SELECT r.node, r.zone - s.zone AS @ {PAIRS} WHERE s IS NOT NULL"),
+        ("n", f"SELECT r.node, r.zone - s.zone AS @ {PAIRS} WHERE list_contains([n for n in [1]], 1)"),
+        (
+            "size",
+            f"SELECT r.node {PAIRS} JOIN crews c ON c.zone = r.zone "
+            "WHERE list_contains([@ for @ in [1, 2]], s.zone)",
+        ),
+    ],
+)
+def test_a_name_that_duckdb_binds_to_something_else_takes_no_source_away(name, select):
+    right = sources(checked(select.replace("@", "other")).blocks[0])
+    assert set(sources(plan(select.replace("@", name)).blocks[0])) >= set(right)

@@ -9,13 +9,14 @@ when the base's picture of the mesh is out of date as a whole:
     many silent nodes are back, or one is heard to which the base knows no way
 """
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import WIDE_NODES, Monitor
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, USUAL_FRAME_BYTES, Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.mesh import Mesh
@@ -85,7 +86,10 @@ class RollCall:
         costs = mesh.tree(BASE, mesh.tries)[0]
         known = np.isfinite(costs) & (wants_hellos | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
-        spread_s = (int(HELLO_TRIES * timing.crowded_ms * mesh.size) // 1000 + 1) * wants_hellos
+        settings = self._deployment.settings  # a hello is as short on a radio that allows long frames
+        usual = replace(settings.radio, payload_bytes=min(settings.radio.payload_bytes, USUAL_FRAME_BYTES))
+        hello_ms = Timing.of(replace(settings, radio=usual)).crowded_ms
+        spread_s = (int(HELLO_TRIES * hello_ms * mesh.size) // 1000 + 1) * wants_hellos
         spread_s *= 1 + (
             now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms
         )  # windows need air too

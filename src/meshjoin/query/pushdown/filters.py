@@ -21,17 +21,12 @@ from meshjoin.query.pushdown.constants import Constants, TableConstants
 from meshjoin.query.pushdown.partners import among_partners
 from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import Lowering
-from meshjoin.query.sql.scalars import columns_of, is_constant
+from meshjoin.query.sql.scalars import columns_of, is_constant, is_scalar_step
 from meshjoin.query.sql.scope import Reference, Scope, Source
 
 Resolve = Callable[[exp.Column], Reference | None]
-_NOT_BY_NAME = (
-    exp.Select,
-    exp.Star,
-    exp.Columns,
-    exp.PositionalColumn,
-    exp.Lambda,
-)  # they reach other values
+_PLAIN = exp.Func, exp.Collate, exp.Var, exp.Tuple  # beside scalars. In WHERE, no call is an aggregate
+_NOT_PLAIN = exp.Columns, exp.JSONExtract  # these reach other values than they name: an arrow may be a lambda
 
 
 @dataclass(frozen=True)
@@ -44,7 +39,10 @@ class Conjunct:
 
     def is_fixed_for(self, sides: Sequence[TableConstants]) -> bool:
         tables = {table for side in sides for table in side.tables}
-        is_plain = not any(isinstance(part, _NOT_BY_NAME) for part in self.node.walk(prune=is_constant))
+        is_plain = all(
+            is_scalar_step(part) or is_constant(part) or isinstance(part, _PLAIN)
+            for part in self.node.walk(prune=is_constant)
+        ) and not self.node.find(*_NOT_PLAIN)
         return is_plain and all(r and r.is_static and r.source in tables for r in self.references())
 
     def mentions(self, side: TableConstants) -> bool:
@@ -114,7 +112,7 @@ def cover(
 
 
 def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
-    """Without the outermost select list's aliases, which count only where no table has such a column."""
+    """Without the outermost select list's aliases, which count only where no table or column has that name."""
     select, copy = scope.select, exp.paren(conjunct.node)
     if (
         select.parent
@@ -124,7 +122,7 @@ def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
         return conjunct
     for column in [each for each in columns_of(copy) if not (each.table or scope.candidates(each))]:
         items = [item.this for item in select.expressions if fold_case(item.alias) == fold_case(column.name)]
-        if len(items) == 1:
+        if len(items) == 1 and all(source.alias != fold_case(column.name) for source in scope.sources):
             column.replace(exp.paren(items[0]))
     return conjunct if copy.this == conjunct.node else Conjunct(copy, conjunct.resolve)
 
