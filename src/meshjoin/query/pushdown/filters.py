@@ -112,7 +112,7 @@ def cover(
 
 
 def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
-    """Without the outermost select list's aliases, which count only where no table or column has that name."""
+    """Without the outermost select list's aliases. A table or a column of that name goes first."""
     select, copy = scope.select, exp.paren(conjunct.node)
     if (
         select.parent
