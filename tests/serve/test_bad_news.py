@@ -8,14 +8,15 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
-from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.errors import UncertainCommit, UnreadableStore
+from meshjoin.base.store import Store
 from meshjoin.scenario.model import Trace
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit, log, log_to
 from tests.base.disk import Disk, files_limited_to
 from tests.base.test_store_file import damage
 from tests.cli.test_scenario import meshjoin
-from tests.known_issues import promised
+from tests.known_issues import known_issue, promised
 from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
 from tests.serve.test_console import browsing, press, tile
 
@@ -189,6 +190,19 @@ def test_a_change_on_a_full_disk_is_answered_with_507_and_can_be_repeated(tmp_pa
         assert client.submit(flood("second")).admitted
         mesh.strike_base("crash", for_s=1)
         assert [query.name for query in client.queries()] == ["flood", "second"]
+
+
+@known_issue("write-over-is-not-synced")
+def test_a_sync_that_keeps_failing_is_not_answered_with_500(mesh, monkeypatch):
+    """`test_store_file.py` shows that the store then says this."""
+
+    def put_query(*_):
+        raise UncertainCommit("the base's store cannot be written: disk I/O error")
+
+    monkeypatch.setattr(Store, "put_query", put_query)
+    answer = mesh.http("POST", "/api/v1/queries", json={"sql": flood("second")})
+    assert "may yet take effect" in answer.json()["reason"]
+    promised(answer.status_code != 500, answer.text)
 
 
 def test_a_full_disk_is_a_refusal_to_a_command_and_no_mistake_of_its_user(tmp_path, command):
