@@ -254,6 +254,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [spells-pass-for-a-fault](spells-pass-for-a-fault.md) | In air that fails in spells, a query runs on that would now be refused | The base cannot tell how long spells are, or whether they will last. |
 | [spent-battery-is-ignored](spent-battery-is-ignored.md) | A query was admitted as if every battery were full | The same text may be admitted one day and refused the next. |
 | [stalled-downloads](stalled-downloads.md) | Downloads that nobody read filled the base's memory | A fifth download waits for its turn. |
+| [star-gives-a-name](star-gives-a-name.md) | A name that a star's `RENAME` gave was taken for another, and complete windows were wrong | Such a subquery's conditions on the outer table are left to the base. |
 | [star-like-hides-provisional](star-like-hides-provisional.md) | After an item that stands for several columns, a total that lacked a gauge was not provisional | More rows of such queries are provisional while a source is missing. |
 | [state-folder-open-to-other-users](state-folder-open-to-other-users.md) | Another user of a cluster's machine could make the nodes write into any file of Ray's user | Users who share a machine each need their own `MESHJOIN_STATE`. |
 | [static-join-names-strangers](static-join-names-strangers.md) | A join on a condition that no node can test named nodes that are no source | Planning such a query lists its pairs of stations, and the plan gains up to two columns. |

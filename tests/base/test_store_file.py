@@ -341,6 +341,7 @@ RECENT, SHELVED = lambda store: store.open_reports(0), lambda store: store.open_
     [
         *product(["final = 1", "reported_at = -1"], [RECENT, SHELVED]),
         ("window_end = -1", RECENT),
+        ("query_id = 3", SHELVED),
         pytest.param("window_start = 99", SHELVED, marks=known_issue("damaged-row-hides-an-old-window")),
     ],
 )

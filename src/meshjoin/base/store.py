@@ -273,8 +273,9 @@ class Store:
 
     def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
         """The same, of the windows that start in this span, however long ago."""
-        where = "window_start >= ?1 AND window_start < ?2 AND query_id IN (SELECT id FROM queries)"
-        return self._open_reports(where, "window_start, report", [from_ms, until_ms], checked=where)
+        span = "window_start >= ?1 AND window_start < ?2"
+        where = f"{span} AND query_id IN (SELECT id FROM queries)"
+        return self._open_reports(where, "window_start, report", [from_ms, until_ms], checked=span)
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)

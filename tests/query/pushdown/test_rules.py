@@ -392,3 +392,14 @@ def test_so_does_a_condition_with_a_correlated_subquery():
 def test_a_name_that_duckdb_binds_to_something_else_takes_no_source_away(name, select):
     right = sources(checked(select.replace("@", "other")).blocks[0])
     assert set(sources(plan(select.replace("@", name)).blocks[0])) >= set(right)
+
+
+@pytest.mark.parametrize(
+    "star", ["s.* RENAME (temp AS @)", "COLUMNS('^temp$') AS @", "s.* SIMILAR TO 'temp' AS @"]
+)
+def test_a_name_that_a_star_gives_is_neither_an_outer_column_nor_a_written_alias(star):
+    inner = f"SELECT {star.replace('@', 'mm')} FROM soil s WHERE {NEAR} AND mm > 1"
+    query = checked(f"SELECT r.node, r.ts FROM rain r WHERE NOT EXISTS ({inner})")
+    assert all(block.joint == TRUE and set(block.own) == {TRUE} for block in query.blocks)
+    select = f"SELECT s.node / r.node AS s1, {star.replace('@', 's1')} {PAIRS} WHERE s1 > 4"
+    assert sources(plan(select).blocks[0]) == sources(plan(f"SELECT 1 {PAIRS}").blocks[0])

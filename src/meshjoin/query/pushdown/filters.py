@@ -116,6 +116,7 @@ def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
     select, copy = scope.select, exp.paren(conjunct.node)
     if (
         select.parent
+        or scope.hides_aliases
         or conjunct.node.parent_select is not select
         or not all(s.columns for s in scope.sources)
     ):

@@ -120,6 +120,8 @@ class Scope:
     ) -> None:
         self.select = select
         self.aliases = {fold_case(item.alias) for item in select.expressions if isinstance(item, exp.Alias)}
+        self.hides_aliases = any(map(_hides_aliases, select.expressions))
+        """Its select list gives names that `aliases` does not have, so any name may be one."""
         self._joins: list[exp.Join] = select.args.get("joins") or []
         first = select.args.get("from_")
         self.sources = [_source(item.this, known, sensors) for item in [*filter(None, [first]), *self._joins]]
@@ -156,7 +158,8 @@ class Scope:
             return Reference(found[0], fold_case(column.name)) if len(found) == 1 else None
         head = fold_case(column.table or column.name)  # the first name may also be a struct, such as pos
         may_be_here = (s.columns is None or head == s.alias or head in s.columns for s in self.sources)
-        return outer.resolve(column) if outer and head not in self.aliases and not any(may_be_here) else None
+        may_be_alias = self.hides_aliases or head in self.aliases
+        return outer.resolve(column) if outer and not may_be_alias and not any(may_be_here) else None
 
     def _read_join(self, position: int) -> bool:
         """Returns False for a join that no rule understands, such as FULL, NATURAL or ASOF."""
@@ -201,6 +204,16 @@ def conjuncts_of(condition: exp.Expr) -> list[exp.Expr]:
 def has_only(node: exp.Expr, *arguments: str) -> bool:
     """A rule must overlook no part of a node, so it first asks whether it knows them all."""
     return all(key in arguments for key, value in node.args.items() if value)
+
+
+def _hides_aliases(item: exp.Expr) -> bool:
+    """A star does, unless it stands alone and renames nothing, or is that of `count(*)`."""
+    for part in item.find_all(exp.Star, exp.Columns):
+        is_alone = part is item or (part.parent is item and isinstance(item, exp.Column))
+        is_plain = is_alone or isinstance(part.parent, exp.Func)
+        if isinstance(part, exp.Columns) or part.args.get("rename") or not is_plain:
+            return True
+    return False
 
 
 def _stands_for_itself(item: exp.Expr) -> bool:
