@@ -6,7 +6,7 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.serve.meshes import PATIENCE_S, WARMUP_S, flood
+from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
 from tests.serve.programs import program
 from tests.serve.summaries import Peaks
 
@@ -181,8 +181,8 @@ def test_a_base_that_freezes_over_the_details_of_a_query_is_missed(mesh, tab, as
         page.route(asked, lambda route: held.append(route))
         page.locator("button.query").click()
         press(page, tab)
+        eventually(lambda: page.wait_for_timeout(50) or held)
         page.wait_for_timeout(3_000)  # for the page to ask again by itself
-        assert held
         page.route("**/status", lambda route: held.append(route))
         expect(page.get_by_text("No contact with the base station")).to_be_visible(timeout=60_000)
         expect(tile(page, "Matches")).to_have_text("Unknown")

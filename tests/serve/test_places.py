@@ -22,6 +22,10 @@ from tests.serve.test_console import browsing
 from tests.serve.test_cursors import assert_each_window_comes_once, wipe
 
 NEVER_CLOSED = "import sys; from meshjoin.serve.client import Client; [*Client(*sys.argv[1:]).reports()]"
+REFUSE_STREAMS = """() => {
+  const send = fetch, refuse = () => Promise.reject(window.wasRefused = true);
+  window.fetch = (url, options) => url.includes("/stream?") ? refuse() : send(url, options);
+}"""
 
 
 @pytest.fixture
@@ -81,11 +85,11 @@ def test_the_console_holds_its_place_between_two_streams_and_leaves_no_cursor_be
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
         [place] = eventually(lambda: Cursors.of_run(mesh.folder).clients.places).values()
-        page.route("**/stream?*", lambda route: route.abort())
+        page.evaluate(REFUSE_STREAMS)
+        eventually(lambda: page.evaluate("window.wasRefused"))  # so its last stream has ended
         mesh.advance(90)
         eventually(lambda: page.wait_for_timeout(50) or not Cursors.of_run(mesh.folder).clients.streams)
         assert Cursors.of_run(mesh.folder).of("flood") == place
-        page.unroute("**/stream?*")
         page.evaluate("location = '/healthz'")
         eventually(lambda: page.wait_for_timeout(50) or Cursors.of_run(mesh.folder).of("flood") is None)
     mesh.advance(90)

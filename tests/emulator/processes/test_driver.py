@@ -58,6 +58,19 @@ def script(live, *steps):
     live.run()
 
 
+def hang(live, node, patience_s):
+    """Returns what wakes it. Only the hang gets so little patience: a busy machine is slow to start a run."""
+    line, pid = live._devices[node]._line, pid_of(live.world.folder.path, node)
+    usual_s, line.patience_s = line.patience_s, patience_s
+    os.kill(pid, signal.SIGSTOP)
+
+    def wake():
+        line.patience_s = usual_s
+        os.kill(pid, signal.SIGCONT)
+
+    return wake
+
+
 def test_real_processes_save_and_deliver_the_same_readings_as_virtual_time_through_every_fault(tmp_path):
     faults = [fault("crash", 11.9, 25, 2), fault("pause", 15, 35, 3), fault("wipe", 30, 36, 3)]
     faults += [fault("sleep", 45, 55, 1), fault("rollback", 66, 68, 2), fault("partition", 70, 78, 3)]
@@ -111,13 +124,13 @@ def test_a_process_killed_from_outside_is_restarted_and_its_outage_recorded(run,
 
 
 def test_a_process_that_stays_silent_is_paused_until_it_answers(run):
-    live = LiveRun(line(seconds=70), run, replace(FAST, patience_s=1))
+    live, wakes = LiveRun(line(seconds=70), run, FAST), []
 
     def wake():
-        os.kill(pid_of(run, 2), signal.SIGCONT)
+        wakes.pop()()
         live._wait_until(lambda: live.world.outages[0].end_ms is not None)
 
-    script(live, (15, lambda: os.kill(pid_of(run, 2), signal.SIGSTOP)), (45, wake))
+    script(live, (15, lambda: wakes.append(hang(live, 2, patience_s=1))), (45, wake))
     (outage,) = table(run / "outages.csv")
     assert (outage["kind"], outage["nodes"], outage["end_s"]) == ("pause", "2", "45.001")
     assert [ts for ts in saved_s(run, 2) if ts > 22] == [52, 62]

@@ -18,7 +18,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault
-from tests.emulator.processes.test_driver import pid_of, script
+from tests.emulator.processes.test_driver import hang, script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_has_every_window,
     back_up,
@@ -182,12 +182,8 @@ def test_but_reports_do(tmp_path, monkeypatch):
 def test_a_run_does_not_end_while_its_base_hangs(tmp_path):
     """As it does in a sync that never returns."""
     scenario = with_a_late_query()
-    live = LiveRun(scenario, tmp_path, Options(200, patience_s=1))
-    script(
-        live,
-        (300, lambda: os.kill(pid_of(tmp_path, 0), signal.SIGSTOP)),
-        (700, lambda: os.kill(pid_of(tmp_path, 0), signal.SIGCONT)),
-    )
+    live, wakes = LiveRun(scenario, tmp_path, Options(200)), []
+    script(live, (300, lambda: wakes.append(hang(live, 0, patience_s=6))), (700, lambda: wakes.pop()()))
     assert_has_every_window(scenario, tmp_path)
 
 

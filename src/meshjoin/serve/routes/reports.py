@@ -78,7 +78,7 @@ def list_reports(
 
 
 @router.get("/leave", status_code=204)
-def leave(backend: Served, reader: ReaderName = "") -> None:
+async def leave(backend: Served, reader: ReaderName = "") -> None:
     """This client no longer holds its place. A GET, like the requests that made it, so that a viewer may."""
     backend.cursors.note_left(reader)
 
