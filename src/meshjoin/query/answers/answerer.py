@@ -37,7 +37,7 @@ class Answerer:
         self.sandbox = Sandbox(deployment)
         self._deployment = deployment
         self.tree = read_select(query.select)
-        self.scopes = Scopes(self.tree, deployment)
+        self.scopes = Scopes(self.tree, deployment, self.sandbox.binds)
         self.prepared = self.sandbox.prepare(query.select)
         self.schema: pa.Schema = self.prepared.schema
         self.tables = self.prepared.tables  # that it reads, in lower case

@@ -11,9 +11,8 @@ is true of the whole statement. A use of a sensor table that no rule covers need
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import replace
-from functools import partial
 
 from sqlglot import exp
 from sqlglot.errors import SqlglotError
@@ -66,15 +65,9 @@ def as_refusals(sql: str) -> Iterator[None]:
         raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
-def _binds(sandbox: Sandbox, select: str) -> bool:
-    with suppress(QueryError):
-        return bool(sandbox.prepare(select))
-    return False
-
-
 def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
     sandbox = Sandbox(deployment)
-    statement = read_statement(sql, partial(_binds, sandbox))
+    statement = read_statement(sql, sandbox.binds)
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     if not is_admitted:
         sandbox.check_codes(prepared, statement.text)
@@ -83,7 +76,7 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
     is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)
     if not is_summary and is_distinct(prepared.tree):
         sandbox.check_spellings(prepared, statement.text)
-    scopes, constants = Scopes(statement.tree, deployment), Constants(deployment, sandbox)
+    scopes, constants = Scopes(statement.tree, deployment, sandbox.binds), Constants(deployment, sandbox)
     fidelity = fidelity_of(statement)
     covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []
     unruled = _unruled_tables(scopes, covers, prepared, deployment)

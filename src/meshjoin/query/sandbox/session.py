@@ -6,6 +6,7 @@ Only a `Prepared` can be run, and only `prepare` makes one, so nothing reaches D
 import json
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import count
 
@@ -83,6 +84,11 @@ class Sandbox:
             raise _placed(select, statement, 0, "the query is nested too deeply") from None
         named = empty.rename_columns(list(_distinct_names(empty.column_names)))
         return Prepared(select, frozenset(tables), named.schema, query)
+
+    def binds(self, select: str) -> bool:
+        with suppress(QueryError):
+            return bool(self.prepare(select))
+        return False
 
     def run(
         self,

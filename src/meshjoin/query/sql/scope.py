@@ -3,9 +3,12 @@
 A name is resolved only where its meaning in DuckDB is certain. Otherwise the answer is None, and a rule
 that cannot read a condition leaves it to the base. So doubt costs energy, and never an answer. Names
 are kept in lower case, as case never matters.
+
+Certain means that the name's table is in plain view, or else that nothing nearer could bear that name.
+Which of two meanings DuckDB would prefer is never worked out.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -13,7 +16,8 @@ from sqlglot import exp
 
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.model import fold_case
-from meshjoin.query.sql.scalars import mark_constant
+from meshjoin.query.sql.dialect import printed
+from meshjoin.query.sql.scalars import is_scalar_step, mark_constant
 from meshjoin.query.statics import statics_of
 
 NODES = "nodes"
@@ -23,6 +27,9 @@ _CLAUSES = {
     *("group", "having", "windows", "qualify", "order", "limit", "offset"),
 }
 _ITEM_PARTS = ("this", "alias", "expressions", "ordinality", "offset")
+_OWN_LIST = "alias"  # to DuckDB, `alias.mm` may be an item of a select list, so that is no name for a table
+# Like a scalar step, these give no names to what stands within them.
+_NAMELESS = exp.Subquery, exp.SetOperation, exp.SubqueryPredicate, exp.Tuple, exp.Func
 
 
 class Role(Enum):
@@ -66,7 +73,10 @@ class Reference:
 class Scopes:
     """The scope of each SELECT in a statement."""
 
-    def __init__(self, tree: exp.Expr, deployment: Deployment) -> None:
+    def __init__(
+        self, tree: exp.Expr, deployment: Deployment, binds: Callable[[str], bool] = lambda _: True
+    ) -> None:
+        """`binds` says whether DuckDB takes a SELECT by itself. Only a price may do without it."""
         self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
         static = [*statics_of(deployment).columns, "pos"]
         columns = {name: list(lookup.columns) for name, lookup in deployment.lookups.items()} | {
@@ -85,7 +95,8 @@ class Scopes:
             id(select): Scope(select, known, self._sensors) for select in tree.find_all(exp.Select)
         }
         for subquery in filter(self._is_constant, tree.find_all(exp.Subquery)):
-            mark_constant(subquery)
+            if binds(f"SELECT 1 FROM {printed(subquery)} WHERE false"):
+                mark_constant(subquery)
 
     def __iter__(self) -> Iterator["Scope"]:
         return iter(self._scopes.values())
@@ -96,8 +107,10 @@ class Scopes:
         return [(node, self._sensors[name]) for node, name in named if name in self._sensors]
 
     def outer(self, scope: "Scope") -> "Scope | None":
-        """The scope in whose WHERE this one stands, if any."""
-        clause = scope.select.find_ancestor(exp.Select, exp.Where)
+        """The scope in whose WHERE this one stands, if nothing between them can give a name."""
+        clause = scope.select.parent
+        while clause and (isinstance(clause, _NAMELESS) or is_scalar_step(clause)):
+            clause = None if isinstance(clause, exp.JSONExtract) else clause.parent  # it may be a lambda
         return self._scopes.get(id(clause.parent)) if isinstance(clause, exp.Where) else None
 
     def _is_constant(self, subquery: exp.Subquery) -> bool:
@@ -142,11 +155,9 @@ class Scope:
     def candidates(self, column: exp.Column) -> list[Source]:
         """The tables of this SELECT that are known to have such a column."""
         name, alias = fold_case(column.name), fold_case(column.table)
-        join = column.find_ancestor(exp.Join)
-        visible = next((i + 2 for i, each in enumerate(self._joins) if each is join), len(self.sources))
         return [
             source
-            for source in self.sources[:visible]
+            for source in self.sources[: self._view_of(column).stop]
             if name in (source.columns or ())
             and (source.alias == alias if alias else name not in source.merged)
         ]
@@ -155,11 +166,29 @@ class Scope:
         if not has_only(column, "this", "table") or not isinstance(column.this, exp.Identifier):
             return None
         if found := self.candidates(column):
-            return Reference(found[0], fold_case(column.name)) if len(found) == 1 else None
-        head = fold_case(column.table or column.name)  # the first name may also be a struct, such as pos
-        may_be_here = (s.columns is None or head == s.alias or head in s.columns for s in self.sources)
-        may_be_alias = self.hides_aliases or head in self.aliases
-        return outer.resolve(column) if outer and not may_be_alias and not any(may_be_here) else None
+            is_certain = len(found) == 1 and self._is_unrivalled(found[0], column)
+            return Reference(found[0], fold_case(column.name)) if is_certain else None
+        head = _head(column)
+        may_be_here = self.hides_aliases or head in self.aliases or _may_bear(self.sources, head)
+        return outer.resolve(column) if outer and outer.is_plain and not may_be_here else None
+
+    def _is_unrivalled(self, source: Source, column: exp.Column) -> bool:
+        """A semi or anti join shows its table only to its own ON. A name that an earlier USING has taken
+        is no later table's. Beyond a comma, a table is the last resort."""
+        is_hidden = source.filters_only and not any(part is column for on in source.on for part in on.walk())
+        earlier, others = self.sources[: self.sources.index(source)], set(self.sources) - {source}
+        is_taken = not column.table and any(_head(column) in each.merged for each in earlier)
+        is_near = source in self.sources[self._view_of(column)]
+        return not (is_hidden or is_taken) and (is_near or not _may_bear(others, _head(column)))
+
+    def _view_of(self, column: exp.Column) -> slice:
+        """Of `sources`. An ON has in plain view only those from the last comma up to its own."""
+        join, start = column.find_ancestor(exp.Join), 0
+        for position, each in enumerate(self._joins, start=1):
+            if each is join:
+                return slice(start, position + 1)
+            start = position if has_only(each, "this") else start
+        return slice(0, len(self.sources))
 
     def _read_join(self, position: int) -> bool:
         """Returns False for a join that no rule understands, such as FULL, NATURAL or ASOF."""
@@ -206,6 +235,15 @@ def has_only(node: exp.Expr, *arguments: str) -> bool:
     return all(key in arguments for key, value in node.args.items() if value)
 
 
+def _head(column: exp.Column) -> str:
+    return fold_case(column.table or column.name)
+
+
+def _may_bear(sources: Iterable[Source], name: str) -> bool:
+    """As a table's name or as a column's. Either may stand alone, or before a dot, as `pos` does."""
+    return any(each.columns is None or name == each.alias or name in each.columns for each in sources)
+
+
 def _hides_aliases(item: exp.Expr) -> bool:
     """A star does, unless it stands alone and renames nothing, or is that of `count(*)`."""
     for part in item.find_all(exp.Star, exp.Columns):
@@ -225,6 +263,7 @@ def _stands_for_itself(item: exp.Expr) -> bool:
 def _source(node: exp.Expr, known: Mapping[str, frozenset[str]], sensors: Mapping[str, Table]) -> Source:
     alias, name = node.args.get("alias"), fold_case(node.name)
     is_plain = isinstance(node, exp.Table) and isinstance(node.this, exp.Identifier) and name in known
-    if is_plain and has_only(node, "this", "alias") and not (alias and alias.columns):
-        return Source(node, fold_case(node.alias_or_name), known[name], name, sensors.get(name))
-    return Source(node, fold_case(node.alias_or_name))
+    called = fold_case(node.alias_or_name)
+    if is_plain and has_only(node, "this", "alias") and not (alias and alias.columns) and called != _OWN_LIST:
+        return Source(node, called, known[name], name, sensors.get(name))
+    return Source(node, called)
