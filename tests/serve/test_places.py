@@ -13,6 +13,7 @@ import pytest
 
 from meshjoin.emulator import readers
 from meshjoin.serve import cursors
+from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
 from tests.cli.test_scenario import meshjoin
@@ -58,6 +59,18 @@ def test_a_client_that_has_gone_brings_back_no_window_for_the_others(mesh, monke
     had = overtake_and_wipe(mesh)
     with mesh.client() as client:
         assert_each_window_comes_once(client, had)
+
+
+def test_silence_counts_from_the_request_however_long_ago_the_service_looked_at_the_clock(mesh, monkeypatch):
+    monkeypatch.setattr(cursors, "HOLD_MS", 60_000)
+    backend, looked_ms = Backend(mesh, mesh.access, None), mesh.now_ms
+    mesh.advance(90)
+    backend.note_reader("", 0, Reader("slow"))
+    backend.cursors.note_time(looked_ms)
+    backend.cursors.note_said("", 0, Reader("other"))
+    backend.cursors.note_time(mesh.now_ms + 60_000)
+    backend.cursors.save()
+    assert Cursors.of_run(mesh.folder).clients.places == {"slow/": 0, "other/": 0}
 
 
 def test_a_script_that_names_itself_keeps_its_place_from_one_start_to_the_next(mesh):

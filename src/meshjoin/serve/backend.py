@@ -111,6 +111,7 @@ class Backend:
         if self._can_be_read(query):
             last = self.tally.last_report  # which may lag
             said = after if after <= last or self.archive.report(after) else last
+            self.cursors.note_time(self.host.now_ms)
             self.cursors.note_said(query, said, reader)
 
     def note_glance(self, query: str) -> None:

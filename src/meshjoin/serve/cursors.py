@@ -147,7 +147,7 @@ class ClientCursors:
     def note_time(self, now_ms: int) -> None:
         """Each of a client's places lapses by itself, but not while its stream is open."""
         with self._lock:
-            self._now_ms = now_ms
+            self._now_ms = now_ms = max(now_ms, self._now_ms)  # another thread may have read the clock later
             self._heard_ms |= {key: now_ms for *_, key in self._streams if key in self._heard_ms}
             for key in [key for key, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
                 self._release(key)
