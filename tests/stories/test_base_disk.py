@@ -1,5 +1,6 @@
 """A base that returns with an empty or an old store must not take what the mesh remembers for its own."""
 
+import numpy as np
 import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
@@ -216,3 +217,19 @@ def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
     assert mesh.reports(300), "the window at 300 s reaches nobody"
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_readings_that_wait_for_a_long_window_outlive_their_source_and_a_crash_of_the_base(is_dropped):
+    text = summary("heavy", "SELECT node, ts, mm FROM rain WHERE mm > 8", "TUMBLING (SIZE 15 MINUTES)")
+    heavy = ScheduledQuery("heavy", text, drop_ms=1_540_000 if is_dropped else None)
+    mesh = line_of("base", "rain", "rain", seconds=1800).running(heavy)
+    mesh.measure(**STORM)
+    mesh.run_to(1520).fault("crash", 2)
+    mesh.run_to(1600).fault("crash", 0, for_s=5)
+    stored = np.concatenate(
+        [*mesh.run_to(1610).base.store.readings_since(900_000, 1, 1_500_000), np.zeros((0, 3))]
+    )
+    assert sum((station, 900_000 <= ts < 1_500_000) == (2, True) for station, ts, _ in stored) == 60
+    mesh.keeps_every_promise()
+    assert is_dropped or mesh.reports(900)[-1].total_rows == 90 + 60

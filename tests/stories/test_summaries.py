@@ -5,7 +5,9 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Radio
+from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire.messages import Wave
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import STORM, TOTAL, columns_of, line_of, summary
 
 BY_GAUGE = summary("by_gauge", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
@@ -126,3 +128,19 @@ def test_a_base_that_may_have_forgotten_hearing_a_gauge_takes_its_log_to_be_lost
     mesh.run_to(1_050).fault(kind, 0, for_s=20)
     mesh.keeps_every_promise()
     assert mesh.answers(810 if kind == "rollback" else 1_230)[-1] == ([(3, True)], (SECOND,))
+
+
+@pytest.mark.parametrize(
+    ("where", "size_s"),
+    [("WHERE mm > 50", 30), ("", 30), pytest.param("", 7, marks=known_issue("new-round-moves-long-totals"))],
+)
+def test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh(where, size_s):
+    """Otherwise every reading of the hour has to be fetched by the deadline."""
+    hourly = summary("hourly", "SELECT node, sum(mm) FROM rain GROUP BY node", "TUMBLING (SIZE 1 HOUR)")
+    text = summary("listing", f"SELECT ts, mm FROM rain {where}", f"TUMBLING (SIZE {size_s} SECONDS)")
+    mesh = line_of("base", "relay", "rain", "rain", seconds=7200).noisy(tenths=50)
+    mesh.running(hourly, ScheduledQuery("listing", text, 6_900_000))
+    mesh.run_to(7190).run_until(lambda: mesh.reports(3600))
+    fetched = [node for node in mesh.nodes_of("rain") if mesh.has_reached_base(node, 6650, 6800)]
+    mesh.keeps_every_promise()
+    promised(not fetched, fetched)

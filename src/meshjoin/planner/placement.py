@@ -29,6 +29,9 @@ BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of wh
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
 SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many of them have readings to fetch
+LONGEST_SHIPPED_PANE_MS = 300_000
+"""A summary with longer panes stays at the source, whatever other queries send. One of those may come late in
+a pane, and its earlier readings could not all be fetched by the deadline."""
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
@@ -82,6 +85,11 @@ def _place_all(
     in_every_round = {
         p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER
     }
+    staying = {
+        key
+        for key, each in placed.items()
+        if len(each.block.tables) == 1 and each.window_ms > LONGEST_SHIPPED_PANE_MS
+    }
     for key, placement in placed.items():
         # Readings that continue the round before take hardly more than a source's own totals, and serve every
         # query.
@@ -89,6 +97,7 @@ def _place_all(
             placement.mode == Mode.TOTALS
             and placement.by_source
             and placement.block.tables[0] in in_every_round
+            and key not in staying
         ):
             placed[key] = Placement(placement.block, Mode.FILTER)
     for block, mode, *_ in placed.values():
@@ -98,7 +107,7 @@ def _place_all(
     for key, placement in placed.items():
         block = placement.block
         sources = workload.join(block).sources
-        if shipped[sources].sum() >= SHIPPED_SHARE * sources.sum():
+        if key not in staying and shipped[sources].sum() >= SHIPPED_SHARE * sources.sum():
             placed[key] = Placement(block, Mode.FILTER)
         elif (table := leads.get(frozenset(block.tables))) and block.own[block.tables.index(table)] != TRUE:
             lead = block.tables.index(table)

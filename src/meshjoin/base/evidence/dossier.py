@@ -1,7 +1,7 @@
 """All the evidence in one place: the ledger and the rounds, and what follows from them for a block.
 
-Evidence is saved in the transaction that publishes the reports that rest on it. What is not saved when the
-base stops is only asked for again.
+Evidence is saved before the reports that rest on it, and after each round that ends no window. What is not
+saved when the base stops is asked for again.
 
 Memory holds all the evidence from a floor on, and perhaps one older span, recalled from the store.
 No window is judged in the time between.

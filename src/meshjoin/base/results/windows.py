@@ -122,6 +122,9 @@ class Windows:
                 start_ms = entry.start_after(start_ms)
         self._note_ageing(now_ms)
         self._change_shelf(now_ms, standing)
+        if not any(self._live.values()):  # no report will save this round, and its sources may not last
+            with suppress(StoreError):
+                self._submit(now_ms, [])
 
     def _change_shelf(self, now_ms: int, standing: Standing) -> None:
         with suppress(StoreError):
@@ -352,14 +355,18 @@ class Windows:
             each: w for w in idle if (each := self._examiner.statement(w, standing, is_last_word))
         }:
             with suppress(StoreError):
-                evidence = self.dossier.unsaved()
-                floor_ms = min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
-                self._publisher.submit(now_ms, list(statements), replace(evidence, floor_ms=floor_ms))
-                self.dossier.mark_saved()
+                self._submit(now_ms, list(statements))
                 self._answering |= statements
                 for window in statements.values():
                     window.is_answering = True
                 self.publish_answered(now_ms, standing)
+
+    def _submit(self, now_ms: int, statements: list[Statement]) -> None:
+        evidence = self.dossier.unsaved()
+        if statements or evidence.records:
+            floor_ms = min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
+            self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms))
+            self.dossier.mark_saved()
 
     def _with_few_failed(self, windows: Iterable[Window]) -> Iterator[Window]:
         """The rest stay unrevised. A query that overruns would else have them all waiting for hours."""
