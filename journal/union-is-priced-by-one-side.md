@@ -6,7 +6,7 @@
 
 **Cause.** Of the SELECTs that stand for the sides, only the dearest counted. A list of column names hid the subquery. `DISTINCT` was not passed to a side that is itself a union.
 
-**Fix.** The rows of a union's sides add up, and so do the combinations of a join that reads one. Listed names become aliases, and `DISTINCT` is passed all the way down. The bounds on the work of pricing grow with the sides, up to two dozen. **Still not counted:** sides beyond those bounds, and a list of names over `*`.
+**Fix.** The rows of a union's sides add up, and so do the combinations of a join that reads one. Listed names become aliases, and `DISTINCT` is passed all the way down. The bounds on the work of pricing grow with the sides, up to two dozen. More sides than that, and a list of names over `*`, [are refused](join-priced-at-nothing.md).
 
 **Test.** `tests/base/catalog/test_budget.py::test_the_sides_of_a_union_add_up_whatever_their_columns_are_called` and the next
 

@@ -290,6 +290,26 @@ def test_so_does_the_time_that_they_take(submit):
     assert "282,240,000 combinations" in str(submit(select, "TUMBLING (SIZE 70 MINUTES)").reason)
 
 
+DOUBLINGS = ", ".join(f"w{n + 1} AS (FROM w{n} UNION ALL FROM w{n})" for n in range(4))
+
+
+@pytest.mark.parametrize(
+    ("select", "admitted"),
+    [
+        (f"FROM (FROM rain) r(n, t) JOIN soil s {NEAR}", False),
+        (f"FROM rain r(n, t) JOIN soil s {NEAR}", False),
+        (f"WITH a AS ({HALVES}), r(n, t) AS (FROM a) FROM r JOIN soil s {NEAR}", False),
+        (f"WITH a AS ({SHOWN}) FROM a r(n, t) JOIN soil s {NEAR}", False),
+        (f"WITH w0 AS (FROM rain WHERE node = 1), {DOUBLINGS} FROM w4 r JOIN soil s {NEAR}", False),
+        ("FROM rain r(n, t) JOIN nodes ON node = n", True),
+        (f"SELECT max(mm) FROM (FROM (VALUES (1))) v(n), rain r JOIN soil s {NEAR} WHERE r.node = n", True),
+    ],
+)
+def test_a_join_of_readings_that_would_be_priced_at_nothing_is_refused(submit, select, admitted):
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12))
+    assert decision.admitted if admitted else "cannot be priced" in str(decision.reason), decision
+
+
 @known_issue("rows that admission cannot count")
 def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
     select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000000) r JOIN soil s {NEAR}"

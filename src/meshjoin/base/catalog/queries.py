@@ -18,6 +18,7 @@ from meshjoin.deployment import Deployment, Lookup
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
+from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
@@ -76,7 +77,7 @@ class Entry:
 class Planned(NamedTuple):
     deployment: Deployment
     outcome: tuple[Answerer, Cost] | QueryError
-    tie: QueryError | None = None  # for which it is refused, unless it is an admitted text that goes on
+    flaw: QueryError | None = None  # for which it is refused, unless it is an admitted text that goes on
 
     def has_tables_of(self, deployment: Deployment) -> bool:
         """The very same tables: one may have been loaded or restored while it was being planned."""
@@ -92,10 +93,18 @@ def plan_and_price(sql: str, deployment: Deployment) -> Planned:
             answerer = Answerer(plan_query(sql, deployment), deployment)
             if _pairs_too_many(answerer.joins):
                 raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
-            tie = answerer.sandbox.tie_in(answerer.prepared, answerer.query.sql)
-            return Planned(deployment, (answerer, cost_of(answerer, deployment)), tie)
+            flaw = _flaw_in(answerer, deployment)
+            return Planned(deployment, (answerer, cost_of(answerer, deployment)), flaw)
     except QueryError as error:
         return Planned(deployment, error)
+
+
+def _flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
+    sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
+    if flaw := sandbox.tie_in(prepared, sql) or sandbox.bad_cast_in(prepared, sql):
+        return flaw
+    why = why_uncountable(answerer.tree, deployment.settings.tables)
+    return QueryError.at(sql, 0, why) if why else None
 
 
 def _pairs_too_many(joins: Sequence[Join]) -> bool:
@@ -180,8 +189,9 @@ class Catalog:
             planned = plan_and_price(record.sql, deployment)
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
-        if planned.tie and not any(old.admitted and old.sql == record.sql for old in self.named(record.name)):
-            raise planned.tie
+        is_known = any(old.admitted and old.sql == record.sql for old in self.named(record.name))
+        if planned.flaw and not is_known:
+            raise planned.flaw
         answerer, cost = planned.outcome
         entry = self._entry_of(record, answerer.query, planned.deployment)
         entry.answerer, entry.cost = answerer, cost

@@ -47,7 +47,7 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
         items = [clause.this for clause in tree.find_all(exp.From, exp.Join)]
         behind = ((item, scopes.get(id(query_behind(item)))) for item in items)
         found = next(((item, inner) for item, inner in behind if inner and _can_merge(item, inner)), None)
-        union = next(filter(_can_split, items), None) if tree.find(exp.Join) else None
+        union = union_to_split(tree)
         if not (found or union) or sum(1 for _ in tree.walk()) > MOST_PARTS + splits * PARTS_PER_SPLIT:
             break
         if found:
@@ -56,6 +56,12 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
             tree = _split(union)
         _drop_unread(tree)
     return tree
+
+
+def union_to_split(tree: exp.Expr) -> exp.Expr | None:
+    """The item of FROM that reads it. `unnested` leaves one only if it has reached its limits."""
+    items = (clause.this for clause in tree.find_all(exp.From, exp.Join))
+    return next(filter(_can_split, items), None) if tree.find(exp.Join) else None
 
 
 def kept_power(table: exp.Expr) -> float:

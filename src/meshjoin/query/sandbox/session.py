@@ -17,6 +17,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
+from meshjoin.query.sandbox.casts import check_possible
 from meshjoin.query.sandbox.codes import check_casts, pointed_codes
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
@@ -128,6 +129,18 @@ class Sandbox:
             check_ordering(prepared.tree, replace(self._columns, measured=self._measured))
         except Refusal as refusal:
             return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
+        return None
+
+    def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
+        """Earlier versions admitted those too. A plan that is too large to read is let through."""
+        try:
+            plan = ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
+            if len(plan) <= LARGEST_TREE_BYTES:
+                check_possible(json.loads(plan))
+        except Refusal as refusal:
+            return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
+        except (QueryFailed, RecursionError):
+            pass
         return None
 
     def check_codes(self, prepared: Prepared, statement: str) -> None:
