@@ -103,7 +103,7 @@ def _flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
     sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
     if flaw := sandbox.tie_in(prepared, sql) or sandbox.bad_cast_in(prepared, sql):
         return flaw
-    why = why_uncountable(answerer.tree, deployment.settings.tables)
+    why = why_uncountable(answerer.tree, deployment)
     return QueryError.at(sql, 0, why) if why else None
 
 

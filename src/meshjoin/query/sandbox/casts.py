@@ -34,7 +34,7 @@ def check_possible(plan: Node) -> None:
 def _kind(bound: Node) -> str:
     """Empty for what may be a bare NULL, which can become anything. A column of those is an INTEGER."""
     constant = bound["value"] if bound["type"] == "VALUE_CONSTANT" else {}
-    name = constant.get("type", bound.get("return_type", {})).get("id", "")
+    name = (constant.get("type") or bound.get("return_type", {})).get("id", "")
     if constant.get("is_null") or (name == "INTEGER" and bound["type"] == "BOUND_REF"):
         return ""
     return next((kind for pattern, kind in _KINDS.items() if re.fullmatch(pattern, name)), "")
