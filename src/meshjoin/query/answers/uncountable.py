@@ -29,7 +29,7 @@ def why_uncountable(tree: exp.Expr, deployment: Deployment) -> str | None:
     if not tree.find(exp.Join) or reads(tree) < 2:
         return None
     for named in tree.find_all(exp.Table, exp.Subquery, exp.CTE):
-        is_by_position = isinstance(named, exp.Table) or named.this.is_star
+        is_by_position = isinstance(named.this, exp.Identifier) or named.this.is_star
         if named.alias_column_names and is_by_position and reads(named):
             return "a join cannot be priced if readings are renamed by their position; name each with AS"
     if reads(tree) > FEW_READS and tree.find(exp.SetOperation) and union_to_split(unnested(tree, deployment)):
