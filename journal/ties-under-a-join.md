@@ -15,3 +15,5 @@
 **Tried and failed.** A join with a subquery, or behind several, still has the benefit of the doubt (the file's last test, expected to fail). The text does not say how many rows a subquery has for a reading, and to refuse them all would refuse everyday questions. Each answer is one that SQL allows.
 
 **Independent check.** The new refusal also met texts that had been admitted, so an older run could not resume. It is now made only of new ones (`tests/base/catalog/test_hard_texts.py::test_a_text_that_an_earlier_version_admitted_is_still_loaded`). A bare `node, ts` passed for those of every table, and now means the columns that are shown. A tie among several rows of a lookup table is still let through. A second check found that such a text still blocked a change of its lookup table, and could not be resumed after a pause. Both now go through. So does a join on `b.ts = a.ts - INTERVAL 10 SECONDS`, which has no tie and was refused.
+
+**Weighed, and not built.** The base could answer from the needed readings alone, or end the order with every column that is shown. Either would make all strategies agree. But `meshjoin verify` runs the text as written over all readings, so it would then call more answers false, among them those of `ship-all`. It would first have to allow any of the tied rows.
