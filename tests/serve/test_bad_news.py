@@ -1,6 +1,7 @@
 """Whatever has gone wrong at the base shows in the API, on the command line and in the console alike."""
 
 import json
+import logging
 import threading
 from contextlib import closing
 from dataclasses import replace
@@ -292,3 +293,19 @@ def test_damage_that_only_a_request_finds_ends_the_service(flooded, monkeypatch)
     flooded.start_service()
     assert "damaged" in flooded.http("GET", "/api/v1/reports?query=flood").json()["reason"]
     assert isinstance(eventually(lambda: failures)[0], UnreadableStore)
+
+
+def test_a_token_that_is_sent_in_a_path_or_a_body_is_in_no_log(mesh, caplog):
+    caplog.set_level("INFO", "meshjoin.serve")
+    logging.getLogger("meshjoin.serve").addHandler(caplog.handler)
+    tokens = [token for name, token in vars(mesh.access).items() if name.endswith("token")]
+    try:
+        for token in tokens:
+            assert mesh.http("GET", f"/%23token={token}").status_code == 404
+            assert not mesh.http("POST", f"/api/v1/queries/{token}", json={"token": token}).is_success
+    finally:
+        logging.getLogger("meshjoin.serve").removeHandler(caplog.handler)
+    logged = (mesh.folder / AUDIT_NAME).read_text() + str(
+        [vars(record) for record in caplog.records if record.name == "meshjoin.serve"]
+    )
+    assert len(tokens) == 4 and "/#token=" in logged and not [token for token in tokens if token in logged]

@@ -3,7 +3,8 @@
 import pyarrow.parquet as pq
 import pytest
 
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
+from tests.known_issues import known_issue, promised
+from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, summary
 
 GAUGE, PROBE, STOPPED = 2, 3, 4
 
@@ -51,3 +52,13 @@ def test_a_dormant_probe_whose_sensor_has_stopped_is_found_out_within_the_hour()
     mesh = columns_of("base", "relay", "rain soil soil", seconds=4_200).not_sampling(STOPPED, 600, 9_000)
     found = sensors(mesh.running(FLASH_FLOOD).run_to(600 + 3_600))
     assert (found[PROBE][0], found[STOPPED][0]) == ("ok", "no readings")
+
+
+@known_issue("long-summary-hides-a-dead-sensor")
+def test_a_stopped_gauge_is_listed_by_a_summary_of_several_rounds():
+    heavy = summary("heavy", "SELECT DISTINCT node FROM rain WHERE mm > 8", "TUMBLING (SIZE 60 SECONDS)")
+    mesh = columns_of("base", "relay", "rain rain").not_sampling(GAUGE, 300, 9_000).running(heavy)
+    assert sensors(mesh.run_to(590))[GAUGE][0] == "no readings"
+    mesh.keeps_every_promise()
+    [report] = mesh.reports(480)
+    promised(report.no_reading == (GAUGE,), report)

@@ -7,7 +7,7 @@ import numpy as np
 
 from meshjoin.deployment import Deployment, Radio, Station
 from tests.known_issues import known_issue, promised
-from tests.stories.mesh import Mesh, deployment_of, query
+from tests.stories.mesh import Mesh, columns_of, deployment_of, query, summary
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 
@@ -44,3 +44,12 @@ def test_a_crowd_that_lies_three_hops_from_the_base_settles_on_a_slow_radio():
     mesh.running(query(within_m=60), until_s=1).measure(rain=7.0, soil=93.0)
     late = late_windows(mesh.run_to(540))
     promised(not late, late)
+
+
+@known_issue("lost-total-is-fetched-raw")
+def test_the_totals_of_two_hours_come_within_ten_minutes_of_the_bases_return():
+    totals = summary("totals", "SELECT node, sum(mm) FROM rain GROUP BY node", "TUMBLING (SIZE 2 HOURS)")
+    mesh = columns_of("base", "relay", "rain " * 20, seconds=14_400).sampling_every(1000, "rain")
+    mesh.noisy(tenths=500).running(totals).run_to(14_340).fault("crash", 0, for_s=120)
+    last = mesh.run_to(14_460 + CATCH_UP_S).reports(7200)[-1]
+    promised(last.status == "complete", last.missing)

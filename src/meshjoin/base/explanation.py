@@ -7,7 +7,7 @@ another process.
 
 import threading
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
 from typing import Any, Protocol
@@ -15,7 +15,7 @@ from typing import Any, Protocol
 import numpy as np
 
 from meshjoin.base.catalog import Decision, decide
-from meshjoin.base.control.runner import new_pool, with_workload
+from meshjoin.base.control.runner import kill_stopped_pools, new_pool, with_workload
 from meshjoin.deployment import Deployment
 from meshjoin.planner.admission import UNWORN, Wear, objections
 from meshjoin.planner.explain import (
@@ -31,6 +31,8 @@ from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import Snapshot, make_plan
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+
+WATCH_EVERY_S = 0.2
 
 
 @dataclass(frozen=True)
@@ -128,4 +130,7 @@ class InAnotherProcess:
 
     def _ask(self, study: Study) -> dict[str, Any]:
         self._pool = pool = self._pool or new_pool(self._deployment)
-        return pool.submit(with_workload, explain, study).result()
+        job = pool.submit(with_workload, explain, study)
+        while not wait([job], WATCH_EVERY_S).done:
+            kill_stopped_pools()
+        return job.result()

@@ -63,6 +63,13 @@ class Access:
     def save(self, run_folder: Path) -> None:
         disk.put(run_folder / ACCESS_NAME, json.dumps(asdict(self), indent=1).encode(), mode=0o600)
 
+    def without_tokens(self, text: str) -> str:
+        """For a log. A client may have put one where it does not belong."""
+        lasting = self.operator_token, self.viewer_token
+        for token in filter(None, (*lasting, self.temporary_operator_token, self.temporary_viewer_token)):
+            text = text.replace(token, "[token]")
+        return text
+
     @property
     def url(self) -> str:
         return f"http://{LOOPBACK if self.host == '0.0.0.0' else self.host}:{self.port}"

@@ -57,7 +57,7 @@ class Guard:
             "role": role,
             "client": request.client and request.client.host,
             "method": request.method,
-            "path": scope["path"],
+            "path": self._access.without_tokens(scope["path"]),
         }
         try:
             body = await _bounded_body(request)
@@ -69,7 +69,7 @@ class Guard:
         if changes and self._has_ended():
             return await problem(409, HAS_ENDED)(scope, receive, send)
         if changes:
-            text = (body or b"").decode(errors="replace")
+            text = self._access.without_tokens((body or b"").decode(errors="replace"))
             changes = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
             is_unaudited.set(not changes)
             if not changes and not scope["path"].startswith(CATALOG_PATHS):

@@ -128,7 +128,9 @@ class Missing(BaseModel):
 
 
 class Report(BaseModel):
-    id: str = Field(description="Unique across runs. Drop a report whose id you have seen.")
+    id: str = Field(
+        description="Unique across runs. Within one, drop a report whose number is not above your last."
+    )
     report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
     follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")
     follows_in_query: int = Field(

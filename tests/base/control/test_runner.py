@@ -1,15 +1,19 @@
 import multiprocessing
 import os
+import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import replace
 
 import pytest
 
 from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
+from meshjoin.base.explanation import InAnotherProcess, Study
 from meshjoin.planner.plan import Effort, make_plan
 from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
+from tests.serve.meshes import PATIENCE_S, eventually
 from tests.stories.mesh import TOTAL
 
 
@@ -62,3 +66,33 @@ def test_nobody_waits_for_a_process_that_dies_before_it_has_read_a_large_deploym
 
     threading.Thread(target=ask, daemon=True).start()
     assert broken.wait(60)
+
+
+def stop_the_child_that_is_not_among(others):
+    [child] = eventually(lambda: set(multiprocessing.active_children()) - others)
+    os.kill(child.pid, signal.SIGSTOP)
+    return child
+
+
+def test_a_planner_that_is_stopped_is_replaced():
+    others, runner = set(multiprocessing.active_children()), Subprocess(DEPLOYMENT)
+    stopped = stop_the_child_that_is_not_among(others)
+    try:
+        runner.start(snapshot_of(TOTAL))
+        assert eventually(lambda: runner.poll(0)).parent
+    finally:
+        stopped.kill()
+        runner.close()
+
+
+def test_so_is_the_process_that_explains_plans():
+    others, explainer = set(multiprocessing.active_children()), InAnotherProcess(DEPLOYMENT)
+    study = Study(snapshot := snapshot_of(TOTAL), min(snapshot.queries), None, False, False)
+    expected = explainer.finish(study)
+    stopped = stop_the_child_that_is_not_among(others)
+    with ThreadPoolExecutor(1) as thread:
+        try:
+            assert thread.submit(explainer.finish, study).result(PATIENCE_S) == expected
+        finally:
+            stopped.kill()
+            explainer.close()

@@ -6,6 +6,8 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import suppress
+from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 from meshjoin.deployment import Deployment
@@ -48,7 +50,7 @@ class Delayed:
 
 
 class Subprocess:
-    """If the process is killed, another takes its place."""
+    """If the process is killed or stopped, another takes its place."""
 
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
@@ -63,7 +65,10 @@ class Subprocess:
             self._job = snapshot, self._pool.submit(_plan, snapshot)
 
     def poll(self, now_ms: int) -> Plan | None:
-        if self._job is None or not self._job[1].done():
+        if self._job is None:
+            return None
+        if not self._job[1].done():
+            kill_stopped_pools()
             return None
         (snapshot, future), self._job = self._job, None
         try:
@@ -88,6 +93,14 @@ def new_pool(deployment: Deployment) -> ProcessPoolExecutor:
     pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _begin)
     pool.submit(_load, deployment)
     return pool
+
+
+def kill_stopped_pools() -> None:
+    """For whoever waits for one. A process that a signal has stopped would never answer."""
+    for child in multiprocessing.active_children():
+        with suppress(OSError, IndexError):  # it has gone, or this system cannot tell
+            if Path(f"/proc/{child.pid}/stat").read_text().rpartition(")")[2].split()[0] == "T":
+                child.kill()
 
 
 def with_workload(function: Callable[[Workload, Any], T], argument: object) -> T:

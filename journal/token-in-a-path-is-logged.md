@@ -1,0 +1,15 @@
+# A token in a request's path or body was written to the logs
+
+**How it showed.** The console's link was opened with its `#` escaped, as a mail program may leave it. The token was then in `service.jsonl`, which other users can read.
+
+**Found by.** An independent check of the promises (P48).
+
+**Cause.** The path and the body were logged as they came.
+
+**Fix.** The run's four tokens are struck from both.
+
+**Test.** `test_a_token_that_is_sent_in_a_path_or_a_body_is_in_no_log` in `tests/serve/test_bad_news.py`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.
