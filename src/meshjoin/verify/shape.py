@@ -5,7 +5,7 @@ side. So a listing can be answered for all its windows at once, by joining the s
 well, and each row can say which readings it came from. A summary is at most given more columns.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import ClassVar
 
 import sqlglot
@@ -17,6 +17,7 @@ from sqlglot.parsers.duckdb import DuckDBParser
 from meshjoin.verify.question import NotAQuestion
 
 HIDDEN = "hidden "  # begins our own names. A scenario's names are plain identifiers, so none can clash
+OWN_COLUMNS = f"lambda c: c NOT LIKE '{HIDDEN}%'"  # for COLUMNS: those of the query
 
 _LISTING_CLAUSES = {"distinct", "expressions", "from_", "joins", "where", "order"}
 _INNER_JOIN_PARTS = {"this", "on", "using", "kind", "method"}
@@ -27,7 +28,7 @@ class _CallsAsWritten(DuckDB):
     """sqlglot translates the calls that it knows, and may change their meaning. So it is to know none."""
 
     class Parser(DuckDBParser):
-        FUNCTIONS: ClassVar[dict] = {}
+        FUNCTIONS: ClassVar = {"COLUMNS": DuckDBParser.FUNCTIONS["COLUMNS"]}  # no call, and may follow a star
         FUNCTION_PARSERS: ClassVar = {name: DuckDBParser.FUNCTION_PARSERS[name] for name in _WITH_KEYWORDS}
 
     class Generator(DuckDBGenerator):
@@ -105,6 +106,24 @@ def with_intervals_ordered(tree: exp.Query) -> exp.Query:
     for test in list(tree.find_all(exp.EQ, exp.NEQ)):
         if test.find(exp.Interval):
             test.replace(exp.LT(this=test.this, expression=test.expression))
+    return tree
+
+
+def with_rows_spelt_out(
+    tree: exp.Query, columns: Mapping[str, Sequence[str]], sensor_tables: Collection[str]
+) -> exp.Query:
+    """A side's name stands for its whole row, unless a column has that name. Neither that nor `COLUMNS(*)`
+    may take in the columns that `traced` adds."""
+    tree, taken = tree.copy(), {name.lower() for names in columns.values() for name in names}
+    sides = {side.alias_or_name.lower(): side for side in _mentions(tree, sensor_tables)}
+    for column in list(tree.find_all(exp.Column)):
+        side = sides.get(name := column.name.lower())
+        if side and not (column.table or name in taken or side.alias_column_names):
+            fields = (f"{each} := {quoted(name)}.{each}" for each in map(quoted, columns[side.name.lower()]))
+            column.replace(exp.var(f"struct_pack({', '.join(fields)})"))
+    for every in list(tree.find_all(exp.Columns)):
+        if isinstance(every.this, exp.Star) and not _parts(every.this):
+            every.set("this", exp.var(OWN_COLUMNS))
     return tree
 
 

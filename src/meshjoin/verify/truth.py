@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import duckdb
 import numpy as np
 import pyarrow as pa
+from duckdb.sqltypes import DuckDBPyType
 from sqlglot import exp
 
 from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table, value_range
@@ -30,16 +31,9 @@ Row = tuple[Any, ...]
 Pairs = tuple[Integers, Integers]
 LOWEST, HIGHEST = -1, 1
 
-_WRITTEN_AS_TEXT = {
-    "date",
-    "time",
-    "timestamp",
-    "timestamp with time zone",
-    "interval",
-    "enum",
-    "map",
-    "blob",
-    "uhugeint",
+_PLAIN_TYPES = {
+    *("tinyint", "smallint", "integer", "bigint", "hugeint", "utinyint", "usmallint", "uinteger", "ubigint"),
+    *("decimal", "float", "double", "boolean"),
 }
 
 # Squares of whole metres are exact, where a square root would not be.
@@ -86,6 +80,7 @@ class Truth:
         self.deployment = deployment = scenario.deployment
         self.ids = np.array([station.node for station in deployment.stations])
         self.db = duckdb.connect(config={"threads": threads, "autoload_known_extensions": False})
+        self.db.execute("SET GLOBAL TimeZone = 'UTC'")  # as at the base, wherever this is run
         self.db.execute("SET enable_external_access = false; SET enable_progress_bar = false")
         self.db.create_function("lies_within", lies_within)
         self.db.execute(_SPATIAL)
@@ -130,10 +125,12 @@ class Truth:
                     self.db.sql(self._over(views, shape.with_intervals_in_ms(ordered), tree))
                     tree = shape.parse(sql := shape.with_intervals_in_ms(tree))
             bound = self.db.sql(self._over(views, sql, tree))
-            types = tuple("VARCHAR" if kind.id in _WRITTEN_AS_TEXT else str(kind) for kind in bound.types)
+            types = tuple(str(kind) if _comes_as_it_is(kind) else "VARCHAR" for kind in bound.types)
             is_summary = not shape.has_only_listing_clauses(tree) or self._aggregates(views, tree)
             paired = not is_summary and shape.joins_two_sensor_tables(tree, self._tables)
             pairs = self._pairs(tree, sides) if paired else None
+            if not is_summary:
+                tree = shape.with_rows_spelt_out(tree, self._columns(views, tree), self._tables)
         sources = np.array([station.kind in sides for station in self.deployment.stations])
         if pairs is not None:
             sources = np.isin(np.arange(len(self.ids)), np.concatenate(pairs))
@@ -175,7 +172,7 @@ class Truth:
             )
         origins = ["window_start", *(f"{c}{k}" for k in range(len(meaning.sides)) for c in ("node", "ts"))]
         # A star in the select list repeats our own columns, so they are told from the query's by name.
-        items = [f"#{n}" for n in range(1, len(origins) + 1)] + [f"COLUMNS(lambda c: c NOT LIKE '{HIDDEN}%')"]
+        items = [f"#{n}" for n in range(1, len(origins) + 1)] + [f"COLUMNS({shape.OWN_COLUMNS})"]
         sql = self._over(views, meaning.traced, meaning.tree, ", ".join(items))
         own = _as_written(meaning, after=len(origins))
         items = [f"#{n} AS {name}" for n, name in enumerate(origins, 1)]
@@ -194,6 +191,11 @@ class Truth:
             return True
         return False
 
+    def _columns(self, views: Mapping[str, str], tree: exp.Query) -> dict[str, list[str]]:
+        """Of each table that is mentioned."""
+        lookups = {name: self._lookups[name] for name in shape.tables_in(tree, self._lookups)}
+        return {name.lower(): self.db.sql(view).columns for name, view in (lookups | dict(views)).items()}
+
     def _pairs(self, tree: exp.Query, sides: Sequence[str]) -> Pairs:
         views = {f"{HIDDEN}side {k}": f"FROM stations WHERE kind = '{name}'" for k, name in enumerate(sides)}
         sql = self._over(views, shape.static_pairs(tree, self._tables, self._static), tree)
@@ -205,6 +207,14 @@ class Truth:
         views = {name: self._lookups[name] for name in shape.tables_in(tree, self._lookups)} | dict(views)
         definitions = ", ".join(f"{quoted(name)} AS ({view})" for name, view in views.items())
         return f"{'WITH' if views else ''} {definitions} SELECT {items} FROM ({sql})"
+
+
+def _comes_as_it_is(kind: DuckDBPyType) -> bool:
+    """docs/sql.md: numbers, truth values, and lists and structs of those or of text. All else is VARCHAR."""
+    if kind.id in ("list", "struct", "tuple"):
+        parts = [part for _, part in kind.children]
+        return bool(parts) and all(part.id == "varchar" or _comes_as_it_is(part) for part in parts)
+    return kind.id in _PLAIN_TYPES
 
 
 def _as_written(meaning: Meaning, after: int) -> list[str]:
