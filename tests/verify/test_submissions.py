@@ -95,6 +95,52 @@ def test_a_query_of_the_scenario_was_submitted_when_the_scenario_says(run):
     assert reported(run, (240_000, 990_000)).breaks(Promise.IN_ORDER, "150 s: never reported")
 
 
+def started_early(run, *spans_ms, drop_ms=None, speed=1):
+    """The scenario submits its query at 540 s. Each span is a submission of that very text."""
+    with_history(run, *spans_ms, speed=speed)
+    (query,) = run.scenario.queries
+    run.scenario = replace(run.scenario, queries=(replace(query, submit_ms=540_000, drop_ms=drop_ms),))
+    for submission in run.history:
+        submission["sql"] = query.sql
+    return run
+
+
+def test_a_query_that_an_operator_starts_early_owes_its_windows_from_then(run):
+    assert reported(started_early(run, (200_000, None)), (330_000, 990_000)).holds()
+    assert run.verdict().live_changes == 1
+    assert reported(run, (360_000, 990_000)).breaks(Promise.IN_ORDER, "360 s: never reported")
+
+
+def test_but_none_from_before(run):
+    reported(started_early(run, (200_000, None)), (300_000, 990_000))
+    assert "not owed" in run.verdict().broken()[Promise.IN_ORDER][0]
+
+
+def test_with_no_operator_nobody_can_have_started_it_early(run):
+    reported(started_early(run, (200_000, None), speed=None), (330_000, 990_000))
+    assert "not owed" in run.verdict().broken()[Promise.IN_ORDER][0]
+
+
+def test_the_scenario_drops_it_all_the_same(run):
+    reported(started_early(run, (200_000, None), drop_ms=810_000), (330_000, 990_000))
+    assert "not owed" in run.verdict().broken()[Promise.IN_ORDER][0]
+    assert reported(run, (330_000, 810_000)).holds()
+
+
+def test_if_it_is_stopped_before_its_time_the_scenario_starts_it_again(run):
+    started_early(run, (200_000, 400_000), (540_000, None))
+    assert reported(run, (330_000, 390_000), (660_000, 990_000)).holds()
+    run.history[1]["submitted_ms"] = 600_000
+    assert reported(run, (0, 390_000), (720_000, 990_000)).breaks(Promise.IN_ORDER, "690 s: never reported")
+    run.history.pop()
+    assert reported(run, (0, 390_000)).breaks(Promise.IN_ORDER, "not in queries.json")
+
+
+def test_if_it_was_running_at_its_time_a_later_resumption_is_the_operators(run):
+    started_early(run, (200_000, 600_000), (700_000, None))
+    assert reported(run, (330_000, 600_000), (840_000, 990_000)).holds()
+
+
 def test_a_history_may_not_leave_out_a_query_of_the_scenario(run):
     with_history(run)
     assert "not in queries.json" in run.verdict().broken()[Promise.IN_ORDER][0]

@@ -60,8 +60,7 @@ class History:
     def _was_paused_for(self, query: ScheduledQuery, submissions: Sequence[Submission]) -> bool:
         """By an operator, who may have dropped it since: the history then shows only when it stopped."""
         name = query.name.lower()
-        earlier = (s for s in submissions if s.name.lower() == name and s.submitted_ms <= query.submit_ms)
-        last = next((each for each in reversed(list(earlier)) if each.admitted), None)
+        last = _last_admitted(query.name, query.submit_ms, submissions)
         if last is None or last.dropped_ms is None or _same_text(last.sql, query.sql):
             return False
         drops_ms = {each.drop_ms for each in self._scenario.queries if each.name.lower() == name}
@@ -71,22 +70,38 @@ class History:
         """The admitted submissions."""
         waiting, admitted = sorted(self._scenario.queries, key=lambda query: query.submit_ms), []
         for submission in submissions:
-            scheduled = next((query for query in waiting if _same_text(query.sql, submission.sql)), None)
+            alike = [query for query in waiting if _same_text(query.sql, submission.sql)]
+            scheduled = next((q for q in alike if not self._is_operators(submission, q, submissions)), None)
             if scheduled:
                 waiting.remove(scheduled)
             if submission.admitted and scheduled:
                 admitted.append(self._with_times_of(scheduled, submission))
             elif submission.admitted and self._operated:
-                admitted.append(submission)
+                admitted.append(_dropped_with(alike, submission))
                 self.live_changes += 1
             elif submission.admitted:
                 self._complain(Promise.IN_ORDER, f"{submission.name}: runs a text that nobody submitted")
         recorded = {query.name for query in self._scenario.queries if query not in waiting}
         recorded |= {submission.name for submission in submissions if self._operated}
+        recorded -= {query.name for query in waiting if self._had_to_start_again(query, submissions)}
         for name in sorted({query.name for query in waiting} - recorded):
             if any(admission.admitted and admission.query == name for admission in record.admissions):
                 self._complain(Promise.IN_ORDER, f"{name}: was admitted, but is not in queries.json")
         return admitted
+
+    def _is_operators(self, one: Submission, query: ScheduledQuery, history: Sequence[Submission]) -> bool:
+        """Though it has the query's text. The scenario's order leaves no record if the name is running."""
+        if not self._operated or one.submitted_ms == query.submit_ms:
+            return False
+        last = _last_admitted(query.name, query.submit_ms - 1, history)
+        return one.submitted_ms < query.submit_ms or (last is not None and _runs_at(last, query.submit_ms))
+
+    def _had_to_start_again(self, query: ScheduledQuery, history: Sequence[Submission]) -> bool:
+        """An operator had run its text early, and stopped it before the scenario's order came."""
+        last = _last_admitted(query.name, query.submit_ms, history)
+        if last is None or query.submit_ms >= self._scenario.deployment.settings.duration_ms:
+            return False
+        return _same_text(last.sql, query.sql) and not _runs_at(last, query.submit_ms)
 
     def _with_times_of(self, query: ScheduledQuery, submission: Submission) -> Submission:
         ends_ms = [
@@ -178,6 +193,23 @@ def _as_scheduled(scenario: Scenario, record: Record) -> list[Submission]:
                 submission = Submission(None, query.name, query.sql, True, query.submit_ms, query.drop_ms)
                 admitted.setdefault(query.name, submission)
     return list(admitted.values())
+
+
+def _last_admitted(name: str, by_ms: int, submissions: Sequence[Submission]) -> Submission | None:
+    named = (each for each in reversed(submissions) if each.name.lower() == name.lower())
+    return next((each for each in named if each.admitted and each.submitted_ms <= by_ms), None)
+
+
+def _runs_at(submission: Submission, at_ms: int) -> bool:
+    """The scenario's orders come before whatever an operator does in the same millisecond."""
+    return submission.dropped_ms is None or submission.dropped_ms >= at_ms
+
+
+def _dropped_with(queries: Sequence[ScheduledQuery], submission: Submission) -> Submission:
+    """The scenario's drop ends a query, whoever started it."""
+    drops_ms = [query.drop_ms for query in queries if (query.drop_ms or 0) > submission.submitted_ms]
+    ends_ms = [ms for ms in (*drops_ms, submission.dropped_ms) if ms is not None]
+    return submission._replace(dropped_ms=min(ends_ms, default=None))
 
 
 def _replacements(submissions: Sequence[Submission]) -> list[Submission]:
