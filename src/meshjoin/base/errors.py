@@ -11,3 +11,7 @@ class UnreadableStore(Exception):
 
 class UncertainCommit(StoreError):
     """The disk has failed in mid-commit. The store goes on without it, but recovery may not."""
+
+
+class StoreInUse(StoreError):
+    """Another program is reading a restored store, which the base must have to itself for a moment."""

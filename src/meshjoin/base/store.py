@@ -26,6 +26,7 @@ from meshjoin.base.errors import StoreError, UncertainCommit
 from meshjoin.base.renumbering import renumber
 from meshjoin.base.store_file import (
     begin_checksums,
+    begin_log,
     commits_in,
     connect,
     count_commit,
@@ -81,7 +82,7 @@ class Store:
         leg: int = 0,
         on_open: Callable[[], None] = lambda: None,
     ) -> None:
-        """Raises UnreadableStore, or StoreError if there is no room even to open it.
+        """Raises UnreadableStore, StoreInUse, or StoreError if there is no room even to open it.
 
         A new store is marked as that of the mesh which has this key. `given_out` is the highest number
         that may have been used although the mesh's clock does not show it, since that has been set back.
@@ -91,8 +92,7 @@ class Store:
             self._db = db = connect(path, isolation_level=None)
             is_new = not has_schema(db, path)
             if db.execute("PRAGMA journal_mode").fetchone() != ("wal",):
-                db.execute("PRAGMA journal_mode = MEMORY")  # or a kill leaves a file that no reader can undo
-                db.execute("PRAGMA journal_mode = WAL")
+                begin_log(db)
             db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
             if is_new:
                 db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};")

@@ -12,22 +12,28 @@ one has a checksum of its own, and the sum that is checked is that of the index 
 The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
 """
 
+import logging
 import marshal
 import os
 import sqlite3
 import struct
+import time
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from meshjoin import disk
-from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.errors import StoreInUse, UnreadableStore
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
 
 LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame ends a commit, and salt
 _FIRST_PAGE = struct.Struct(">18xB49xi")  # the format, and the application id, which holds the count
+READERS_TURN_S = 1.0  # while the base waits for a lock, no new reader gets one. So they take turns
 _WITH_A_LOG = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
 _OFF_TO_WRITE_OVER = "synchronous", "wal_autocheckpoint"
 _PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
@@ -133,6 +139,34 @@ def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
     db = sqlite3.connect(path, **options)
     db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
     return db
+
+
+def begin_log(db: sqlite3.Connection) -> None:
+    """For a new store, or a copy by VACUUM INTO. Raises StoreInUse, and has then closed the connection."""
+    [(usual_ms,)] = db.execute("PRAGMA busy_timeout")
+    if db.execute("PRAGMA page_count").fetchone()[0]:
+        db.execute(f"PRAGMA busy_timeout = {READERS_TURN_S * 1000:.0f}")
+    try:
+        db.execute("PRAGMA journal_mode = MEMORY")  # or a kill leaves a file that no reader can undo
+        db.execute("PRAGMA journal_mode = WAL")
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorname != "SQLITE_BUSY":
+            raise
+        db.close()
+        raise StoreInUse("another program is using the base's store") from error
+    db.execute(f"PRAGMA busy_timeout = {usual_ms}")
+
+
+def once_not_in_use(open_store: Callable[[], T]) -> T:
+    """Each try begins afresh, since yet another file may have been put in the store's place."""
+    try:
+        return open_store()
+    except StoreInUse:
+        logger.warning("Another program is reading the restored store. The base waits until it has done.")
+    while True:
+        time.sleep(READERS_TURN_S)
+        with suppress(StoreInUse):
+            return open_store()
 
 
 def keep_checksum(db: sqlite3.Connection) -> None:

@@ -13,7 +13,7 @@ from itertools import dropwhile
 from typing import Any
 
 from meshjoin.base.store import NUMBERS_PER_MS, CatalogCopy, Store
-from meshjoin.base.store_file import StoreWatch, require_own_log
+from meshjoin.base.store_file import StoreWatch, once_not_in_use, require_own_log
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import Backups
@@ -170,8 +170,8 @@ class BaseMote(Mote):
     def _write_store(self, write: Callable[[Store], None]) -> None:
         """While the base is down."""
         folder = self._folder
-        store = Store(folder.store_path, folder.can_be_resumed, 0, folder.kept_key(), self._given_out)
-        with closing(store):
+        arguments = folder.store_path, folder.can_be_resumed, 0, folder.kept_key(), self._given_out
+        with closing(once_not_in_use(lambda: Store(*arguments))) as store:
             write(store)
 
     def _ask_the_readers(self, by_ms: int) -> None:

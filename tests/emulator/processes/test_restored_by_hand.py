@@ -7,6 +7,7 @@ import shutil
 import signal
 import sqlite3
 import subprocess
+import sys
 import time
 from contextlib import closing
 from dataclasses import replace
@@ -15,11 +16,11 @@ from types import SimpleNamespace
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.errors import UnreadableStore
+from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.backups import Backups
-from meshjoin.emulator.board import Software
+from meshjoin.emulator.board import MESHJOIN, Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
@@ -360,3 +361,33 @@ def test_but_not_a_backup_from_before_the_copies_parted_nor_one_from_an_earlier_
         restore(copy, backup)
         numbers_until(at_s, copy)
     assert_ends_with_every_window(with_a_late_query(), copy)
+
+
+READER = """import sqlite3, sys
+store = sqlite3.connect(sys.argv[1])
+store.executescript("BEGIN; SELECT count(*) FROM state;")
+print(flush=True)
+sys.stdin.read()"""
+
+
+def base_that_outlasts_a_reader(deployment, key, store_path, *args, **options):
+    """The reader ends once it has kept the base from starting."""
+    try:
+        return Base(deployment, key, store_path, *args, **options)
+    except StoreError:
+        os.kill(int(store_path.with_name("reader").read_text()), signal.SIGKILL)
+        raise
+
+
+def test_the_base_waits_for_a_reader_of_a_restored_store(tmp_path):
+    kill(tmp_path)
+    restore(tmp_path, tmp_path / "backup.sqlite")
+    software = replace(MESHJOIN, base=f"{__name__}:base_that_outlasts_a_reader")
+    command = [sys.executable, "-c", READER, tmp_path / "base.sqlite"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        reader.stdout.readline()
+        (tmp_path / "reader").write_text(str(reader.pid))
+        LiveRun(SCENARIO, tmp_path, Options(100, resume=True, software=software)).run()
+    assert reader.returncode == -signal.SIGKILL
+    assert not (tmp_path / "failures.log").exists()
+    assert pq.read_table(tmp_path / "reports.parquet")

@@ -15,7 +15,7 @@ from typing import Any
 
 from meshjoin import disk
 from meshjoin.base.errors import UnreadableStore
-from meshjoin.base.store_file import StoreWatch, require_own_log
+from meshjoin.base.store_file import StoreWatch, once_not_in_use, require_own_log
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.losses import Progress
@@ -96,7 +96,9 @@ class BaseProcess:
             given_out = setup.numbers.now() if setup.numbers else 0
             return make(*arguments, given_out=given_out, leg=setup.leg, on_open=watch)
 
-        self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
+        self._base = disk.once_there_is_room(
+            lambda: once_not_in_use(start), lambda _: time.sleep(disk.RETRY_EVERY_S)
+        )
         self._die_if_the_store_is_gone(now_ms)
         if now_ms == 0:
             self._start_service()
