@@ -212,7 +212,7 @@ class Truth:
 def _comes_as_it_is(kind: DuckDBPyType) -> bool:
     """docs/sql.md: numbers, truth values, and lists and structs of those or of text. All else is VARCHAR."""
     if kind.id in ("list", "struct", "tuple"):
-        parts = [part for _, part in kind.children]
+        parts = [part for _, part in kind.children if isinstance(part, DuckDBPyType)]
         return bool(parts) and all(part.id == "varchar" or _comes_as_it_is(part) for part in parts)
     return kind.id in _PLAIN_TYPES
 
