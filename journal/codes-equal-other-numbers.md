@@ -10,6 +10,6 @@
 
 **Test.** `tests/query/sandbox/test_codes.py`, and `tests/scenario/test_lookups.py`, whose demand that a column of another name be guessed went with the guess.
 
-**Cost.** A table of such codes needs the name of the stations' column, or a row with a word, and otherwise the join is refused. Planning binds the query once more where there are such codes. If a scenario's table is now typed differently, a run that an earlier version began counts as another scenario's: it is left untouched, and that version must finish it.
+**Cost.** A table of such codes needs the name of the stations' column, or a row with a word, and otherwise the join is refused. Planning binds the query once more where there are such codes. A run that the version before began [keeps its tables' types](earlier-run-with-codes.md).
 
 **Independent check.** A cast to text hid the cast that DuckDB added, and three harmless kinds of query were refused. Both are mended, with cases in the same test.

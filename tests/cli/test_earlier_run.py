@@ -1,4 +1,4 @@
-"""A run that began when GeoJSON was kept as it was given can still be resumed and verified."""
+"""A run that began when lookup tables were read by earlier rules can still be resumed and verified."""
 
 import json
 from dataclasses import replace
@@ -46,3 +46,26 @@ def test_its_tables_are_read_as_they_were_but_an_edit_is_still_refused(tmp_path,
         as_planned(run, folder)
     with pytest.raises((FileExistsError, ScenarioError)):
         RunLog(run, _prepare(folder, run, force=False, resume=True))
+
+
+@pytest.mark.parametrize(
+    ("name", "cells", "values"), [("gauge", "1.1 1.6", ("1.1", "1.6")), ("code", "1 2", (1, 2))]
+)
+def test_its_columns_of_codes_keep_the_types_that_they_had(tmp_path, name, cells, values):
+    folder, run = tmp_path / "scenario", tmp_path / "run"
+    generate(replace(PRESETS["small"], nodes=8), folder)
+    header, *rows = (folder / "nodes.csv").read_text().splitlines()
+    codes = ["base", "1.1", "1.10", "1.6", *map(str, range(1, len(rows) - 3))]
+    lines = [f"{line},{code}\n" for line, code in zip([header, *rows], ["code", *codes], strict=True)]
+    (folder / "nodes.csv").write_text("".join(lines))
+    bare = read_scenario(folder)
+    lookups = bare.deployment.lookups | {"t": Lookup((name,), tuple(zip(values)))}
+    lookups = dict(sorted(lookups.items()))
+    run.mkdir()
+    RunLog(run, replace(bare, deployment=replace(bare.deployment, lookups=lookups)))
+    (folder / "tables").mkdir(exist_ok=True)
+    (folder / "tables" / "t.csv").write_text("\n".join([name, *cells.split()]))
+
+    assert read_scenario(folder).deployment.lookups != lookups
+    RunLog(run, resumed := _prepare(folder, run, force=False, resume=True))
+    assert resumed.deployment.lookups == lookups

@@ -11,8 +11,8 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.rows import warn
 
 READ_AS_GIVEN = (
-    "this run began before polygons were checked or converted from degrees, and keeps them as given, "
-    "in metres and without ids. `meshjoin table load` reads a file by the present rules"
+    "this run began when tables were read by other rules, and keeps them: polygons as given, in metres and "
+    "without ids, and codes told by their values. `meshjoin table load` reads a file by the present rules"
 )
 
 

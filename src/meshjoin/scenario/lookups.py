@@ -37,7 +37,8 @@ def read_lookups(
     origin: Origin | None = None,
     as_given: bool = False,
 ) -> dict[str, Lookup]:
-    """`as_given` is for the runs that began before polygons were checked or converted, and ids were kept."""
+    """`as_given` is for the runs that began before polygons were checked or converted, and ids were kept.
+    Their columns of codes were guessed from the values, too."""
     coded = _columns_of_codes(stations)
     taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
     lookups = {}
@@ -54,7 +55,7 @@ def read_lookups(
             raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
         columns = [
             [cell or None for cell in column]
-            if name.lower() in coded
+            if (_was_taken_for_codes(name, column, coded) if as_given else name.lower() in coded)
             else typed_column(path, name, column, may_round)
             for name, column in cells.items()
         ]
@@ -62,13 +63,19 @@ def read_lookups(
     return lookups
 
 
-def _columns_of_codes(stations: Sequence[Station]) -> set[str]:
+def _columns_of_codes(stations: Sequence[Station]) -> dict[str, set[str]]:
     """The text columns that have both 1.1 and 1.10. A table's column of the same name must be text too."""
     columns = defaultdict(set)
     for name, value in (each for station in stations for each in station.static.items()):
         if isinstance(value, str) and isinstance(typed([value])[0], int | Decimal):
             columns[name].add(value)
-    return {name.lower() for name, codes in columns.items() if merged_codes(sorted(codes))}
+    return {name.lower(): codes for name, codes in columns.items() if merged_codes(sorted(codes))}
+
+
+def _was_taken_for_codes(name: str, cells: Sequence[str], coded: Mapping[str, set[str]]) -> bool:
+    given = set(cells) - {""}
+    is_theirs = name.lower() in coded or any(2 * len(given & each) > len(given) for each in coded.values())
+    return is_theirs and "." in "".join(given)
 
 
 def _check_text(path: Path, cells: Mapping[str, Sequence[str]]) -> None:
