@@ -202,3 +202,26 @@ def test_a_subscriber_that_fills_a_gap_as_the_guide_says_leaves_no_cursor(mesh):
     eventually(lambda: Cursors.of_run(mesh.folder).has_reader("flood"))
     assert all(mesh.http("GET", f"/api/v1{path}").is_success for path in rest)
     eventually(lambda: not Cursors.of_run(mesh.folder).has_reader("flood"))
+
+
+@pytest.mark.parametrize("path", ["leave?", f"reports?after={2**53}&"])
+def test_a_viewer_cannot_release_or_move_the_place_of_a_client_with_the_operators_token(mesh, path):
+    with Client(mesh.access.url, mesh.access.operator_token, reader="slow") as slow:
+        had = list(slow.reports())
+        mesh.advance(90)
+        with mesh.client() as quick:
+            newest = list(quick.reports())[-1]
+        assert mesh.http("GET", f"/api/v1/{path}reader=slow", token=mesh.access.viewer_token).is_success
+        wipe(mesh)
+        assert newest.window_start_ms in {r.window_start_ms for r in slow.reports(after=had[-1].report)}
+        assert_each_window_comes_once(slow, had)
+
+
+def test_nor_crowd_it_out_with_made_up_names(tmp_path, monkeypatch):
+    monkeypatch.setattr(cursors, "MOST_PLACES_LENGTH", 50)
+    noted = ClientCursors(tmp_path)
+    noted.note_said("", 3, Reader("slow"))
+    for number in range(100, 120):
+        noted.note_time(number)
+        noted.note_said("", number, Reader(f"viewer:{number}"))
+    assert cursor_after(noted, tmp_path) == 3

@@ -19,9 +19,10 @@ from meshjoin import disk
 
 BROKER_NAME, CLIENTS_NAME = "mqtt.cursor", "clients.cursor"
 EVERY_QUERY = ""
+OF_A_VIEWER = "viewer:"  # before its name, so that no viewer can speak for a client with the operator's token
 MOST_NAMES_LENGTH = 20_000  # of all together. Beyond it, a name is noted only if a query has it
 HOLD_MS = 3_600_000  # of silence. About as far back as a large mesh is asked for windows that are in doubt
-MOST_PLACES_LENGTH = 100_000  # of their keys together. Beyond it, whoever has been silent longest loses hold
+MOST_PLACES_LENGTH = 100_000  # of their keys together. Beyond it, the longest silent lose hold, viewers first
 
 Numbers = dict[str, int]  # of reports, by the name of the query that was asked for, in lower case
 
@@ -137,7 +138,8 @@ class ClientCursors:
                 self._raise(self._reach, key, after)
                 self._heard_ms[key] = self._now_ms
                 while sum(map(len, self._places)) > MOST_PLACES_LENGTH:
-                    self._release(min(self._heard_ms, key=self._heard_ms.__getitem__))
+                    viewers = [each for each in self._heard_ms if each.startswith(OF_A_VIEWER)]
+                    self._release(min(viewers or self._heard_ms, key=self._heard_ms.__getitem__))
 
     def note_left(self, name: str) -> None:
         with self._lock:

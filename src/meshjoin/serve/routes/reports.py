@@ -21,7 +21,7 @@ from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
-from meshjoin.serve.cursors import EVERY_QUERY, Reader
+from meshjoin.serve.cursors import EVERY_QUERY, OF_A_VIEWER, Reader
 from meshjoin.serve.downloads import WRITERS, file_name, plain_rows, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
@@ -58,12 +58,19 @@ def _numbered(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMB
     raise HTTPException(404, f"there is no report {number}")
 
 
-async def _reader(reader: ReaderName = "", passing: Passing = False) -> Reader:
-    return Reader(reader, passing)
+async def _name(role: Annotated[Role, ANY_TOKEN], reader: ReaderName = "") -> str:
+    return OF_A_VIEWER + reader if reader and role == Role.VIEWER else reader
+
+
+Named = Annotated[str, Depends(_name, scope="function")]
+
+
+async def _reader(name: Named, passing: Passing = False) -> Reader:
+    return Reader(name, passing)
 
 
 Numbered = Annotated[store.Report, Depends(_numbered)]
-Asker = Annotated[Reader, Depends(_reader)]
+Asker = Annotated[Reader, Depends(_reader, scope="function")]
 
 
 @router.get("/reports")
@@ -78,9 +85,9 @@ def list_reports(
 
 
 @router.get("/leave", status_code=204)
-def leave(backend: Served, reader: ReaderName = "") -> None:
+def leave(backend: Served, name: Named) -> None:
     """This client no longer holds its place. A GET, like the requests that made it, so that a viewer may."""
-    backend.cursors.note_left(reader)
+    backend.cursors.note_left(name)
 
 
 @router.get("/latest")
