@@ -19,7 +19,7 @@ from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.meshes import table
 from tests.emulator.processes.test_driver import pid_of, status_of
-from tests.serve.meshes import LiveMesh
+from tests.serve.meshes import LiveMesh, eventually
 from tests.serve.test_console import browsing, tile
 
 NODES = 12
@@ -118,6 +118,28 @@ def test_the_console_can_be_read_but_not_changed_after_the_run_until_ctrl_c(scen
             process.send_signal(signal.SIGINT)
         assert "Ran " not in process.stdout.read()
     assert process.returncode == 0 and not Path(f"/proc/{base}").exists()
+
+
+def test_a_base_that_is_killed_after_the_run_serves_again_unless_its_store_has_gone(scenario, tmp_path):
+    command = [sys.executable, "-m", "meshjoin.cli.main", "run", scenario, "--out", tmp_path, "--speed=200"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([*command, "--keep-serving"], **pipes) as process:
+        try:
+            next(line for line in process.stdout if "The console stays" in line)
+            mesh = LiveMesh(tmp_path)
+            reports = mesh.http("GET", "/api/v1/reports").json()
+            os.kill(pid_of(tmp_path, 0), signal.SIGKILL)
+            assert any("is started again" in line for line in process.stdout)
+            eventually(mesh.is_up)
+            assert mesh.http("GET", "/healthz").json()["status"] == "ended"
+            assert reports and mesh.http("GET", "/api/v1/reports").json() == reports
+            for path in ("status", "queries", "matches", "emulator"):
+                assert mesh.http("GET", f"/api/v1/{path}").is_success
+            assert meshjoin("verify", scenario, tmp_path).returncode == 0
+            (tmp_path / "base.sqlite").unlink()
+            assert "base.sqlite" in process.stdout.read() and process.wait() != 0
+        finally:
+            process.send_signal(signal.SIGINT)
 
 
 @pytest.mark.parametrize("command", ["verify", "report"])

@@ -197,10 +197,23 @@ class LiveRun:
 
     def _serve_until_stopped(self, base: RemoteBase) -> None:
         """Mesh time stands still, so the base only answers its service."""
-        while self._give_up_at_s is None and base.come_to_rest():
-            time.sleep(POLL_EVERY_S)
-            base.call("poll", self.world.agenda.now_ms)
+        while self._give_up_at_s is None:
+            if base.come_to_rest():
+                time.sleep(POLL_EVERY_S)
+                base.call("poll", self.world.agenda.now_ms)
+            elif self._give_up_at_s is None:
+                self._serve_again(base)
         self._settle(base, closing=True)
+
+    def _serve_again(self, base: RemoteBase) -> None:
+        """Only on the store that the run left, since no loss can be made good any more."""
+        base.kill()
+        archive = self.world.folder.archive()
+        archive.require_sound()
+        if archive.progress() != self.world.base.judged:
+            raise OSError(f"{self.world.folder.store_path} is not the store that the run left")
+        log.warning("The base's process has stopped, and is started again.")
+        base.boot(self.world.agenda.now_ms)
 
     def _settle(self, base: RemoteBase, closing: bool) -> None:
         if closing and self.world.motes[BASE].running:
