@@ -21,6 +21,7 @@ from meshjoin import disk
 from meshjoin.base.store_file import FRAME_HEADER, LOG_HEADER, damage_explained
 
 _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log
+_CHECKSUM = struct.Struct(">II")
 _ALWAYS_MS = -(2**50)  # further back than any rollback goes
 
 
@@ -145,21 +146,38 @@ class Backups:
 
 
 def _commits(log: BinaryIO, start: int) -> bytes:
-    """The log from `start` to the end of its last commit. Frames with another salt are left-overs."""
+    """The log from `start` to the end of its last commit. Frames with another salt are left-overs. So is the
+    rest of a failed commit, whose first frame has been written over: the next commit will take its place."""
     log.seek(0)
     if len(header := log.read(LOG_HEADER.size)) < LOG_HEADER.size:
         return b""
     page_bytes, salt = LOG_HEADER.unpack(header)
     frame_bytes, end = FRAME_HEADER.size + page_bytes, start
-    position = log.seek(max(start, LOG_HEADER.size))
+    position = max(start, LOG_HEADER.size)
+    log.seek(position - frame_bytes if start else 0)
+    before = log.read(frame_bytes)[: FRAME_HEADER.size] if start else log.read(LOG_HEADER.size)
+    begins_commit = True
     while len(frame := log.read(frame_bytes)) == frame_bytes:
         _, ends_commit, frame_salt = FRAME_HEADER.unpack_from(frame)
-        if frame_salt != salt:
+        if frame_salt != salt or (begins_commit and not _follows(frame, before, header)):
             break
         position += frame_bytes
+        before, begins_commit = frame[: FRAME_HEADER.size], bool(ends_commit)
         end = position if ends_commit else end
     log.seek(start)
     return log.read(end - start)
+
+
+def _follows(frame: bytes, before: bytes, log_header: bytes) -> bool:
+    """Whether its checksum goes on from the one that ends the header before it.
+
+    See section 4.2 of SQLite's "Database File Format"."""
+    first, second = _CHECKSUM.unpack(before[-_CHECKSUM.size :])
+    pair = ">II" if log_header[3] & 1 else "<II"  # the magic number gives the order of bytes
+    for one, other in struct.iter_unpack(pair, frame[:8] + frame[FRAME_HEADER.size :]):
+        first = (first + one + second) % 2**32
+        second = (second + other + first) % 2**32
+    return frame[: FRAME_HEADER.size].endswith(_CHECKSUM.pack(first, second))
 
 
 def _pieces(data: bytes) -> Iterator[tuple[int, bytes]]:
