@@ -17,4 +17,4 @@
 **Independent check.** The base itself still trusted an index as it took old windows off the shelf, so damage could hide an open window, or its latest revision. `Store.open_reports_starting` now reads the table instead. The test is `test_no_flipped_bit_of_an_index_hides_an_open_window_or_its_latest_revision`.
 Each hour of windows that is taken down now costs a pass over all later reports: about 28 ms for each day since, with 40 queries of 30 s windows. By extrapolation that is 5 s for an hour that is half a year old.
 
-Damage to a report's own row could hide an open window from a restarted base in the same way, as a reading of that mend showed. The rows that the search passes over are now checked, which takes a few microseconds for each (`test_nor_does_damage_to_its_row`). For a window on the shelf, only the rows of its span are, since all later ones would take minutes. So damage to its very start still hides it: that case is expected to fail.
+Damage to a report's own row could hide an open window from a restarted base in the same way, as a reading of that mend showed. The rows that the search passes over are now checked, which takes a few microseconds for each (`test_nor_does_damage_to_its_row`). For a window on the shelf, only the rows of its span are, since all later ones would take minutes. Damage to its very start, or to its number, still hid it until [a later mend](damaged-row-hides-an-old-window.md).

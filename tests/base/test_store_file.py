@@ -22,7 +22,6 @@ from meshjoin.base.store import QueryRecord, Report, Store, TableVersion
 from meshjoin.base.store_file import StoreWatch
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
-from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
 
 PAGE_BYTES = 4096
@@ -342,7 +341,8 @@ RECENT, SHELVED = lambda store: store.open_reports(0), lambda store: store.open_
         *product(["final = 1", "reported_at = -1"], [RECENT, SHELVED]),
         ("window_end = -1", RECENT),
         ("query_id = 3", SHELVED),
-        pytest.param("window_start = 99", SHELVED, marks=known_issue("damaged-row-hides-an-old-window")),
+        ("window_start = 99", SHELVED),
+        *product(["report = -1"], [RECENT, SHELVED]),
     ],
 )
 def test_nor_does_damage_to_its_row(tmp_path, damage, read):
@@ -353,7 +353,55 @@ def test_nor_does_damage_to_its_row(tmp_path, damage, read):
     with closing(sqlite3.connect(path)) as db, db:
         db.execute(f"UPDATE reports SET {damage}")
     with closing(Store(path, False, 0)) as store, suppress(UnreadableStore):
-        promised(read(store), "it is hidden")
+        assert read(store), "it is hidden"
+
+
+def on_opening(read):
+    def opened(path):
+        with closing(Store(path, False, 0)) as store:
+            return read(store)
+
+    return opened
+
+
+def with_revised_windows(path):
+    with closing(Store(path, False, 0)) as store:
+        store.put_query(QueryRecord(2, "a", "", True, None, None, 0))
+        for n, (start_ms, revision) in enumerate([(0, 0), (20, 0), (30, 0), (20, 1), (30, 1), (40, 0)], 1):
+            report = Report(n, 2, "a", start_ms, start_ms + 10, 15 * n, revision, [], [], 0, 0, 0, 0, n == 5)
+            store.add_report(report._replace(follows=n - 1))
+    return path
+
+
+def assert_no_flipped_bit_changes(read, path, part, offsets):
+    """In the first page of that table or index."""
+    with closing(sqlite3.connect(path)) as db:
+        [(page,)] = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [part])
+    whole, right = path.read_bytes(), read(path)
+    assert right
+    for offset, bit in product(offsets, range(8)):
+        at = (page - 1) * PAGE_BYTES + offset % PAGE_BYTES
+        path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
+        with suppress(UnreadableStore):
+            assert read(path) == right, (offset, bit)
+
+
+@pytest.mark.parametrize(
+    "read", [lambda store: store.open_reports(20), lambda store: store.open_reports_starting(20, 40)]
+)
+def test_nor_does_a_flipped_bit_of_its_number_its_times_or_its_page(tmp_path, read):
+    path = with_revised_windows(tmp_path / "base.sqlite")
+    assert_no_flipped_bit_changes(on_opening(read), path, "reports", [*range(20), *range(-200, -90)])
+
+
+def test_no_flipped_bit_of_an_index_changes_what_a_wiped_base_is_asked_to_report_again(tmp_path):
+    archive = Archive(path := with_revised_windows(tmp_path / "base.sqlite"), deployment_of("base", "rain"))
+
+    def read(_):
+        return archive.last_windows(80), list(archive.last_words(20))
+
+    assert read(path)[0] == [(2, 30)] and [report.report for report in read(path)[1]] == [6, 5, 4]
+    assert_no_flipped_bit_changes(read, path, "sqlite_autoindex_reports_1", [*range(20), *range(-50, 0)])
 
 
 def test_damaged_totals_are_not_served(tmp_path):
@@ -421,6 +469,40 @@ def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(
     require_sound(path)
     with closing(Store(path, True, 0)) as store:
         assert store.state("shelf") == "confirmed" or turns_read_only
+
+
+BACKED_UP_WHILE_SYNCS_FAIL = """
+import contextlib, os, pathlib, sys
+from meshjoin.base.store import Store, StoreError
+from meshjoin.emulator.backups import Backups
+path = pathlib.Path(sys.argv[1])
+store, backups = Store(path, True, 0), Backups(path, 600_000)
+store.put_state("shelf", "confirmed")
+backups.update(0)
+os.environ["GOOD_SYNCS"] = "0"
+for second in range(1, 100):
+    with contextlib.suppress(StoreError):
+        store.put_state("shelf", "refused" * 10_000)
+    backups.update(1000 * second)
+os._exit(0)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="the failing disk is written in C")
+def test_the_backups_grow_no_faster_than_the_store_while_its_syncs_keep_failing(tmp_path):
+    disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=FAILING_SYNC, text=True, check=True
+    )
+    script = [sys.executable, "-c", BACKED_UP_WHILE_SYNCS_FAIL, path]
+    subprocess.run(script, env=os.environ | {"LD_PRELOAD": str(disk)}, check=True)
+    store_bytes, backup_bytes = (
+        sum(each.stat().st_size for each in tmp_path.glob(files)) for files in ("base.sq*", "base.backups/*")
+    )
+    assert backup_bytes < 2 * store_bytes
+    Backups(path, 600_000).roll_back(100_000, 50_000)
+    with closing(Store(path, True, 0)) as store:
+        assert store.state("shelf") == "confirmed"
 
 
 # What a sync has written is copied to "<file>.kept". So is what the first bad one has, for all its error.

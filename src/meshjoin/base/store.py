@@ -32,7 +32,6 @@ from meshjoin.base.store_file import (
     damage_explained,
     keep_checksum,
     require_whole,
-    without_checksum,
     write_over_failed_commit,
 )
 from meshjoin.base.store_tables import (
@@ -51,6 +50,7 @@ from meshjoin.base.store_tables import (
     TableVersion,
     Wipe,
     has_schema,
+    last_words,
     mark_of,
     query_records,
     recent_notices,
@@ -58,6 +58,7 @@ from meshjoin.base.store_tables import (
     table_versions,
     unpack_readings,
 )
+from meshjoin.query.sql.statement import MAX_WINDOW_MS
 
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
@@ -269,13 +270,26 @@ class Store:
 
     def open_reports(self, since_ms: int) -> list[Report]:
         """The latest revision of each recent window, where more may follow."""
-        return self._open_reports("window_end >= ?1", "report", [since_ms], checked="true")
+        with damage_explained(self._path):
+            recent = last_words(self._db, since_ms)  # no window is reported before it ends
+            return [each.parsed() for each in recent if each.window_end >= since_ms and not each.final][::-1]
 
     def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
-        """The same, of the windows that start in this span, however long ago."""
-        span = "window_start >= ?1 AND window_start < ?2"
-        where = f"{span} AND query_id IN (SELECT id FROM queries)"
-        return self._open_reports(where, "window_start, report", [from_ms, until_ms], checked=span)
+        """The same, of the windows that start in this span, however long ago.
+
+        To check all later reports would take minutes. But one whose start is damaged has another length than
+        its query's last, or is that last. So those are checked too."""
+        length, last = "query_id, window_end - window_start", "report IN (SELECT report FROM newest)"
+        is_odd = f"({length}) IN (SELECT {length} FROM reports WHERE {last}) IS NOT TRUE"
+        among = f"window_start >= ?1 AND window_start < ?2 OR window_end <= ?3 AND ({last} OR {is_odd})"
+        ids = {record.id for record in self.queries()}
+        with damage_explained(self._path):
+            found = [
+                each.parsed()
+                for each in last_words(self._db, from_ms, among, [until_ms, until_ms + MAX_WINDOW_MS])
+                if from_ms <= each.window_start < until_ms and each.query_id in ids and not each.final
+            ]
+        return sorted(found, key=lambda report: (report.window_start, report.report))
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
@@ -362,22 +376,6 @@ class Store:
     def notices(self) -> list[Notice]:
         """The most recent, oldest first."""
         return (recent_notices(self._db) + self._unsaved_notices)[-RECENT_NOTICES:]
-
-    def _open_reports(self, where: str, order: str, parameters: Sequence[int], checked: str) -> list[Report]:
-        """Of windows that end no sooner than the first parameter. Damage to an index could hide one, and so
-        could damage to a row that is passed over, unless it is `checked`."""
-        # No window is reported before it ends, so the search can start from the last report before that.
-        older = "SELECT report FROM reports WHERE reported_at < ?1 ORDER BY report DESC LIMIT 1"
-        latest = (
-            f"SELECT max(report) FROM reports NOT INDEXED WHERE report > coalesce(({older}), 0) "
-            f"AND {where} GROUP BY query_id, window_start"
-        )
-        sql = f"SELECT * FROM reports WHERE report IN ({latest}) AND NOT final ORDER BY {order}"
-        passed = f"report >= coalesce(({older}), 0) AND ({checked} OR reported_at < ?1)"
-        with damage_explained(self._path):
-            for row in self._db.execute(f"SELECT * FROM reports NOT INDEXED WHERE {passed}", parameters):
-                without_checksum(row)
-            return [Report.of_row(row) for row in self._db.execute(sql, parameters)]
 
     def _checked(self, sql: str, parameters: Sequence[object], *parts: str) -> Iterator[Any]:
         """A query's one column, unless those parts of the store are damaged."""

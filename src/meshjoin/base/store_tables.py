@@ -6,7 +6,8 @@ A reader checks a table's checksum before it believes the table, so call each in
 import json
 import sqlite3
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import closing
 from hashlib import blake2s
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -115,10 +116,14 @@ class Report(NamedTuple):
 
     @classmethod
     def of_row(cls, row: Sequence[Any]) -> "Report":
-        fields = dict(zip(cls._fields, without_checksum(row), strict=True))
+        return cls._make(without_checksum(row)).parsed()
+
+    def parsed(self) -> "Report":
+        """Of one whose fields are still as the store holds them."""
+        fields = self._asdict()
         fields |= {name: json.loads(fields[name]) for name in ("missing", "causes")}
         fields |= {name: tuple(json.loads(fields[name])) for name in ("excluded", "no_reading")}
-        return cls(**fields)._replace(final=bool(fields["final"]))
+        return Report(**fields)._replace(final=bool(fields["final"]))
 
 
 class Total(NamedTuple):
@@ -205,6 +210,30 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
         TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
         for version, name, at_ms, data in rows
     ]
+
+
+def last_words(
+    db: sqlite3.Connection, since_ms: int, among: str = "true", parameters: Sequence[int] = ()
+) -> Iterator[Report]:
+    """The latest report on each window that had one since then, newest first. None is `parsed` yet.
+
+    Damage can mislead any search, even by number. So this goes down the table from its end, and checks each
+    row for which the SQL `among` holds, whose first parameter is `since_ms`. Read it to the end: only then
+    is it known that no row is hidden, as the steps from each report to the next must cover the whole way."""
+    sql = f"SELECT * FROM reports NOT INDEXED WHERE reported_at < ?1 OR {among} ORDER BY report DESC"
+    seen, older = set(), 0
+    with closing(db.execute(sql, [since_ms, *parameters])) as rows:
+        for report in (Report._make(without_checksum(row)) for row in rows):
+            if report.reported_at < since_ms:
+                older = report.report
+                break
+            if (window := (report.query_id, report.window_start)) not in seen:
+                seen.add(window)
+                yield report
+    require_whole(db, "newest")
+    steps = "SELECT total(report - follows) FROM reports NOT INDEXED WHERE report > ?1"
+    if db.execute(f"SELECT 1 FROM newest WHERE report - ?1 > ({steps})", [older]).fetchall():
+        raise sqlite3.DatabaseError("a report cannot be found")
 
 
 def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:

@@ -43,6 +43,7 @@ from meshjoin.base.store_tables import (
     Total,
     catalog_copy,
     has_schema,
+    last_words,
     mark_of,
     query_records,
     recent_notices,
@@ -165,16 +166,17 @@ class Archive:
 
     def last_windows(self, by_ms: int) -> list[tuple[int, int]]:
         """For each query that had a report by then: its id, and the start of its last window that had one."""
+        last = "SELECT report, max(window_start) FROM reports NOT INDEXED WHERE reported_at <= ?"
+        sql = f"SELECT * FROM reports WHERE report IN (SELECT report FROM ({last} GROUP BY query_id))"
         with self._snapshot() as db:
-            sql = "SELECT query_id, max(window_start) FROM reports WHERE reported_at <= ? GROUP BY query_id"
-            return db.execute(sql, [by_ms]).fetchall() if db else []
+            reports = map(Report.of_row, db.execute(sql, [by_ms]) if db else ())
+            return sorted((report.query_id, report.window_start) for report in reports)
 
     def last_words(self, since_ms: int) -> Iterator[Report]:
         """The latest report on each window that ended since then, newest first."""
-        latest = "SELECT max(report) FROM reports WHERE window_end >= ? GROUP BY query_id, window_start"
-        sql = f"SELECT * FROM reports WHERE report IN ({latest}) ORDER BY report DESC"
         with self._snapshot() as db:
-            yield from map(Report.of_row, db.execute(sql, [since_ms]) if db else ())
+            recent = last_words(db, since_ms) if db else ()
+            yield from (report.parsed() for report in recent if report.window_end >= since_ms)
 
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
