@@ -1,6 +1,5 @@
 """Bad input gets exit code 2 and no traceback, and changes nothing."""
 
-import shutil
 import sys
 from contextlib import closing
 
@@ -10,6 +9,7 @@ from meshjoin.cli.main import main
 from meshjoin.emulator.virtual import simulate
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import Recipe
+from tests.run_folders import copy_of_run
 from tests.serve.meshes import VirtualMesh, flood
 
 
@@ -78,14 +78,14 @@ def test_an_address_that_is_none(complaint, monkeypatch, url):
 
 @pytest.mark.parametrize("option", ["--speed=nan", "--seed=-1", "--mqtt=mqtt://a..b"])
 def test_an_option_is_checked_before_the_earlier_run_is_deleted(played, tmp_path, complaint, option):
-    run = shutil.copytree(played / "run", tmp_path / "run")
+    run = copy_of_run(played / "run", tmp_path / "run")
     assert option.partition("=")[0] in complaint("run", played / "scenario", "--out", run, "--force", option)
     assert (run / "frames.parquet").read_bytes() == (played / "run" / "frames.parquet").read_bytes()
 
 
 @pytest.mark.parametrize("file", ["run.json", "frames.parquet", "mesh.key"])
 def test_a_damaged_run(played, tmp_path, complaint, file):
-    (shutil.copytree(played / "run", tmp_path / "run") / file).write_text("{torn")
+    (copy_of_run(played / "run", tmp_path / "run") / file).write_text("{torn")
     assert file in complaint("trace", tmp_path / "run", "--scenario", played / "scenario")
 
 

@@ -11,6 +11,7 @@ from meshjoin.review.wiretap import Wiretap, frame_log, kind_of
 from meshjoin.verify.verdict import verify
 from meshjoin.wire.messages import Message
 from tests.cli.test_scenario import meshjoin
+from tests.run_folders import copy_of_run
 
 
 def test_both_accounts_of_the_joules_add_up_to_the_total(run):
@@ -31,7 +32,7 @@ def test_the_page_stands_alone_and_judges_the_run_as_it_was_played(run, tmp_path
 
 def test_a_broken_promise_is_on_the_page_and_in_the_exit_code(run, tmp_path):
     """Without the record of the storm, the run's rows are false."""
-    moved = shutil.copytree(run, tmp_path / "moved", ignore=shutil.ignore_patterns("readings"))
+    moved = copy_of_run(run, tmp_path / "moved", ignore=shutil.ignore_patterns("readings"))
     assert "--scenario" in meshjoin("report", moved).stderr
     reported = meshjoin("report", moved, "--scenario", run.parent / "scenario")
     assert (reported.returncode, "Broken: exact" in reported.stdout) == (1, True)

@@ -191,7 +191,7 @@ def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are
     mesh.measure(**STORM)
     mesh.run_to(500).fault("crash", 0, for_s=10)
     for part in mesh.run_to(505).folder.glob("base.sqlite*"):
-        part.unlink()
+        part.unlink(missing_ok=True)
     verdict = mesh.verdict(operated=True)
     assert first_reports_s(mesh.reports()) == list(range(240, 1140, 30))
     assert mesh.reports(240)[0].reported_at > 510_000

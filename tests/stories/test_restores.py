@@ -33,7 +33,7 @@ def restore(mesh, backup):
     """To the base and to the run's records, a stop and a resumption are a crash."""
     mesh.fault("crash", 0, for_s=10)
     for part in mesh.run_to(mesh.simulation.now_ms / 1000 + 5).folder.glob("base.sqlite*"):
-        part.unlink()
+        part.unlink(missing_ok=True)
     if backup:
         backup.rename(mesh.folder / "base.sqlite")
 

@@ -1,6 +1,5 @@
 """A real run of the engine, doctored after the fact: once for each promise."""
 
-import shutil
 from dataclasses import replace
 
 import pyarrow as pa
@@ -13,6 +12,7 @@ from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.model import Fault, ScenarioError
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
+from tests.run_folders import copy_of_run
 
 ROWS = "rows/flash_flood"
 
@@ -29,7 +29,7 @@ def honest(tmp_path_factory):
 
 def doctored(honest, folder, file, change):
     scenario, run = honest
-    path = shutil.copytree(run, folder / "run") / f"{file}.parquet"
+    path = copy_of_run(run, folder / "run") / f"{file}.parquet"
     table = pq.read_table(path)
     pq.write_table(pa.Table.from_pylist(change(table.to_pylist()), table.schema), path)
     return verify(scenario, folder / "run")

@@ -28,6 +28,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.verify.verdict import verify
 from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
+from tests.run_folders import copy_of_run
 from tests.stories.test_restores import unnumbered
 
 
@@ -85,7 +86,7 @@ def test_a_backup_beside_a_stale_log_and_a_damaged_store_are_refused_and_nothing
 def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
     kill(tmp_path)
     for part in tmp_path.glob("base.sqlite*"):
-        part.unlink()
+        part.unlink(missing_ok=True)
     if is_restored:
         (tmp_path / "backup.sqlite").rename(tmp_path / "base.sqlite")
     LiveRun(SCENARIO, tmp_path, Options(100, resume=True)).run()
@@ -106,7 +107,7 @@ def test_what_the_store_lost_while_the_run_was_stopped_is_recorded_as_a_rollback
 
     script(live, (230, back_up), (350, live.stop))
     for part in run.glob("base.sqlite*"):
-        part.unlink()
+        part.unlink(missing_ok=True)
     if is_restored:
         backup.rename(run / "base.sqlite")
     kept_ms = Archive(run / "base.sqlite", scenario.deployment).progress()[0]
@@ -122,7 +123,7 @@ def back_up(run):
 
 def restore(run, backup):
     for part in run.glob("base.sqlite*"):
-        part.unlink()
+        part.unlink(missing_ok=True)
     backup.rename(run / "base.sqlite")
 
 
@@ -264,7 +265,7 @@ def test_a_log_that_is_put_back_while_its_nodes_wipe_lasts_is_not_wiped(tmp_path
 def test_a_store_that_is_deleted_under_the_running_base_is_made_good(tmp_path, is_replaced):
     def delete():
         for part in run.glob("base.sqlite*"):
-            part.unlink()
+            part.unlink(missing_ok=True)
         if is_replaced:
             run.with_suffix(".sqlite").rename(run / "base.sqlite")
 
@@ -310,7 +311,7 @@ def numbers_until(at_s, run, is_resumed=True):
 
 def test_no_number_is_used_again_after_a_whole_copy_of_the_run_is_put_back(tmp_path):
     kept = numbers_until(200, run := tmp_path / "run", is_resumed=False)
-    copy = shutil.copytree(run, tmp_path / "copy")
+    copy = copy_of_run(run, tmp_path / "copy")
     lost, fresh = (numbers_until(300, folder)[len(kept) :] for folder in (run, copy))
     assert max(kept) < min(lost) and max(lost) < min(fresh) and max(fresh) < 2**53
 
@@ -329,7 +330,7 @@ def test_the_store_of_a_copy_that_has_gone_its_own_way_is_refused(tmp_path, is_o
     numbers_until(200, run := tmp_path / "run", is_resumed=False)
     if is_own_resumed_first:
         numbers_until(215, run)
-    numbers_until(260, copy := shutil.copytree(run, tmp_path / "copy"))
+    numbers_until(260, copy := copy_of_run(run, tmp_path / "copy"))
     numbers_until(320, run)
     back_up(copy)
     restore(run, copy.with_suffix(".sqlite"))
@@ -354,7 +355,7 @@ def test_so_is_that_of_a_run_which_went_on_after_it_was_copied(tmp_path):
 def test_but_not_a_backup_from_before_the_copies_parted_nor_one_from_an_earlier_leg(tmp_path):
     numbers_until(200, run := tmp_path / "run", is_resumed=False)
     back_up(run)
-    numbers_until(240, copy := shutil.copytree(run, tmp_path / "copy"))
+    numbers_until(240, copy := copy_of_run(run, tmp_path / "copy"))
     back_up(copy)
     for at_s, backup in (280, run.with_suffix(".sqlite")), (320, copy.with_suffix(".sqlite")):
         restore(copy, backup)

@@ -244,7 +244,7 @@ def test_a_log_from_an_older_copy_of_the_folder_is_refused_even_with_its_own_mar
 def test_so_is_one_that_is_older_than_the_store(tmp_path):
     kill(line(), tmp_path, 25.5)
     for part in tmp_path.glob("base.sqlite*"):
-        part.unlink()
+        part.unlink(missing_ok=True)
     with (
         closing(Store(tmp_path / "base.sqlite", False, 0, key_of(tmp_path))) as store,
         store.transaction(60_000),
