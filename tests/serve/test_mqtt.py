@@ -4,11 +4,14 @@ import getpass
 import json
 import os
 import re
+import resource
 import signal
 import socket
 import subprocess
 import sys
-from contextlib import closing
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from itertools import islice
 from pathlib import Path
 
@@ -19,6 +22,7 @@ from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.publish import multiple
 
 from meshjoin.serve.access import LOOPBACK
+from meshjoin.serve.backend import Backend
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import LOG_NAME
@@ -314,3 +318,25 @@ def test_a_backlog_does_not_take_a_round_trip_for_each_report(tmp_path, monkeypa
         eventually(lambda: Cursors.of_run(mesh.folder).broker == last)
     assert len(acknowledged) >= 10
     promised(len(set(acknowledged)) <= 2, acknowledged)
+
+
+def test_a_base_with_over_a_thousand_connections_open_still_reaches_its_broker(tmp_path):
+    limits, stop = resource.getrlimit(resource.RLIMIT_NOFILE), threading.Event()
+    if 0 <= limits[1] < 2048:
+        pytest.skip("no process here may open so many files")
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(VirtualMesh(tmp_path / "run")) as mesh,
+        ExitStack() as undo,
+    ):
+        mesh.advance(WARMUP_S + 80)
+        results = Backend(mesh, mesh.access, None).results
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(limits[0], 2048), limits[1]))
+        undo.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        for _ in range(1100):
+            undo.enter_context(socket.socket())
+        publisher = Publisher(Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}"), results, mesh.folder)
+        assert publisher.backlog
+        undo.enter_context(ThreadPoolExecutor(1)).submit(publisher.run, stop)
+        undo.callback(stop.set)
+        eventually(lambda: not publisher.backlog)

@@ -125,3 +125,36 @@ def test_a_backlog_after_an_outage_is_on_time_however_fast_the_clock_runs(monkey
     firsts = [report for report in mesh.reports() if report.revision == 0]
     assert [report.window_end // 1000 for report in firsts][:6] == [*range(270, 421, 30)]
     assert firsts[-1].reported_at > 480_000
+
+
+def first_starts_ms(mesh):
+    return [report.window_start for report in mesh.reports() if not report.revision]
+
+
+@pytest.mark.parametrize("base_is_down_s", [0, 80])
+def test_a_new_text_waits_for_the_last_window_of_the_old_one_which_lacks_a_source(base_is_down_s):
+    mesh = storm(FLASH_FLOOD)
+    assert (
+        mesh.run_to(300)
+        .base.desk.replace(300_000, FLASH_FLOOD.replace("> 8", f"> 8 AND s.node = {PROBE}"))
+        .admitted
+    )
+    first_s = mesh.base.catalog.owing[-1].next_start_ms / 1000
+    mesh.run_to(first_s - 10).fault("sleep", OTHER_PROBE, for_s=200)
+    if base_is_down_s:
+        mesh.fault("crash", 0, for_s=base_is_down_s)
+    assert first_starts_ms(mesh.run_to(755)) == list(range(240_000, 750_000, 30_000))
+    assert all(
+        r.reported_at <= r.window_end + 1000 * (60 + base_is_down_s) for r in mesh.reports() if not r.revision
+    )
+
+
+def test_and_for_its_last_answer(workers):
+    mesh = storm(FLASH_FLOOD)
+    old = mesh.base.catalog.latest("flash_flood").id
+    assert mesh.base.desk.replace(240_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
+    first_s = mesh.base.catalog.owing[-1].next_start_ms / 1000
+    work_until(mesh, workers, first_s - 1)
+    work_until(mesh, workers, first_s + 45, but_for_lane=(old, True))
+    work_until(mesh, workers, 615)
+    assert first_starts_ms(mesh) == list(range(240_000, 600_000, 30_000))

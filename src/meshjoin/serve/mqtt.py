@@ -10,13 +10,16 @@ since any that were already on their way would overtake one that is refused.
 """
 
 import logging
+import select
 import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 from queue import Empty, SimpleQueue
+from types import SimpleNamespace
 from typing import Any
 
+import paho.mqtt.client
 from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
@@ -34,6 +37,19 @@ LONGEST_RECONNECT_S = 5
 AFTER_REFUSAL_S = 2
 REFUSING_HANG_UPS = 2  # on one report. The first may be an outage
 LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
+
+
+def _select(readers: list[Any], writers: list[Any], _: object, timeout_s: float) -> tuple[list[Any], ...]:
+    """As `select.select`, which fails in a process that has over 1,023 files open, as beside many viewers."""
+    poller = select.poll()
+    for each in readers:
+        poller.register(each, select.POLLIN | select.POLLOUT * (each in writers))
+    events = dict(poller.poll(1000 * timeout_s))
+    readable = [each for each in readers if events.get(each.fileno(), 0) & ~select.POLLOUT]
+    return readable, [each for each in writers if events.get(each.fileno(), 0) & select.POLLOUT], []
+
+
+vars(paho.mqtt.client)["select"] = SimpleNamespace(select=_select)  # its loop writes only where it also reads
 
 
 class Publisher:

@@ -11,7 +11,7 @@ A window that cannot be answered is reported in its turn all the same, as incomp
 The failure belongs to that one statement: its revisions, and the other windows, are each tried afresh.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
 
@@ -49,8 +49,13 @@ class Statement:
 
     @property
     def lane(self) -> tuple[int, bool]:
-        """A query's first reports keep their order, and do not wait for its revisions."""
+        """A text's first answers are worked out in order, and do not wait for its revisions."""
         return self.entry.record.id, self.previous is None
+
+    @property
+    def queue(self) -> Hashable:
+        """Within one, reports are published in order. So are a query's first ones, across its texts."""
+        return self.lane if self.previous else self.entry.query.name.lower()
 
 
 @dataclass(frozen=True)
@@ -120,15 +125,15 @@ class Publisher:
         wait([self._jobs[statement].answer for statement in statements], at_most_ms / 1000)
 
     def _answered(self) -> dict[Statement, Answer | None]:
-        """Those that wait for no earlier statement of their lane."""
+        """Those that wait for no earlier statement of their queue."""
         answers, waiting = {}, set()
         for statement, job in self._jobs.items():
-            if statement.lane in waiting or not job.answer.done():
-                waiting.add(statement.lane)
+            if statement.queue in waiting or not job.answer.done():
+                waiting.add(statement.queue)
             elif isinstance(job.answer.exception(), OSError):
                 # The SQL engine could not start. No query is at fault, and there may be room again later.
                 job.answer = self._start(statement)
-                waiting.add(statement.lane)
+                waiting.add(statement.queue)
             else:
                 answers[statement] = job.answer.result()
         return answers

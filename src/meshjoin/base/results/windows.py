@@ -202,9 +202,10 @@ class Windows:
         ready, waiting = [], []
         is_given_up = ~(standing.reachable | standing.may_return)
         is_hoped_for = standing.may_return & ~standing.cut_off
+        held_ms: dict[str, int] = {}  # by query: the end of the first window that one of its texts holds back
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
-            is_in_turn = True
+            is_in_turn, name = True, entry.query.name.lower()
             for place, window in enumerate(window for window in windows if not window.is_answering):
                 if not is_in_turn and place >= REPEATED_AT_ONCE and entry.is_unsettled(window.start_ms):
                     continue
@@ -212,10 +213,12 @@ class Windows:
                 stations = list(window.needs)
                 may_name = standing.given_up_ms[stations] >= window.end_ms
                 is_settled = bool((may_name & is_given_up[stations]).all())
+                is_in_turn = is_in_turn and window.end_ms < held_ms.get(name, NEVER)
                 is_in_turn = is_in_turn and (is_settled or now_ms >= self._deadline_ms(window))
                 if is_in_turn:
                     ready.append(window)
                 else:
+                    held_ms[name] = min(window.end_ms, held_ms.get(name, NEVER))
                     from_ms = self._examiner.watched_from_ms(window)
                     was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
                     may_name &= ~is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
