@@ -2,7 +2,7 @@
 
 **How it showed.** A viewer asked for `/leave` under that client's name, or for `/reports` with a high `after`. After a wipe, the client never got the windows that it lacked. Enough made-up names did the same, with no need to know the name.
 
-**Found by.** An independent check, by reading.
+**Found by.** An independent check, by reading. An independent tester of the clients did it with 800 requests.
 
 **Cause.** [Places](slow-client-loses-windows.md) were kept by name alone, though a viewer's token is meant only to read.
 
@@ -12,4 +12,5 @@
 
 **Cost.** In `clients.cursor`, a viewer's name begins with `viewer:`. A place that an earlier version noted counts as an operator's, so a viewer's old one lapses only after its hour. So does that of a client that changes its role. A wipe in that hour repeats windows.
 
-**Tried and failed.** Nothing. Viewers have one token, so nothing tells them apart: one that knows another's name can still speak for it, and one that makes up over a thousand names can still crowd the other viewers out.
+**Tried and failed.** Viewers have one token, so nothing tells them apart: one that knows another's name can still speak for it. Made-up names can also still crowd out a client of their own role (`test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role`, expected to fail).
+Two mends were worked through, and not built. To refuse a new name would let one viewer shut out every console. To fold the places that go into one floor would let a poller that makes up names hold that floor for ever, so that a wipe repeats every window since.

@@ -242,3 +242,15 @@ def test_nor_crowd_it_out_with_made_up_names(tmp_path, monkeypatch):
         noted.note_time(number)
         noted.note_said("", number, Reader(f"viewer:{number}"))
     assert cursor_after(noted, tmp_path) == 3
+
+
+@known_issue("viewer-releases-a-place")
+@pytest.mark.parametrize("role", ["", cursors.OF_A_VIEWER])
+def test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role(tmp_path, monkeypatch, role):
+    monkeypatch.setattr(cursors, "MOST_PLACES_LENGTH", 50)
+    noted = ClientCursors(tmp_path)
+    noted.note_said("", 3, Reader(f"{role}slow"))
+    for number in range(100, 120):
+        noted.note_time(number)
+        noted.note_said("", number, Reader(f"{role}{number}"))
+    promised(cursor_after(noted, tmp_path) == 3, "its place is lost")
