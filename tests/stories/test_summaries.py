@@ -142,5 +142,6 @@ def test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh(
     mesh.running(hourly, ScheduledQuery("listing", text, 6_900_000))
     mesh.run_to(7190).run_until(lambda: mesh.reports(3600))
     fetched = [node for node in mesh.nodes_of("rain") if mesh.has_reached_base(node, 6650, 6800)]
+    assert mesh.run_to(7400).has_reached_base(2, 7300, 7360), "from the next hour on, no one batch is needed"
     mesh.keeps_every_promise()
     promised(not fetched, fetched)

@@ -29,9 +29,7 @@ BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of wh
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
 SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many of them have readings to fetch
-LONGEST_SHIPPED_PANE_MS = 300_000
-"""A summary with longer panes stays at the source, whatever other queries send. One of those may come late in
-a pane, and its earlier readings could not all be fetched by the deadline."""
+MOVABLE_MS = 300_000  # into a pane. Later, its earlier readings could not all be fetched by the deadline
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
@@ -58,8 +56,18 @@ def place(
     strategy: Strategy,
     round_ms: int,
     is_harsh: bool = False,
+    staying: frozenset[BlockKey] = frozenset(),
 ) -> dict[BlockKey, Placement]:
-    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh))
+    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, staying))
+
+
+def in_mid_pane(placed: Mapping[BlockKey, Placement], end_ms: int) -> frozenset[BlockKey]:
+    """The summaries that must stay at their sources for now, whatever other queries come to send."""
+    return frozenset(
+        key
+        for key, each in placed.items()
+        if len(each.block.tables) == 1 and each.window_ms and end_ms % each.window_ms > MOVABLE_MS
+    )
 
 
 @lru_cache(maxsize=2)
@@ -69,6 +77,7 @@ def _place_all(
     strategy: Strategy,
     round_ms: int,
     is_harsh: bool,
+    staying: frozenset[BlockKey],
 ) -> dict[BlockKey, Placement]:
     """Remembered, because the planner runs after every round and the queries seldom change."""
     blocks = {(id_, at): (query, block) for id_, query in queries for at, block in enumerate(query.blocks)}
@@ -84,11 +93,6 @@ def _place_all(
     shipped = np.zeros(len(workload.deployment.stations), bool)
     in_every_round = {
         p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER
-    }
-    staying = {
-        key
-        for key, each in placed.items()
-        if len(each.block.tables) == 1 and each.window_ms > LONGEST_SHIPPED_PANE_MS
     }
     for key, placement in placed.items():
         # Readings that continue the round before take hardly more than a source's own totals, and serve every

@@ -84,12 +84,13 @@ class Snapshot:
     parent: list[int] | None
     bands: Bands
     is_harsh: bool = False  # links fail in spells, so that every hop is slow
+    staying: frozenset[BlockKey] = frozenset()  # see `in_mid_pane`
 
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     deployment, queries = workload.deployment, snapshot.queries
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
-    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh)
+    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, snapshot.staying)
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
     compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)

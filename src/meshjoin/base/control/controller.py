@@ -16,6 +16,7 @@ from meshjoin.base.store import Store, StoreError
 from meshjoin.node import fragments
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import served_by
+from meshjoin.planner.placement import in_mid_pane
 from meshjoin.planner.plan import Effort, Plan, Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -179,6 +180,7 @@ class Controller:
             parent=self.reconciler.parent,
             bands=list(self.reconciler.bands),
             is_harsh=mesh.is_harsh,
+            staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
         )
 
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> bool:
