@@ -303,9 +303,19 @@ def test_a_token_that_is_sent_in_a_path_or_a_body_is_in_no_log(mesh, caplog):
         for token in tokens:
             assert mesh.http("GET", f"/%23token={token}").status_code == 404
             assert not mesh.http("POST", f"/api/v1/queries/{token}", json={"token": token}).is_success
+            assert mesh.http("GET", "/healthz", headers={"X-Forwarded-For": token}).is_success
     finally:
         logging.getLogger("meshjoin.serve").removeHandler(caplog.handler)
     logged = (mesh.folder / AUDIT_NAME).read_text() + str(
         [vars(record) for record in caplog.records if record.name == "meshjoin.serve"]
     )
     assert len(tokens) == 4 and "/#token=" in logged and not [token for token in tokens if token in logged]
+
+
+def test_nor_is_it_kept_in_a_text_or_a_readers_name(mesh):
+    token = mesh.access.operator_token
+    refusals = (
+        mesh.http("POST", "/api/v1/queries", json={"sql": flood(f"x{token}")}),
+        mesh.http("GET", f"/api/v1/reports?reader={token}"),
+    )
+    assert [(each.status_code, "Authorization" in each.text) for each in refusals] == [(400, True)] * 2

@@ -55,7 +55,7 @@ class Guard:
         facts: dict[str, Any] = {
             "request": secrets.token_hex(4),
             "role": role,
-            "client": request.client and request.client.host,
+            "client": request.client and self._access.without_tokens(request.client.host),
             "method": request.method,
             "path": self._access.without_tokens(scope["path"]),
         }
@@ -89,6 +89,13 @@ class Guard:
         if body is None:
             refusal = problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
             return await refusal(scope, receive, answer)
+        sent = (scope["query_string"] + b" " + body).decode(errors="replace")
+        if (
+            role and self._access.without_tokens(sent) != sent
+        ):  # texts and names are stored, and shown to viewers
+            return await problem(400, "a token belongs in the Authorization header alone")(
+                scope, receive, answer
+            )
         return await self._app(scope, _replaying(body, receive), answer)
 
 
