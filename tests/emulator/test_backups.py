@@ -1,3 +1,4 @@
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -92,3 +93,24 @@ def test_a_commit_that_a_kill_cut_short_does_not_spoil_a_later_rollback(
     backups.roll_back(10_000, 10_000 - back_to_ms)
     with closing(opened(path)) as store:
         assert contents(store) == held[back_to_ms]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["live", "resumed"])
+@pytest.mark.parametrize("deleted", ["base.backups", "base.backups/*", "*/*.log", "*/*.copy"])
+@pytest.mark.parametrize(("back_to_s", "kept_s"), [(2, 6), (8, 8)])
+def test_backups_that_were_deleted_do_not_make_a_rollback_empty_the_store(
+    tmp_path, deleted, is_resumed, back_to_s, kept_s
+):
+    path = tmp_path / "base.sqlite"
+    backups = Backups(path, 600_000)
+    with closing(opened(path)) as store:
+        for second in range(1, 10):
+            store.execute("INSERT INTO things VALUES (?, 0)", [second])
+            if second == 6:
+                for gone in [*tmp_path.glob(deleted)]:
+                    shutil.rmtree(gone) if gone.is_dir() else gone.unlink()
+                backups = Backups(path, 600_000) if is_resumed else backups
+            backups.update(second * 1000)
+    backups.roll_back(10_000, 10_000 - back_to_s * 1000)
+    with closing(opened(path)) as store:
+        assert len(contents(store)) == kept_s

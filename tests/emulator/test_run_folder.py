@@ -6,6 +6,8 @@ import pytest
 from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import RunFolder, clear
 from meshjoin.emulator.virtual import Simulation
+from meshjoin.review.played import scenario_folder
+from meshjoin.scenario.model import ScenarioError
 from tests.emulator.meshes import line
 from tests.emulator.programs import RELAYS
 from tests.known_issues import promised
@@ -78,3 +80,11 @@ def test_a_run_is_replaced_whatever_name_its_folder_goes_by(tmp_path, monkeypatc
     clear(Path(name))
     assert not [*run.iterdir()]
     Simulation(line(), Path(name), software=RELAYS).finish()
+
+
+@pytest.mark.parametrize("given", [None, Path("scenario")])
+def test_a_run_that_was_resumed_and_then_killed_is_not_taken_for_one_that_has_ended(with_rows, given):
+    with closing(FolderLock(with_rows.folder)) as lock:
+        RunFolder(with_rows.folder, with_rows.deployment, RELAYS, lock)
+    with pytest.raises(ScenarioError, match="not the folder of a run that has ended"):
+        scenario_folder(with_rows.folder, given)

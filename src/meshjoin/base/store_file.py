@@ -78,6 +78,11 @@ def write_over_failed_commit(db: sqlite3.Connection, path: Path) -> bool:
 
 def require_own_log(path: Path) -> None:
     """Raises UnreadableStore. This process must not have the store open, or it would lose its locks."""
+    if path.is_symlink():  # SQLite would keep the log beside the target, where nothing here looks for it
+        raise UnreadableStore(
+            f"{path} is a link. Put the store itself in its place, with its -wal and -shm if it has any, "
+            "and resume the run. To use another disk, move the whole run folder. Nothing has been changed"
+        )
     log_path = Path(f"{path}-wal")
     if not (log_path.exists() and (counts := list(_counts_in(log_path)))):
         return

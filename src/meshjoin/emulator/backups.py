@@ -20,6 +20,7 @@ from typing import BinaryIO
 from meshjoin import disk
 from meshjoin.base.store_file import FRAME_HEADER, LOG_HEADER, damage_explained
 
+BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log
 _CHECKSUM = struct.Struct(">II")
 _ALWAYS_MS = -(2**50)  # further back than any rollback goes
@@ -41,6 +42,8 @@ class Backups:
 
     def update(self, now_ms: int) -> bool:
         """Record whatever has been committed since the last call. Returns whether there was anything."""
+        if not self._is_whole(self._generation_ms):
+            self._identity = None
         with self._open_log() as log:
             identity = log.read(LOG_HEADER.size) or self._stamp_of_store()
             if identity != self._identity or self._is_written_over(log):
@@ -58,7 +61,11 @@ class Backups:
         self._go_back(_ALWAYS_MS - 1, now_ms)
 
     def roll_back(self, now_ms: int, back_ms: int) -> None:
-        self._go_back(now_ms - back_ms, now_ms)
+        """If somebody has deleted the backups of that time, it goes back only to the oldest that is left."""
+        then_ms = now_ms - back_ms
+        if then_ms >= BACK_UP_EVERY_MS:  # before the first backup, the store counts as empty
+            then_ms = max([then_ms, *self._generations_ms()[:1]])
+        self._go_back(then_ms, now_ms)
 
     def begin_anew(self) -> None:
         """Another store has been put in its place. No rollback may bring back the one that was moved away,
@@ -92,6 +99,7 @@ class Backups:
 
     def _begin_generation(self, now_ms: int) -> None:
         self._generation_ms, self._copied_bytes, self._last_piece = now_ms, 0, b""
+        self._folder.mkdir(exist_ok=True)
         self._path(now_ms, "log").write_bytes(b"")
         self._draft.write_bytes(b"")
         if self._store_path.exists():
@@ -119,8 +127,8 @@ class Backups:
 
     def _remove_generations(self, generations_ms: Iterable[int]) -> None:
         for ms in generations_ms:
-            self._path(ms, "copy").unlink()
-            self._path(ms, "log").unlink()
+            self._path(ms, "copy").unlink(missing_ok=True)
+            self._path(ms, "log").unlink(missing_ok=True)
 
     def _remove_store(self) -> None:
         self._identity = None
@@ -139,7 +147,10 @@ class Backups:
         return (status.st_mtime_ns, status.st_size) if status else ()
 
     def _generations_ms(self) -> list[int]:
-        return sorted(int(path.stem) for path in self._folder.glob("*.copy"))
+        return sorted(filter(self._is_whole, (int(path.stem) for path in self._folder.glob("*.copy"))))
+
+    def _is_whole(self, generation_ms: int) -> bool:
+        return all(self._path(generation_ms, part).exists() for part in ("copy", "log"))
 
     def _path(self, generation_ms: int, part: str) -> Path:
         return self._folder / f"{generation_ms}.{part}"

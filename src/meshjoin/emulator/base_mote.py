@@ -16,7 +16,7 @@ from meshjoin.base.store import NUMBERS_PER_MS, CatalogCopy, Store
 from meshjoin.base.store_file import StoreWatch, once_not_in_use, require_own_log
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
-from meshjoin.emulator.backups import Backups
+from meshjoin.emulator.backups import BACK_UP_EVERY_MS, Backups
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.losses import Losses, Progress, ends_of, key_of
 from meshjoin.emulator.medium import Medium
@@ -27,7 +27,6 @@ from meshjoin.emulator.run_folder import RunFolder
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.serve.cursors import Cursors
 
-BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 IN_TRANSIT_MS = (
     1_000  # a report as new as this may have been sent, and not have arrived. Inside those 2 s too
 )

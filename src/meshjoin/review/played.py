@@ -11,10 +11,10 @@ from meshjoin.scenario.rows import read_json
 
 def scenario_folder(run: Path, given: Path | None) -> Path:
     """The one that was given, or else the one that the run names."""
-    if not (run / "outages.csv").exists():
+    facts = read_json(run / "run.json") if (run / "outages.csv").exists() else None
+    if not (isinstance(facts, dict) and "ended_ms" in facts):  # the other files may be of an earlier stop
         raise ScenarioError.at(run, None, "this is not the folder of a run that has ended")
-    facts = read_json(run / "run.json")
-    folder = given or run / str(facts.get("scenario", "") if isinstance(facts, dict) else "")
+    folder = given or run / str(facts.get("scenario", ""))
     if not given and not (folder / "scenario.toml").exists():
         raise ScenarioError.at(run, None, "its scenario has moved: give it with --scenario")
     return folder

@@ -128,6 +128,17 @@ def restore(run, backup):
     backup.rename(run / "base.sqlite")
 
 
+def test_a_store_that_is_a_link_is_refused_until_it_is_put_back(tmp_path):
+    live = LiveRun(SCENARIO, run := tmp_path / "run", Options(100))
+    script(live, (130, live.stop))
+    store = run / "base.sqlite"
+    store.symlink_to(far := store.rename(tmp_path / "far.sqlite"))
+    assert_is_refused(run, "is a link")
+    far.replace(store)
+    LiveRun(SCENARIO, run, Options(100, resume=True)).run()
+    assert json.loads((run / "run.json").read_text())["finished"]
+
+
 def assert_ends_with_every_window(scenario, run):
     LiveRun(scenario, run, Options(200, resume=True)).run()
     assert_has_every_window(scenario, run)
