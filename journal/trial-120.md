@@ -34,3 +34,5 @@ No recent change of the scheduler causes it. Replayed from 1215 s, it is late wi
 
 **A mend was built:** what is owed by nodes that are in doubt, or unheard since the roll call, takes no room in the window from those that have been heard. Together with that of [412](trial-412.md), the whole
 trial holds, and the replay is late with 3 of the 12. In the one of those that was traced, the batch of some 70 sources is lost, and the window stays full of requests for the partition until the deadline.
+
+It is not in. With the mends of 412 and 6071 it was [run on other large trials](three-mends-for-the-last-seconds.md): this one held, and those in lasting overload grew worse.

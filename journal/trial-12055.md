@@ -10,7 +10,7 @@ Batches that waited for the base came over 40 s late, so from 1080 to 1096 s it 
 It held by luck. Replayed from 1035 s with six other seeds of the air, `42876b1` is late in 4 and `8538d5e` in 5. But `8538d5e` names far more sources: 1,929 against 139.
 That is not its scheduler: the old rules, from the same state, name 1,013 in three seeds where the new name 1,026. Which change to the nodes or the planner led to a worse state, if any did, was not traced.
 
-**Fix.** None is in yet.
+**Fix.** None. It holds with [three mends that were left out](three-mends-for-the-last-seconds.md), as they make a lasting overload worse.
 
 **Test.** The saved trial.
 

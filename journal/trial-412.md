@@ -14,7 +14,7 @@
 The weakness is old, and recent rules may have made it worse. Replayed from 1305 s, it is late with 11 of 16 seeds of the air, and with 6 of 16 under the scheduler of `42876b1`. So few runs
 cannot tell those apart. To remove the trickle during a bare flood, or the priority of those that answered the roll call, leaves 2 and 3 of five late seeds late.
 
-**Fix.** One was built. Once half of a window's time has gone, a flood for stranded batches also names the sources that an earlier flood failed to fetch, if they are no more than 300.
+**Fix.** None is in. One was built, and [left out with its two fellows](three-mends-for-the-last-seconds.md). Once half of a window's time has gone, a flood for stranded batches also names the sources that an earlier flood failed to fetch, if they are no more than 300.
 Together with the mend of [120](trial-120.md), the whole trial holds, and the replay is late with 2 of the 16: none of the 8 on which it was developed, and 2 of 8 others, where 6 were. Most are complete with only 2 to 9 s to spare.
 
 **Test.** The saved trial.

@@ -57,7 +57,7 @@ with the urgent requests. The window to 1380 s goes the same way, from 1414 to 1
 The scheduler's changes since `42876b1` are not the cause. From the same state its old rules are late in 2 of 3 seeds of the air, the same two as the new.
 The whole trial holds at `42876b1` on these faults. Which change to the nodes or the planner led to another state was not traced.
 
-**Tried, and not in yet.** In its last chance a window is asked for despite a jam, and if it lacks more than a few, parents and the backlog wait. Replayed from 2025 s:
+**Tried, and left out.** In its last chance a window is asked for despite a jam, and if it lacks more than a few, parents and the backlog wait. Replayed from 2025 s:
 
 | | seeds of the air that are late |
 |---|---|
@@ -70,4 +70,4 @@ The whole trial holds at `42876b1` on these faults. Which change to the nodes or
 | they wait, and a trickle is asked for throughout a jam | 1 of 3 |
 
 With both, the window to 1380 s holds in 3 of 3 seeds from 1395 s. In real overload it changes little: over three seeds, 741 sources are named against 729 in an incident of trial 940002, and 4 against 14 in one of trial 120.
-With it, whole runs of 6071 and 12055 are on time. It came too late to be run on the other large trials.
+With it, whole runs of 6071 and 12055 are on time. But in trial 940003 it [keeps a real jam going](three-mends-for-the-last-seconds.md), and the backlog starves.

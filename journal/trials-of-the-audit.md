@@ -26,3 +26,4 @@
 
 **Tried and failed.** To end a jam sooner, to give probes only a share of the window, and to cap timeouts: see [there](outage-inflates-the-usual-delay.md). A larger window for the backlog of 940003
 [only lengthened its queues](backlog-starves.md). It needs fewer bytes. To replay the batches that relays have joined was not tried.
+[Three mends for a window's last seconds](three-mends-for-the-last-seconds.md) cured none of the seven, and made 940003 worse.
