@@ -6,10 +6,10 @@
 
 **Cause.** The guide said to drop a report whose `id` had been seen. The lost ones had not been.
 
-**Fix.** The guide says to drop any whose number is not above the last that was taken. Numbers rise across a loss of the store.
+**Fix.** The guide says to drop a report if one of the same window is held, with the same or a higher number. Numbers rise across a loss of the store.
 
-**Test.** None, as only words have changed. The tester's consumer is right with the new rule.
+**Test.** None, as only words have changed. An independent consumer that follows the new rule is right after a rollback and after a wipe.
 
 **Cost.** None.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** To drop every report with a lower number. After a wipe, the broker's queue has the only copy of some windows, and an independent check lost ten that way.

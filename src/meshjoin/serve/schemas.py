@@ -129,7 +129,7 @@ class Missing(BaseModel):
 
 class Report(BaseModel):
     id: str = Field(
-        description="Unique across runs. Within one, drop a report whose number is not above your last."
+        description="Unique across runs. Of a window's reports, the one with the highest number counts."
     )
     report: int = Field(description="Rises in order of publication, and jumps when the base restarts.")
     follows: int = Field(description="The report before it, of any query, or 0. So a gap shows.")

@@ -48,3 +48,27 @@ def test_errors_of_the_sql_itself_cost_no_other_window_its_try(tmp_path, monkeyp
         base.catalog.running[0].answerer.answer(readings(WEST))
     tried, reports = work_off(tmp_path, monkeypatch, caught.value)
     assert tried == FAILING and all(report.status == "complete" for report in reports[FAILING:])
+
+
+@pytest.mark.parametrize(("name", "tries"), [("q", 1), ("other", 30)])
+def test_a_text_that_overruns_makes_way_for_the_one_that_replaces_it(tmp_path, monkeypatch, name, tries):
+    base, workers, tried = Base(tmp_path / "base.sqlite"), ByHand(), []
+    base.submit(TOTALS)
+    [old], publisher = base.catalog.running, Publisher(base.store, base.catalog, workers)
+    text = f"CREATE QUERY {name} AS SELECT count(*) FROM rain WINDOW TUMBLING (SIZE 30 SECONDS)"
+    assert (base.api.replace if name == "q" else base.api.submit)(900_000, text).admitted
+
+    def answer(held, _):
+        tried.append(held)
+        raise QueryFailed("it needs more than 15 s of processor time")
+
+    monkeypatch.setattr(old.answerer, "answer", answer)
+    statements = [
+        Statement(entry, START_MS + 30_000 * n, None, {}, (), (), True, readings())
+        for n, entry in enumerate([old] * 30 + base.catalog.running[-1:])
+    ]
+    publisher.submit(10**7, statements, Evidence(readings(), (), 0))
+    workers.finish()
+    *failed, new = publisher.publish(10**7).values()
+    assert (len(tried), len(failed), new.status) == (tries, 30, "complete")
+    assert not any(report.final for report in failed[tries:]), "they are tried later"

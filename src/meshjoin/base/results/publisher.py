@@ -99,6 +99,10 @@ class Publisher:
             store.add_evidence(evidence.records, evidence.floor_ms, evidence.first_ms)
         upto_chunk = store.last_chunk
         self._jobs |= {each: _Job(self._start(each), now_ms, upto_chunk) for each in statements}
+        newest = {each.queue: each.entry.record.id for each in statements}
+        for waiting in self._jobs:
+            if (id_ := waiting.entry.record.id) < newest.get(waiting.queue, id_):
+                self._overruns[id_].is_in_the_way = True
 
     def publish(self, now_ms: int) -> dict[Statement, Report | None]:
         """The statements that have been answered since the last call, each with its report. That is None
