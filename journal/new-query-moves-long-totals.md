@@ -6,13 +6,14 @@
 
 **Cause.** A summary is left to the base if other queries bring its sources' readings anyway. That took effect in the middle of the window, so no source summed the hour, and 55 minutes of readings had to be fetched within 60 s.
 
-**Fix.** A summary that is more than five minutes into a pane stays at its sources until that pane has ended. The tester's case is now complete within 9 s.
+**Fix.** A summary that is more than a minute into a pane stays at its sources until that pane has ended. The tester's case is now complete within 9 s.
 
-**Test.** `test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh` in `tests/stories/test_summaries.py`.
+**Test.** `test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh` and the test after it, in `tests/stories/test_summaries.py`.
 
 **Cost.** Beside such a listing, each source sends its totals once more.
 
 **Tried and failed.** To keep long summaries at their sources for good. An independent check showed that this is worse: beside a listing the base had all the readings, and now one outage at the hour [lost the totals](lost-total-is-fetched-raw.md), and held up the listing too.
+To let a summary move up to five minutes into a pane. A second check showed that this is too late: of 600 sources, 113 were named at the deadline.
 
 **Still open** (`new-round-moves-long-totals`). Sources can sum only panes that are a whole number of rounds. A new window of 7 s makes the rounds 21 s, and the hour goes to the base as before. No window of a multiple of 5 s that was tried does that.
 A restart of the base between the submission and the pane's end does the same, as it forgets where the summary ran.

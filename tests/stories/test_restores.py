@@ -1,5 +1,6 @@
 """An operator puts a backup in the place of the base's store, before or after other losses."""
 
+import shutil
 import sqlite3
 from contextlib import closing
 from dataclasses import replace
@@ -56,6 +57,15 @@ def test_a_rollback_does_not_bring_back_the_store_that_a_backup_has_replaced(bac
     mesh.run_to(800).simulation.inject(Fault(800_000, 810_000, "rollback", (0,), back_s * 1000))
     assert_has_every_window(mesh)
     assert [report for report in mesh.reports() if report.reported_at < 800_000] == kept
+
+
+def test_a_rollback_to_before_the_backups_were_deleted_is_judged_by_what_it_took():
+    mesh = in_a_storm().run_to(700)
+    kept = mesh.reports()
+    shutil.rmtree(mesh.folder / "base.backups")
+    mesh.run_to(800).simulation.inject(Fault(800_000, 810_000, "rollback", (0,), 300_000))
+    assert_has_every_window(mesh)
+    assert mesh.reports()[: len(kept)] == kept
 
 
 @pytest.mark.parametrize("restored_s", [605, 615, 800], ids=["inside it", "just after", "long after"])

@@ -60,12 +60,14 @@ class Backups:
     def wipe(self, now_ms: int) -> None:
         self._go_back(_ALWAYS_MS - 1, now_ms)
 
-    def roll_back(self, now_ms: int, back_ms: int) -> None:
-        """If somebody has deleted the backups of that time, it goes back only to the oldest that is left."""
-        then_ms = now_ms - back_ms
-        if then_ms >= BACK_UP_EVERY_MS:  # before the first backup, the store counts as empty
-            then_ms = max([then_ms, *self._generations_ms()[:1]])
+    def roll_back(self, now_ms: int, back_ms: int) -> int:
+        """Returns how far: if the backups of that time have been deleted, only to the oldest that is left."""
+        then_ms, kept_ms = now_ms - back_ms, self._generations_ms()
+        # Before the first backup the store counts as empty, and so it does before one that is empty.
+        if then_ms >= BACK_UP_EVERY_MS and kept_ms and self._path(kept_ms[0], "copy").stat().st_size:
+            then_ms = max(then_ms, kept_ms[0])
         self._go_back(then_ms, now_ms)
+        return now_ms - then_ms
 
     def begin_anew(self) -> None:
         """Another store has been put in its place. No rollback may bring back the one that was moved away,

@@ -141,7 +141,9 @@ class BaseMote(Mote):
         if fault.kind == "wipe":
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
-            self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+            back_ms = self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+            if back_ms < fault.back_ms:
+                self.losses.shortened_ms.append((fault.start_ms, back_ms))
         self._watch.forget()
         self.losses.disowned.append(self._folder.insist(self._numbers_lost))
         self.losses.seen = self._folder.insist(self._folder.archive().progress)

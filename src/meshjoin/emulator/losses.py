@@ -45,6 +45,8 @@ class Losses:
         default_factory=list
     )  # by the faults that have begun their harm
     restored_ms: list[int] = field(default_factory=list)
+    shortened_ms: list[tuple[int, int]] = field(default_factory=list)
+    """The start of each rollback that lacked the backups to go all the way, and how far back it went."""
     stuck_ms: int = 0  # when the base was last unable to commit, or fell silent
     reported_ms: int = 0  # the store's time when it was last seen to have a new report, in a live run
     disowned: list[tuple[int, int]] = field(default_factory=list)

@@ -180,6 +180,8 @@ class World:
             facts["outlived_wipe"] = list(outliving)
         if restored_ms := self.base.losses.restored_ms:
             facts["restored_ms"] = restored_ms
+        if shortened_ms := self.base.losses.shortened_ms:
+            facts["shortened_ms"] = shortened_ms
         if legs := self.base.losses.legs:
             facts["resumed_ms"] = [Leg._make(leg).stopped_ms for leg in legs]
         if unwritable_ms := self.base.losses.unwritable_ms:

@@ -29,7 +29,7 @@ BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of wh
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
 SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many of them have readings to fetch
-MOVABLE_MS = 300_000  # into a pane. Later, its earlier readings could not all be fetched by the deadline
+MOVABLE_MS = 60_000  # into a pane: two rounds. Later, its earlier readings may take too long to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 

@@ -88,6 +88,7 @@ class Record:
     ended_ms: int | None  # None if the run does not say
     finish_ms: int  # later than the scenario's if the base had to catch up. 0 if the run does not say
     restored_ms: list[int]  # when the base's store was found to have gone back, with no fault to cause it
+    shortened_ms: Mapping[int, int]  # by its start, how far a rollback went whose backups had been deleted
     resumed_ms: list[int]  # where the run had been stopped, each time that it was resumed
     unwritable_ms: list[tuple[int, int]]  # the spans in which the base said that it could not commit
     program_failures: int  # exceptions, each of which outages.csv lists as a crash
@@ -154,6 +155,7 @@ def read_record(folder: Path) -> Record:
         ended_ms=run.get("ended_ms"),
         finish_ms=run.get("finish_ms", 0),
         restored_ms=run.get("restored_ms", []),
+        shortened_ms=dict(run.get("shortened_ms", [])),
         resumed_ms=run.get("resumed_ms", []),
         unwritable_ms=run.get("unwritable_ms", []),
         program_failures=run.get("program_failures", 0),

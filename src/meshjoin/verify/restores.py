@@ -2,10 +2,10 @@
 
 The emulator lists that as a rollback, to where the backup ends. Unlike any other, it brings back what later
 wipes and rollbacks had taken, so to the base those were only crashes. And the store's history begins anew,
-so that no later rollback goes back further than the backup.
+so that no later rollback goes back further than the backup. Nor does one go back beyond a deletion of it.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from meshjoin.deployment import BASE
@@ -15,7 +15,9 @@ from meshjoin.verify.outages import FOREVER_MS, LOSES_LOG
 STOP_MS = 5_000  # of mesh time, from a stop until the resumed run boots
 
 
-def as_restored(faults: Sequence[Fault], restored_ms: Collection[int]) -> Iterator[Fault]:
+def as_restored(
+    faults: Sequence[Fault], restored_ms: Collection[int], shortened_ms: Mapping[int, int]
+) -> Iterator[Fault]:
     losses = [fault for fault in faults if BASE in fault.nodes and fault.kind in LOSES_LOG]
     kept_ms = {f.start_ms: f.start_ms - f.back_ms for f in losses if _is_restore(f, restored_ms)}
     for fault in faults:
@@ -24,6 +26,8 @@ def as_restored(faults: Sequence[Fault], restored_ms: Collection[int]) -> Iterat
             own = replace(fault, kind="crash")
         elif fault in losses and earlier_ms and not _is_restore(fault, restored_ms):
             own = replace(fault, back_ms=min(fault.back_ms, fault.start_ms - kept_ms[max(earlier_ms)]))
+        if fault in losses and fault.start_ms in shortened_ms:
+            own = replace(own, back_ms=min(own.back_ms, shortened_ms[fault.start_ms]))
         if own != fault and (others := tuple(node for node in fault.nodes if node != BASE)):
             yield replace(fault, nodes=others)
             own = replace(own, nodes=(BASE,))

@@ -95,9 +95,8 @@ def verify(
     stops_ms = {*record.resumed_ms, *stops_among([*scenario.faults, *also_faults], nodes)}
     excused_ms = tuple(ms for ms in record.restored_ms if operated or ms - 1 in stops_ms)
     operated = operated or record.speed is not None
-    scenario = replace(
-        scenario, faults=tuple(as_restored([*scenario.faults, *also_faults], record.restored_ms))
-    )
+    happened = as_restored([*scenario.faults, *also_faults], record.restored_ms, record.shortened_ms)
+    scenario = replace(scenario, faults=tuple(happened))
     scenario = prolonged(scenario, record.finish_ms) if record.restored_ms or record.speed else scenario
     scenario, planned_ms = cut_short(scenario, record.ended_ms), scenario.deployment.settings.finish_ms
     deployment, faults, ratios = scenario.deployment, scenario.faults, delivery_ratios(scenario)
