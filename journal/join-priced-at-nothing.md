@@ -6,10 +6,10 @@
 
 **Cause.** Pricing cannot tell which column a name in such a list stands for, and it stops splitting a union at a bound. What it cannot see it leaves out.
 
-**Fix.** Both are refused, with a plainer spelling (`query/answers/uncountable.py`): a list of names over a table or a `*`, in a join that reads sensor tables twice or more, and a union that pricing leaves unsplit, in one that reads them over eight times. A text that was admitted earlier goes on.
+**Fix.** Both are refused, with a plainer spelling (`query/answers/uncountable.py`): a list of names over a table or a `*`, in a join that reads sensor tables twice or more, and a union that pricing leaves unsplit, in one that reads them over [fifteen times](three-table-union-is-refused.md). A text that was admitted earlier goes on.
 
 **Test.** `tests/base/catalog/test_budget.py::test_a_join_of_readings_that_would_be_priced_at_nothing_is_refused`
 
-**Cost.** They are refused even if their windows are small. A text that reads sensor tables over eight times is unnested twice.
+**Cost.** They are refused even if their windows are small. A text that reads sensor tables over fifteen times is unnested twice.
 
 **Tried and failed.** Nothing. To raise the bound only moves it, since each `WITH` can double the parts.

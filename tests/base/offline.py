@@ -17,7 +17,7 @@ from meshjoin.net.timing import usual_shape
 from meshjoin.node import fragments
 from meshjoin.node.join import merge, start_batch
 from meshjoin.planner.compiler import compile_plan
-from meshjoin.planner.placement import peaks, place
+from meshjoin.planner.placement import BlockKey, keyed_blocks, peaks, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Readings
@@ -29,8 +29,6 @@ from tests.stories.mesh import deployment_of
 
 START_MS, MIDDLE_MS, END_MS = 240_000, 270_000, 300_000
 """The first round that is owed, and its two windows."""
-KEY = (1, 0)
-"""Of the first query's block."""
 WET = {"rain": 90, "soil": 970}
 
 
@@ -68,6 +66,10 @@ class Offline:
         self.dossier = self.windows.dossier
         self.subscriptions = Subscriptions(self.dossier.ledger.anything, is_first_life)
         self.intake = Intake(self.deployment, self.dossier, self.subscriptions)
+
+    def key(self, query_id=1) -> BlockKey:
+        """Of that query's first block."""
+        return next(iter(keyed_blocks(query_id, self.catalog.entry(query_id).query)))
 
     def save(self) -> None:
         Publisher(self.store, self.catalog).submit(self.now_ms, [], self.dossier.unsaved())

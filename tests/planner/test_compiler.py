@@ -23,7 +23,7 @@ def loaded(log):
 
 def test_nodes_work_out_the_same_pairs_as_the_base():
     log, serves = compiled(FLASH_FLOOD)
-    plan, [number], [block] = loaded(log), serves[1, 0], queries_of(FLASH_FLOOD)[1].blocks
+    plan, [[number]], [block] = loaded(log), serves.values(), queries_of(FLASH_FLOOD)[1].blocks
     gauges = [source for source in range(plan.size) if plan.table_of[source] == 0]
     pairs = {(plan.nodes[g], plan.nodes[p]) for g in gauges for p in members(plan.partners_in(number, 0, g))}
     join = WORKLOAD.join(block)
@@ -62,5 +62,6 @@ def test_a_log_that_outgrows_the_flash_is_written_afresh_and_at_worst_has_everyt
         sizes.append(len(log))
     assert sizes != sorted(sizes)
     log, serves = compiled(TOTAL, workload=with_flash(4 * len(compiled(TOTAL).log)))
-    assert [loaded(log).running[number].mode for number in serves[1, 0]] == [Mode.FILTER] * 2
+    [numbers] = serves.values()
+    assert [loaded(log).running[number].mode for number in numbers] == [Mode.FILTER] * 2
     assert compiled(TOTAL, workload=with_flash(64)) == (b"", {})

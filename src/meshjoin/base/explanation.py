@@ -28,6 +28,7 @@ from meshjoin.planner.explain import (
 )
 from meshjoin.planner.forecast import season_days
 from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.plan import Snapshot, make_plan
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -63,7 +64,7 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     )
     plan = make_plan(workload, replace(snapshot, quality=mesh.quality))
     assert plan.parent
-    placements = [plan.placed[study.query_id, at] for at in range(len(query.blocks))]
+    placements = [plan.placed[key] for key in keyed_blocks(study.query_id, query)]
     blocks = describe_blocks(workload, placements)
     measured = measured_operands(workload, placements, snapshot.observed)
     in_mesh = [block["in_mesh"] for block in blocks]

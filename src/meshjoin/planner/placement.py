@@ -33,8 +33,11 @@ MOVABLE_MS = 300_000  # into a pane. Later, its earlier readings could not all b
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
-BlockKey = tuple[int, int]
-"""A query's id, and the place of one of its blocks."""
+BlockKey = tuple[int, int, str]
+"""A query's id, and the place and the digest of one of its blocks.
+
+Evidence is stored under it. A text is planned anew at each start, perhaps by another version, and what was
+gathered for the block that used to stand in that place must not vouch for this one."""
 
 
 class Placement(NamedTuple):
@@ -44,6 +47,10 @@ class Placement(NamedTuple):
     window_ms: int = 0
     by_source: bool = False  # the window has several panes, so a source's totals must be kept apart
     is_unfiltered: bool = False
+
+
+def keyed_blocks(query_id: int, query: Query) -> dict[BlockKey, Block]:
+    return {(query_id, at, block.digest): block for at, block in enumerate(query.blocks)}
 
 
 def pane_ms(query: Query) -> int:
@@ -80,7 +87,9 @@ def _place_all(
     staying: frozenset[BlockKey],
 ) -> dict[BlockKey, Placement]:
     """Remembered, because the planner runs after every round and the queries seldom change."""
-    blocks = {(id_, at): (query, block) for id_, query in queries for at, block in enumerate(query.blocks)}
+    blocks = {
+        key: (query, block) for id_, query in queries for key, block in keyed_blocks(id_, query).items()
+    }
     if strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY):
         is_unfiltered = strategy == Strategy.SHIP_ALL
         return {
@@ -129,7 +138,7 @@ def peaks(
     A window's peak is the peak of its panes', so a table is cut into panes that suit all its windows."""
     signs: dict[str, set[int]] = {}
     panes_ms: dict[str, int] = {}
-    for (id_, _), (block, *_) in placed.items():
+    for (id_, *_), (block, *_) in placed.items():
         for side, table in enumerate(block.tables):
             signs.setdefault(table, set()).add(workload.join(block).direction(side))
             panes_ms[table] = math.gcd(panes_ms.get(table, round_ms), pane_ms(queries[id_]))

@@ -13,8 +13,9 @@ With `Flags` or `Totals` the predicates are exactly the SQL's and never mention 
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
+from hashlib import blake2s
 
 from meshjoin.query.model import Derived, Expr
 
@@ -89,6 +90,10 @@ class Block:
     joint: Expr
     result: Matches | Flags | Totals
     derived: tuple[Derived, ...] = ()
+    digest: str = field(init=False, repr=False, compare=False)  # of all the above, the same in every process
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "digest", blake2s(repr(self).encode(), digest_size=8).hexdigest())
 
 
 @dataclass(frozen=True)

@@ -310,6 +310,23 @@ def test_a_join_of_readings_that_would_be_priced_at_nothing_is_refused(submit, s
     assert decision.admitted if admitted else "cannot be priced" in str(decision.reason), decision
 
 
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT node, v FROM u JOIN nodes USING (node) "
+        "WHERE v > (SELECT avg(v) FROM u) + 2 * (SELECT stddev(v) FROM u)",
+        "SELECT a.node, hi, lo, mean FROM (SELECT node, max(v) hi FROM u GROUP BY 1) a "
+        "JOIN (SELECT node, min(v) lo FROM u GROUP BY 1) b ON a.node = b.node "
+        "JOIN (SELECT node, avg(v) mean FROM u GROUP BY 1) c ON a.node = c.node",
+    ],
+)
+def test_a_union_of_three_parts_that_is_named_three_times_is_not(submit, select):
+    parts = "SELECT node, mm v FROM rain", "SELECT node, saturation FROM soil", "SELECT node, -mm FROM rain"
+    common = f"WITH u AS ({' UNION ALL '.join(parts)})"
+    decision = submit(f"{common} {select}", "TUMBLING (SIZE 30 SECONDS)", deployment=villages(1, 12))
+    assert decision.admitted, decision
+
+
 @known_issue("rows that admission cannot count")
 def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
     select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000000) r JOIN soil s {NEAR}"

@@ -40,3 +40,10 @@ def test_a_cast_that_no_value_could_pass_is_refused(condition, tmp_path):
 )
 def test_one_that_some_could_is_admitted(condition, tmp_path):
     assert decision_on(condition, tmp_path).reason is None
+
+
+@pytest.mark.parametrize("nan", ["'NaN'::DOUBLE", "(0 / 0)"])
+def test_a_nan_in_the_plan_neither_breaks_the_check_nor_hides_a_cast(nan, tmp_path_factory):
+    assert decision_on(f"mm * {nan} > 1", tmp_path_factory.mktemp("good")).reason is None
+    refused = decision_on(f"mm * {nan} > 1 AND pos = 1", tmp_path_factory.mktemp("bad"))
+    assert "cannot be compared with" in str(refused.reason)

@@ -10,7 +10,7 @@ from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import peaks, place
 from meshjoin.planner.plan import Effort
 from meshjoin.planner.strategy import Strategy
-from tests.base.offline import END_MS, KEY, Offline
+from tests.base.offline import END_MS, Offline
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query
 
 COLUMNS = "relay relay", "rain soil soil"
@@ -48,14 +48,14 @@ def test_a_new_query_makes_a_new_edition_and_batches_of_the_old_one_can_still_be
     assert not replanned(base, controller) and not controller.is_out_of_date
     submit(base, FLASH_FLOOD)
     assert controller.is_out_of_date and replanned(base, controller)
-    assert controller.editions[first.plan.checksum].serves.keys() == {KEY}
-    assert controller.edition.serves.keys() == {KEY, (2, 0)}
+    assert controller.editions[first.plan.checksum].serves.keys() == {base.key()}
+    assert controller.edition.serves.keys() == {base.key(), base.key(2)}
 
 
 def test_the_same_question_under_another_name_costs_the_mesh_nothing(tmp_path):
     base, controller = running(tmp_path, FLASH_FLOOD)
     submit(base, query("again"))
-    assert not replanned(base, controller) and controller.edition.serves.keys() == {KEY, (2, 0)}
+    assert not replanned(base, controller) and controller.edition.serves.keys() == {base.key(), base.key(2)}
 
 
 def test_an_edition_waits_until_the_round_has_been_collected(tmp_path):
@@ -101,9 +101,9 @@ def test_but_not_a_block_that_needs_more_than_its_peaks_although_it_runs_the_fra
     base = Offline(tmp_path, COLUMNS, FLAGS, FLASH_FLOOD)
     queries = {entry.record.id: entry.query for entry in base.catalog.owing}
     placed = place(base.workload, queries, Strategy.AUTO, 30_000)
-    thinned = peaks(base.workload, queries, {KEY: placed[KEY]}, 30_000)
+    thinned = peaks(base.workload, queries, {base.key(): placed[base.key()]}, 30_000)
     log, serves = compile_plan(base.workload, placed, 30_000, thinned, b"")
-    assert thinned and served_by(base.workload, queries, placed, log) == {KEY: serves[KEY]}
+    assert thinned and served_by(base.workload, queries, placed, log) == {base.key(): serves[base.key()]}
 
 
 def test_a_full_disk_does_not_stop_a_plan(tmp_path, disk):

@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.base.evidence import chains
 from meshjoin.wire.messages import Hole
-from tests.base.offline import KEY, START_MS, Offline
+from tests.base.offline import START_MS, Offline
 from tests.stories.mesh import FLAGS, FLASH_FLOOD
 
 GAUGE, ROUND_MS = 1, 30_000
@@ -29,7 +29,7 @@ class Chain:
 
     def known(self):
         """The rounds for which the gauge lacks nothing. In each, the base must have its highest reading."""
-        views = {round_: self.base.dossier.view(KEY, *self.span(round_)) for round_ in range(8)}
+        views = {round_: self.base.dossier.view(self.base.key(), *self.span(round_)) for round_ in range(8)}
         found = [round_ for round_, view in views.items() if not view.lacking(GAUGE)]
         for round_ in found:
             logged = {values[0] for _, values in self.base.log(GAUGE, *self.span(round_))}

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.base.offline import KEY, MIDDLE_MS, START_MS, Offline
+from tests.base.offline import MIDDLE_MS, START_MS, Offline
 from tests.stories.mesh import TOTAL, summary
 
 FIELD = ("rain rain soil soil",)
@@ -9,7 +9,7 @@ WINDOW = START_MS, MIDDLE_MS
 
 def pairs(base, excluded=()):
     join = base.workload.join(base.catalog.owing[0].query.blocks[0])
-    return sum(row[0] for row in base.dossier.partials(KEY, join, *WINDOW, excluded)().values())
+    return sum(row[0] for row in base.dossier.partials(base.key(), join, *WINDOW, excluded)().values())
 
 
 @pytest.mark.parametrize(
@@ -37,7 +37,7 @@ def test_a_source_can_be_left_out_unless_it_is_inside_a_sum(tmp_path):
     base = Offline(tmp_path, FIELD, TOTAL)
     base.take_batch([1, 3, 4])
     base.take_log(2)
-    assert base.dossier.merged(KEY, *WINDOW).nonzero()[0].tolist() == [1, 3, 4]
+    assert base.dossier.merged(base.key(), *WINDOW).nonzero()[0].tolist() == [1, 3, 4]
     assert pairs(base, excluded=[2]) == 2 * 9
 
 
@@ -47,7 +47,7 @@ def test_what_was_saved_survives_a_restart_and_the_rest_is_lacking_again(tmp_pat
     base.save()
     base.take_batch([2])
     base.restart()
-    view = base.dossier.view(KEY, *WINDOW)
+    view = base.dossier.view(base.key(), *WINDOW)
     assert [node for node in base.sources if view.lacking(node)] == [2] and pairs(base) == 2 * 9
     base.take_log(2)
     assert pairs(base) == 4 * 9
@@ -68,13 +68,13 @@ def test_an_excluded_source_is_left_out_of_every_pane_of_a_hopping_total(tmp_pat
     base = Offline(tmp_path, FIELD, summary("q", "SELECT count(*), sum(mm) FROM rain", window))
     edition, join = base.edition(round_ms=pane_ms), base.catalog.owing[0].joins[0]
     base.take_batch([1, 2], edition, START_MS + pane_ms)
-    assert not len(base.dossier.view(KEY, *span).readings.ts), "the pane must come as totals"
+    assert not len(base.dossier.view(base.key(), *span).readings.ts), "the pane must come as totals"
     if second_pane == "batch":
         base.take_batch([1, 2], edition, span[1])
     else:
         base.take_log(1, START_MS + pane_ms, span[1])
         base.take_log(2, START_MS + pane_ms, span[1])
-    assert not base.dossier.merged(KEY, *span).any()
-    totals = [base.dossier.partials(KEY, join, *span, excluded)() for excluded in ([], [1], [2])]
+    assert not base.dossier.merged(base.key(), *span).any()
+    totals = [base.dossier.partials(base.key(), join, *span, excluded)() for excluded in ([], [1], [2])]
     each = (24, 24 * 90)
     assert totals == [{1: each, 2: each}, {2: each}, {1: each}]

@@ -7,7 +7,7 @@ from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Hole, Logged
 from meshjoin.wire.series import Shape
-from tests.base.offline import END_MS, KEY, MIDDLE_MS, START_MS, WET, Offline
+from tests.base.offline import END_MS, MIDDLE_MS, START_MS, WET, Offline
 from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL
 
 PAIR = ("rain soil soil",)
@@ -19,7 +19,7 @@ def test_a_plans_numbers_become_stations_and_blocks(tmp_path):
     coverage = base.take_batch(base.sources).coverage
     assert sorted(coverage.covered) == base.sources
     assert {output: [*rows.values()] for output, rows in coverage.results.items()} == {
-        (KEY, start_ms): [(18, 18 * 1_060)] for start_ms in (START_MS, MIDDLE_MS)
+        (base.key(), start_ms): [(18, 18 * 1_060)] for start_ms in (START_MS, MIDDLE_MS)
     }
 
 
@@ -34,7 +34,7 @@ def test_readings_that_continue_others_are_read_only_if_the_base_has_those(tmp_p
     logged = {node: base.log(node, END_MS, END_MS + 60_000) for node in base.sources}
     unread = sorted(taken.coverage.unread)
     assert (taken.readings, unread) == ((logged, []) if has_round_before else ({}, base.sources))
-    assert bool(base.dossier.view(KEY, END_MS, END_MS + 30_000).lacking(GAUGE)) != has_round_before
+    assert bool(base.dossier.view(base.key(), END_MS, END_MS + 30_000).lacking(GAUGE)) != has_round_before
 
 
 @pytest.mark.parametrize("has_crossed", [False, True])
@@ -46,11 +46,11 @@ def test_a_join_over_two_rounds_is_proved_by_the_second_alone(tmp_path, sql, has
     edition = base.edition(round_ms=30_000)
     for nodes in ([GAUGE, PROBE], [OTHER]):
         base.take_batch(nodes, edition, MIDDLE_MS)
-    assert base.dossier.view(KEY, START_MS, END_MS).lacking(PROBE)
+    assert base.dossier.view(base.key(), START_MS, END_MS).lacking(PROBE)
     for nodes in ([GAUGE, PROBE], [OTHER]):
         base.take_batch(nodes, edition, END_MS, before=base.joined(nodes, edition, MIDDLE_MS))
     assert base.step() == {}
-    [report] = (report for report in base.reports() if report.query_id == KEY[0])
+    [report] = (report for report in base.reports() if report.query_id == base.key()[0])
     assert report.status == "complete" and base.rows(report) == base.truth(report) != []
 
 

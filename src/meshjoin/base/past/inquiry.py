@@ -29,7 +29,7 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
-NO_BLOCK = (-1, 0)  # a key that no plan has, so that no batch vouches for anything
+NO_BLOCK = (-1, 0, "")  # a key that no plan has, so that no batch vouches for anything
 
 
 class Finding(NamedTuple):

@@ -22,7 +22,7 @@ import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.errors import UnreadableStore
-from meshjoin.base.results.answers import ADDED, PROVISIONAL, unpacked
+from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
 from meshjoin.base.store_file import (
     connect,
@@ -291,6 +291,8 @@ class Archive:
             flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
             return pa.schema([*answerer.schema, *flags]).empty_table()
         [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report]) or [(None,)]
+        if stored is None and not report.is_summary:
+            stored = self._made_again(answerer, report)
         with damage_explained(self._path):
             rows = unpacked(stored)
         if answerer.query.is_summary:
@@ -338,9 +340,15 @@ class Archive:
             yield page
             page = self.reports(after=page[-1].report)
 
-    def _pair_rows(self, listing: PairListing, report: Report) -> np.ndarray:
+    def _pair_rows(self, pairs: PairListing, report: Report) -> np.ndarray:
         readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
-        return listing.rows(readings, is_new=chunks > report.after_chunk)
+        return pairs.rows(readings, is_new=chunks > report.after_chunk)
+
+    def _made_again(self, answerer: Answerer, report: Report) -> bytes | None:
+        """Its text was a plain listing of pairs when it was reported, and is planned otherwise now."""
+        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        earlier = Readings(*(column[chunks <= report.after_chunk] for column in readings))
+        return listing(answerer, readings, None, listing(answerer, earlier, None, None).stored).stored
 
     def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int) -> tuple[Readings, np.ndarray]:
         sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"

@@ -14,19 +14,19 @@ import numpy as np
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 
-BlockKey = tuple[int, int]  # a query's id, and the block's place in it
+BlockKey = tuple[int, int, str]  # a query's id, and the block's place in it and digest
 
 
 class JoinedBatch(NamedTuple):
     start_ms: int
     checksum: int  # of its plan
-    fragments: tuple[tuple[int, int, int], ...]  # that it joined: a block's key, and the fragment's number
+    fragments: tuple[tuple[int, int, int], ...]  # that it joined: a query, a block's place, and the number
 
     @classmethod
     def of(
         cls, start_ms: int, checksum: int, joined: Iterable[BlockKey], serves: Mapping[BlockKey, tuple]
     ) -> Self:
-        return cls(start_ms, checksum, tuple((*key, number) for key in joined for number in serves[key]))
+        return cls(start_ms, checksum, tuple((*key[:2], number) for key in joined for number in serves[key]))
 
 
 def pack_batches(batches: Iterable[JoinedBatch]) -> bytes:

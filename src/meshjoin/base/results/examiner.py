@@ -22,6 +22,7 @@ from meshjoin.base.results.publisher import Statement
 from meshjoin.base.store import Report
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
+from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Totals
@@ -112,10 +113,11 @@ class Examiner:
     def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""
         query, stations = window.entry.query, self._deployment.stations
-        key, span, joins = (window.entry.record.id, 0), (window.start_ms, window.end_ms), self._joins(window)
+        span, joins = (window.start_ms, window.end_ms), self._joins(window)
+        keys = list(keyed_blocks(window.entry.record.id, query))
         named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
         # A summary leaves out whoever it names, which it cannot do for a source that is inside a partial sum.
-        may_name = ~self._dossier.merged(key, *span) if query.over_partials and query.is_summary else True
+        may_name = ~self._dossier.merged(keys[0], *span) if query.over_partials and query.is_summary else True
         for (join, view), gaps in zip(joins, window.gaps, strict=True):
             was_down |= missed_by_being_down(join, view)
             no_reading |= view.no_reading & join.sources
@@ -140,7 +142,7 @@ class Examiner:
             no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
             final=not window.needs,
             readings=joins[0][1].readings if joins else self._dossier.ledger.readings(*span),
-            partials=self._dossier.partials(key, joins[0][0], *span, excluded)
+            partials=self._dossier.partials(keys[0], joins[0][0], *span, excluded)
             if query.over_partials
             else None,
         )
@@ -174,10 +176,9 @@ class Examiner:
         return [*sure, *likely, wanted & is_due, wanted]
 
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
-        blocks, query_id = window.entry.query.blocks, window.entry.record.id
         return [
-            (self._workload.join(block), self._dossier.view((query_id, at), window.start_ms, window.end_ms))
-            for at, block in enumerate(blocks)
+            (self._workload.join(block), self._dossier.view(key, window.start_ms, window.end_ms))
+            for key, block in keyed_blocks(window.entry.record.id, window.entry.query).items()
         ]
 
 

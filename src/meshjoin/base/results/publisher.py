@@ -199,6 +199,8 @@ def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> A
             answer = summary(entry.answerer, readings, partials, statement.excluded, stored)
         else:
             answer = listing(entry.answerer, readings, partials, stored)
+            if rows_before and not stored and partials is None:
+                answer = Answer(answer.total_rows)  # it began as a plain listing of pairs, and goes on as one
     except OSError:
         raise
     except Exception as error:  # even one that nobody foresaw must not reach the base's loop

@@ -10,7 +10,8 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.answers.unnesting import union_to_split, unnested
 from meshjoin.query.model import fold_case
 
-FEW_READS = 8  # a long text with no more than these is an everyday one, so it has the benefit of the doubt
+FEW_READS = 15
+"""A text with no more, as when a UNION of three tables is named five times, has the benefit of the doubt."""
 
 
 def why_uncountable(tree: exp.Expr, deployment: Deployment) -> str | None:

@@ -80,16 +80,20 @@ class Sandbox:
             offset_bytes = int(failure.details.get("position", 0))
             raise _placed(
                 select, statement, offset_bytes, _mistake(failure, sorted(self._column_names))
-            ) from None
+            ) from failure
         except RecursionError:
             raise _placed(select, statement, 0, "the query is nested too deeply") from None
         named = empty.rename_columns(list(_distinct_names(empty.column_names)))
         return Prepared(select, frozenset(tables), named.schema, query)
 
     def binds(self, select: str) -> bool:
-        with suppress(QueryError):
+        """Raises QueryError if the sandbox could not tell: what a text means must not hang on that."""
+        try:
             return bool(self.prepare(select))
-        return False
+        except QueryError as error:
+            if isinstance(error.__cause__, QueryFailed) and error.__cause__.is_overrun:
+                raise
+            return False
 
     def run(
         self,
@@ -136,7 +140,7 @@ class Sandbox:
         try:
             plan = ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
             if len(plan) <= LARGEST_TREE_BYTES:
-                check_possible(json.loads(plan))
+                check_possible(_read_plan(plan))
         except Refusal as refusal:
             return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
         except (QueryFailed, RecursionError):
@@ -149,7 +153,7 @@ class Sandbox:
         codes = pointed_codes(self._static.get(name, self.nodes) for name in sorted(tables))
         try:
             if any(codes.values()):
-                check_casts(prepared.tree, json.loads(ask("bind", prepared.select, tables)), codes)
+                check_casts(prepared.tree, _read_plan(ask("bind", prepared.select, tables)), codes)
         except Refusal as refusal:
             raise _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
@@ -190,6 +194,13 @@ def parse(select: str) -> Node:
             statements[1] if statements else {}, "a query must be a single SELECT, and change nothing"
         )
     return statements[0]["node"]
+
+
+def _read_plan(text: str) -> Node:
+    """DuckDB has its own spelling of NaN. A plan that cannot be read even so shows nothing to refuse."""
+    with suppress(ValueError):
+        return json.loads(text.replace('":NAN', '":NaN'))
+    return {}
 
 
 def _mistake(failure: QueryFailed, columns: list[str]) -> str:
