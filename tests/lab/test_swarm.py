@@ -81,7 +81,8 @@ def test_late_reports_do_not_hide_anything_worse(worst):
     assert Outcome(1, False, "", problems, 3, 1, 0).reason == f"{worst} (and 2 more)"
 
 
-def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_path):
+def test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONSAFEPATH", "1")  # as the mapper does, but only until the test ends
     elsewhere = {outcome.seed: outcome for outcome in swarm(QUICK_SEEDS, on_local_cores(2))}
     here = run_seed(QUICK_SEEDS[0], keep=tmp_path)
     assert sorted(elsewhere) == sorted(QUICK_SEEDS)
