@@ -13,6 +13,7 @@
 | `test_the_console_holds_its_place_between_two_streams_and_leaves_no_cursor_behind` | It let the console stream again just before closing it. A request that is under way can be served after `/leave`, and takes the place anew: 2 closings in 40, when aimed at that moment. | The page's streams are refused from within it, and stay so. The test waits for the first refusal. |
 | `test_a_base_that_freezes_over_the_details_of_a_query_is_missed` | It gave the browser 3 s to make a request. | It waits for the request, and then the same 3 s. |
 | `test_a_seed_replays_the_same_in_another_process_and_keeps_its_evidence` | It left `PYTHONSAFEPATH` set. If the same worker then ran `test_every_process_dies_with_a_medium_that_is_killed`, that could not import its run, and failed every time. | The variable is put back as the test ends. |
+| Any that runs a medium in the test's own process | Earlier tests leave stores open until a full collection, and `select` fails from descriptor 1,024. Over 200 were seen. It failed only after a test that was made to drop 600 readers. | `tests/conftest.py` collects before a test if over 400 files are open. |
 
 **Test.** Those above. No assertion, fault, workload or seed has changed.
 
