@@ -6,7 +6,7 @@
 
 **Cause.** A summary is left to the base if other queries bring its sources' readings anyway. That took effect in the middle of the window, so no source summed the hour, and 55 minutes of readings had to be fetched within 60 s.
 
-**Fix.** A summary that is more than a minute into a pane stays at its sources until that pane has ended. The tester's case is now complete within 9 s.
+**Fix.** A summary that is more than a minute into a pane of over five minutes stays at its sources until that pane has ended. The tester's case is now complete within 9 s.
 
 **Test.** `test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh` and the test after it, in `tests/stories/test_summaries.py`.
 
