@@ -8,8 +8,8 @@
 
 **Fix.** It is started again at once, if the store is sound and is the one that the run left. Otherwise the command ends with an error that says so, since no loss can be made good any more.
 
-**Test.** `tests/cli/test_run.py::test_a_base_that_is_killed_after_the_run_serves_again_unless_its_store_has_gone`
+**Test.** `tests/cli/test_run.py::test_a_base_that_is_killed_after_the_run_serves_again_unless_its_store_has_gone`, and `test_a_base_that_hangs_while_it_only_serves_does_not_reopen_the_run`.
 
 **Cost.** The whole store is checked before such a start, which leaves its usual notice there. The new base serves all reports and rows, but hears nothing from the mesh, so it shows the mesh's health as a base that has just started does.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first, a base that was started again because it had hung for two minutes was also given time to catch up. That reopened the run: it confirmed changes that could never take effect. An independent check found it. Now nothing prolongs a run whose folder has been written.

@@ -67,6 +67,7 @@ class World:
         """The outages that an operator has injected with no end."""
         self.storms: list[Storm] = []
         self.leg = 0
+        self.has_ended = False
         self.spoilt_flashes: list[tuple[int, int, str, int]] = []
         """The wipes and rollbacks that hosts have carried out, as the fields of their notices."""
 
@@ -170,6 +171,7 @@ class World:
 
     def finish(self, **facts: object) -> Summary:
         """Write all that the emulator knows to the run folder. `facts` go into run.json."""
+        self.has_ended = True
         traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
         if self.storms:
             self.folder.write_readings(traces)

@@ -28,7 +28,9 @@ def finish_ms(world: World) -> int:
 
 
 def note_stuck(world: World, trouble: str = "store cannot be written") -> None:
-    """The base cannot commit, so its time to catch up begins anew."""
+    """The base cannot commit, so its time to catch up begins anew. After the run it has nothing to commit."""
+    if world.has_ended:
+        return
     now_ms, losses = world.agenda.now_ms, world.base.losses
     if not losses.stuck_ms or now_ms > losses.stuck_ms + QUIET_MS:
         log.warning(
