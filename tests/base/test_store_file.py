@@ -573,3 +573,11 @@ def test_a_read_that_fails_tells_the_watch_nothing_and_it_looks_again(tmp_path, 
     path.write_bytes(b"")
     assert watch.is_disturbed()
     watch.forget()
+
+
+def test_a_log_that_its_last_reader_removes_just_as_it_is_looked_at_is_no_error(tmp_path, monkeypatch):
+    reader, open_file = sqlite3.connect(path := with_a_report(tmp_path / "base.sqlite")), Path.open
+    reader.execute("SELECT * FROM reports").fetchall()
+    assert Path(f"{path}-wal").exists()
+    monkeypatch.setattr(Path, "open", lambda *given: reader.close() or open_file(*given))
+    require_sound(path)

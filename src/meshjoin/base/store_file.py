@@ -78,8 +78,10 @@ def write_over_failed_commit(db: sqlite3.Connection, path: Path) -> bool:
 
 def require_own_log(path: Path) -> None:
     """Raises UnreadableStore. This process must not have the store open, or it would lose its locks."""
-    log_path = Path(f"{path}-wal")
-    if not (log_path.exists() and (counts := list(_counts_in(log_path)))):
+    log_path, counts = Path(f"{path}-wal"), []
+    with suppress(FileNotFoundError):  # a reader that closes the store may remove it at any moment
+        counts = list(_counts_in(log_path))
+    if not counts:
         return
     if not path.exists():
         raise UnreadableStore(
