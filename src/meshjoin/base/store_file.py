@@ -83,8 +83,10 @@ def require_own_log(path: Path) -> None:
             f"{path} is a link. Put the store itself in its place, with its -wal and -shm if it has any, "
             "and resume the run. To use another disk, move the whole run folder. Nothing has been changed"
         )
-    log_path = Path(f"{path}-wal")
-    if not (log_path.exists() and (counts := list(_counts_in(log_path)))):
+    log_path, counts = Path(f"{path}-wal"), []
+    with suppress(FileNotFoundError):  # a reader that closes the store may remove it at any moment
+        counts = list(_counts_in(log_path))
+    if not counts:
         return
     if not path.exists():
         raise UnreadableStore(
