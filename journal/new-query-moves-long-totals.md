@@ -18,3 +18,6 @@ To let a summary move up to five minutes into a pane. A second check showed that
 **Still open** (`new-round-moves-long-totals`). Sources can sum only panes that are a whole number of rounds. A new window of 7 s makes the rounds 21 s, and the hour goes to the base as before. No window of a multiple of 5 s that was tried does that.
 A restart of the base between the submission and the pane's end does the same, as it forgets where the summary ran.
 The mend would be to fetch an open window's readings before it ends, which the protocol cannot do. It was not tried.
+
+**Also open** (`new-query-moves-five-minute-totals`). A summary with panes of up to five minutes still moves at any time. 100 gauges measured each second, and a listing came 250 s into a five-minute total: its first report named 14, and it was complete after 75 s.
+Deleting `LONG_PANE_MS` mends that in the test, and left the frames of trials 1156, 135 and 952036 as they were. It changes the air of everyday windows, and has not been through the other saved trials.

@@ -147,12 +147,17 @@ def test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh(
     promised(not fetched, fetched)
 
 
-def test_a_query_that_comes_a_few_minutes_into_a_window_leaves_its_totals_in_the_mesh():
+@pytest.mark.parametrize(
+    "size_s", [600, pytest.param(300, marks=known_issue("new-query-moves-five-minute-totals"))]
+)
+def test_a_query_that_comes_a_few_minutes_into_a_window_leaves_its_totals_in_the_mesh(size_s):
     """A few minutes of readings, from hundreds of sources, would take most of the deadline."""
-    totals = summary("totals", "SELECT node, sum(mm) FROM rain GROUP BY node", "TUMBLING (SIZE 10 MINUTES)")
+    window = f"TUMBLING (SIZE {size_s} SECONDS)"
+    totals = summary("totals", "SELECT node, sum(mm) FROM rain GROUP BY node", window)
     text = summary("listing", "SELECT ts, mm FROM rain WHERE mm > 50")
     mesh = line_of("base", "relay", "rain", "rain", seconds=1800).noisy(tenths=50)
-    mesh.running(totals, ScheduledQuery("listing", text, 840_000)).run_to(1400)
-    assert not mesh.has_reached_base(2, 660, 780)
-    assert mesh.has_reached_base(2, 1300, 1360), "the next window has moved"
+    mesh.running(totals, ScheduledQuery("listing", text, 720_000)).run_to((end_s := 600 + size_s) + 200)
+    is_fetched = mesh.has_reached_base(2, 600, 690)
+    assert mesh.has_reached_base(2, end_s + 100, end_s + 160), "the next window has moved"
     mesh.keeps_every_promise()
+    promised(not is_fetched, "the window's first readings were fetched")
