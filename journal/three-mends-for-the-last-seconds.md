@@ -25,25 +25,27 @@ The rule was fixed beforehand: they go in together, unless they break another pr
 | 120 | 13 | 0 | 0 |
 | 412 | 14 | 0 | 0 |
 | 6071 | 15 | 0 | 0 |
-| 12055 | 4 | 0 | 8 |
+| 12055 | 4, later 16 | 0 | 8 |
 | 940002 | 5 | 5 | 5 |
 | 940003 | 14 | 46 | 43 |
-| 940012 | 53 | 41 | 83 |
+| 940012 | 53, later 1 | 41 | 83 |
 | 940036 | 1 | 4 | 4 |
 | 940112 | 2 | 4 | 4 |
 | 940116 | 2 | 3 | 3 |
 | 940126 | 13 | 13 | 13 |
-| **in all** | **136** | **116** | **163** |
+| **in all** | **136, later 96** | **116** | **163** |
 | 940003: revisions that still name a source 600 s after its return | 480 | 796 | 588 |
 | 940003: revisions that by then still lack its rows | 0 | 17 | 1 |
 | the small trials 31333 and 952036-odd | 1, 3 | 0, 3 | not run |
 | other large trials that were run, of 39. All held | | 12 | 15 |
 
+The first version was built on `5d9dc3ff`. The second was built on `3464248b`, which by itself changed two trials, so it is to be compared with the later figures.
+
 **The first version feeds a real jam.** In 940003 the waves are jammed from 990 s. Without the mends the base asks 15 to 44 sources in each round from 1050 s, the jam is over at 1110 s, and the backlog drains again.
 With them every window has a last chance, so it asks about 300 in each round, the jam lasts beyond 1170 s, and the backlog gets no turn from 990 s until then. That much was asked without mend 1 too, and without the wait of parents and the backlog.
 Without the asking in a jam it was less. A second seed of the air also showed more requests, but not a longer jam.
 
-**The second version** therefore gave up a window, as before, if the waves had been jammed ever since it ended. All the stories held with it. But 940003 was still worse than without the mends, 12055 was late again, and so was more of 940012.
+**The second version** therefore gave up a window, as before, if the waves had been jammed ever since it ended. All the stories held with it. But 940003 was still worse than without the mends, and so was 940012.
 Those were not traced. Each figure is of one seed of the air, and counts in such trials swing widely with luck, so this does not show that the second version does harm. It shows no gain in all.
 
 Not tried: mends 1 and 2 without 3, on all the trials. Together they made 120 and 412 hold, and neither asks anybody in a jam.

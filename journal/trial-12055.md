@@ -27,3 +27,9 @@ That is not its scheduler: the old rules, from the same state, name 1,013 in thr
 
 The first rule harms trial 940002, where the verdict after a restart was of use. With both, its window to 1110 s is late in 3 of 3 seeds; with the second alone in 1, and with neither in none.
 What remains is some 600 sources to be asked through one neighbour in 30 s.
+
+## Later at `3464248b`
+
+16 reports, of the four ends of windows from 1050 to 1140 s, name up to 371 reachable sources. At `5d9dc3ff` there were still 4. No other promise is broken.
+That commit [stores each round's evidence](readings-wait-unsaved.md) and [keeps long summaries at their sources](new-query-moves-long-totals.md). Which of the two changed this trial, and how, was not traced.
+It also took trial 940012 from 53 late reports to 1, and left the counts of the other saved trials as they were.

@@ -14,6 +14,8 @@
 | 940116 | 7 | 2 | Three mass failures overlap. [One cause](last-chance-waits-its-turn.md) is mended |
 | 940126 | 0 | 13 | The base is cut off and then down during the first survey. With no tree, every round goes by detours, which crowd out the hellos that a tree needs. The mesh has not formed when windows fall due |
 
+Since `3464248b`, 940012 has one late report. Nothing was aimed at it, so that is luck. The other counts are as in the table.
+
 **Found by.** The audit of `fc189c9`.
 
 **Cause.** As in the table. The incidents of 940112 and 940116 were traced on `42876b1`, and not again. Whether 940002 and 940126 turned late by a mend or by luck is not known.

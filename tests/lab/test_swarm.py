@@ -30,7 +30,7 @@ FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 LATE_REPORTS = {  # that name a reachable source; no more are allowed
     **{"952036-odd": 3, "31333": 1, "120-full": 13, "412-full": 14, "6071-full": 15, "12055-full": 4},
-    **{"940002-full": 5, "940003-full": 14, "940012-full": 53, "940036-full": 1},
+    **{"940002-full": 5, "940003-full": 14, "940012-full": 1, "940036-full": 1},
     **{"940112-full": 2, "940116-full": 2, "940126-full": 13},
 }
 LATE_REVISIONS = {"940003-full": 480}  # windows that still name a source 600 s after its return
