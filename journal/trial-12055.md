@@ -31,5 +31,5 @@ What remains is some 600 sources to be asked through one neighbour in 30 s.
 ## Later at `3464248b`
 
 16 reports, of the four ends of windows from 1050 to 1140 s, name up to 371 reachable sources. At `5d9dc3ff` there were still 4. No other promise is broken.
-That commit [stores each round's evidence](readings-wait-unsaved.md) and [keeps long summaries at their sources](new-query-moves-long-totals.md). Which of the two changed this trial, and how, was not traced.
-It also took trial 940012 from 53 late reports to 1, and left the counts of the other saved trials as they were.
+That commit [stores each round's evidence](readings-wait-unsaved.md) and [keeps long summaries at their sources](new-query-moves-long-totals.md). One of those is the likely cause, but two other commits lie between, and it was not traced.
+Between the same two commits trial 940012 went from 53 late reports to 1. At `016d98d3` the other 124 saved trials have the counts that they had.
