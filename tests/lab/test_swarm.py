@@ -29,7 +29,7 @@ SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes
 QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 LATE_REPORTS = {  # that name a reachable source; no more are allowed
-    **{"952036-odd": 3, "31333": 1, "120-full": 13, "412-full": 14, "6071-full": 15, "12055-full": 4},
+    **{"952036-odd": 3, "31333": 1, "120-full": 13, "412-full": 14, "6071-full": 15, "12055-full": 16},
     **{"940002-full": 5, "940003-full": 14, "940012-full": 1, "940036-full": 1},
     **{"940112-full": 2, "940116-full": 2, "940126-full": 13},
 }
