@@ -147,9 +147,7 @@ def test_a_query_that_comes_late_in_a_long_window_leaves_its_totals_in_the_mesh(
     promised(not fetched, fetched)
 
 
-@pytest.mark.parametrize(
-    "size_s", [600, pytest.param(300, marks=known_issue("new-query-moves-five-minute-totals"))]
-)
+@pytest.mark.parametrize("size_s", [600, 300])
 def test_a_query_that_comes_a_few_minutes_into_a_window_leaves_its_totals_in_the_mesh(size_s):
     """A few minutes of readings, from hundreds of sources, would take most of the deadline."""
     window = f"TUMBLING (SIZE {size_s} SECONDS)"
@@ -160,4 +158,4 @@ def test_a_query_that_comes_a_few_minutes_into_a_window_leaves_its_totals_in_the
     is_fetched = mesh.has_reached_base(2, 600, 690)
     assert mesh.has_reached_base(2, end_s + 100, end_s + 160), "the next window has moved"
     mesh.keeps_every_promise()
-    promised(not is_fetched, "the window's first readings were fetched")
+    assert not is_fetched

@@ -29,8 +29,7 @@ BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of wh
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
 SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many of them have readings to fetch
-LONG_PANE_MS = 300_000  # up to which a summary may move to the base at any time
-MOVABLE_MS = 60_000  # into a longer pane: two rounds. Later, its earlier readings may take too long to fetch
+MOVABLE_MS = 60_000  # into a pane: two rounds. Later, its earlier readings may take too long to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
 
@@ -74,9 +73,7 @@ def in_mid_pane(placed: Mapping[BlockKey, Placement], end_ms: int) -> frozenset[
     return frozenset(
         key
         for key, each in placed.items()
-        if len(each.block.tables) == 1
-        and each.window_ms > LONG_PANE_MS
-        and end_ms % each.window_ms > MOVABLE_MS
+        if len(each.block.tables) == 1 and each.window_ms and end_ms % each.window_ms > MOVABLE_MS
     )
 
 
