@@ -301,7 +301,7 @@ def test_a_token_that_is_sent_in_a_path_or_a_body_is_in_no_log(mesh, caplog):
     tokens = [token for name, token in vars(mesh.access).items() if name.endswith("token")]
     try:
         for token in tokens:
-            assert mesh.http("GET", f"/%23token={token}").status_code == 404
+            assert mesh.http("GET", f"/%23token={token}").status_code == 400
             assert not mesh.http("POST", f"/api/v1/queries/{token}", json={"token": token}).is_success
             assert mesh.http("GET", "/healthz", headers={"X-Forwarded-For": token}).is_success
     finally:
@@ -317,5 +317,7 @@ def test_nor_is_it_kept_in_a_text_or_a_readers_name(mesh):
     refusals = (
         mesh.http("POST", "/api/v1/queries", json={"sql": flood(f"x{token}")}),
         mesh.http("GET", f"/api/v1/reports?reader={token}"),
+        mesh.http("GET", f"/api/v1/reports?reader=%{ord(token[0]):x}{token[1:]}"),
+        mesh.http("PUT", f"/api/v1/tables/t{token}", json={"text": "a\n1\n", "format": "csv"}),
     )
-    assert [(each.status_code, "Authorization" in each.text) for each in refusals] == [(400, True)] * 2
+    assert [(each.status_code, "Authorization" in each.text) for each in refusals] == [(400, True)] * 4

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
+from urllib.parse import unquote
 
 from starlette.concurrency import run_in_threadpool
 from starlette.requests import ClientDisconnect, Request
@@ -89,7 +90,7 @@ class Guard:
         if body is None:
             refusal = problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
             return await refusal(scope, receive, answer)
-        sent = (scope["query_string"] + b" " + body).decode(errors="replace")
+        sent = f"{scope['path']} {unquote(scope['query_string'])} {body.decode(errors='replace')}"
         if (
             role and self._access.without_tokens(sent) != sent
         ):  # texts and names are stored, and shown to viewers

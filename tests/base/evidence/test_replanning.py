@@ -1,12 +1,11 @@
 """A stored text is planned anew at each start, and another version may plan it differently."""
 
-import json
-import zlib
 from dataclasses import replace
 
 import pytest
 
 from meshjoin.base.catalog import queries
+from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.results.archive import Archive
 from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.placement import place
@@ -17,7 +16,8 @@ from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox import session
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
-from tests.base.offline import END_MS, START_MS, Offline, as_tuples, workload_of
+from tests.base.offline import Offline, as_tuples, workload_of
+from tests.known_issues import known_issue, promised
 from tests.stories.mesh import FLASH_FLOOD, summary
 
 GAUGES = ("rain rain rain",)
@@ -74,12 +74,43 @@ def test_evidence_vouches_only_for_the_block_that_it_was_gathered_for(
     assert base.reports()[: len(confirmed)] == confirmed
 
 
-def test_what_a_version_with_no_digests_stored_vouches_for_nothing(tmp_path):
-    base = Offline(tmp_path, GAUGES, summary("q", SUM))
-    batch = [START_MS, END_MS, [1, 2, 3], [], [[[1, 0], [4, 30_000]]], [], [], []]
-    base.store.add_evidence([(END_MS, zlib.compress(json.dumps([[], [batch]]).encode()))], 0)
-    base.restart()
-    assert_fetched_and_right(base)
+def upgraded(folder, monkeypatch, select, before, after):
+    """A version with no digests has stored a batch of two of the three gauges."""
+    base, as_json = Offline(folder, GAUGES, summary("q", select)), Coverage.as_json
+
+    def without_digests(batch):
+        blocks = {key[:2]: how for key, how in batch.blocks.items()}
+        results = {(key[:2], start_ms): rows for (key, start_ms), rows in batch.results.items()}
+        return as_json(batch._replace(blocks=blocks, results=results))
+
+    restart_as(before, base, monkeypatch)
+    base.take_batch([1, 2])
+    with monkeypatch.context() as old_version:
+        old_version.setattr(Coverage, "as_json", without_digests)
+        base.save()
+    restart_as(after, base, monkeypatch)
+    return base
+
+
+@pytest.mark.parametrize("select", [SUM, LISTING, "SELECT DISTINCT node FROM rain WHERE mm > 8"])
+def test_what_a_version_with_no_digests_stored_still_counts(tmp_path, monkeypatch, select):
+    """The logs may no longer hold those readings."""
+    base = upgraded(tmp_path, monkeypatch, select, as_it_is, as_it_is)
+    assert set(base.step()) == {3}
+    base.take_log(3)
+    base.step()
+    assert [report.status for report in base.reports()] == ["complete"] * 2
+    assert all(base.rows(report) == base.truth(report) for report in base.reports())
+
+
+def test_but_not_for_a_block_of_another_kind(tmp_path, monkeypatch):
+    assert_fetched_and_right(upgraded(tmp_path, monkeypatch, SUM, as_it_is, unsummarised))
+
+
+@known_issue("upgrade-keeps-an-old-error")
+def test_nor_for_one_with_other_conditions(tmp_path, monkeypatch):
+    base = upgraded(tmp_path, monkeypatch, SUM, too_narrow, as_it_is)
+    promised(set(lacking := base.step()) == set(base.sources), lacking)
 
 
 @pytest.mark.parametrize(("before", "after"), [(as_it_is, unsummarised), (too_narrow, as_it_is)])
