@@ -74,6 +74,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [backlog-starves](backlog-starves.md) | After a wipe, the backlog waited out a roll call of three minutes in idle air | The later hellos share the air with old readings. |
 | [backup-brings-back-discarded-reports](backup-brings-back-discarded-reports.md) | A backup brought back reports that clients had been told to discard, and they never got them again | Those reports are sent again, even if no client had yet heard of the loss. |
 | [backup-of-another-run-is-accepted](backup-of-another-run-is-accepted.md) | The backup of another run was accepted, and confirmed changes were lost in silence | One row of the store. |
+| [backups-grow-while-syncs-fail](backups-grow-while-syncs-fail.md) | While the store's syncs failed, its backups grew by a whole copy each second | One page is summed for each commit. |
 | [bad-window-ends-query](bad-window-ends-query.md) | One window's division by zero ended a query for good | Reports gain `failure`, queries lose `suspended`, and the store's schema is version 3, so an older store is refused, and left as it is. |
 | [base-cut-off-from-the-start](base-cut-off-from-the-start.md) | A base that has never heard anyone ends no question, and calls its sources late | None. |
 | [base-never-returns-after-a-restore](base-never-returns-after-a-restore.md) | A restore after which the base never returned lost confirmed changes | None. |
@@ -100,6 +101,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [console-tabs-use-up-connections](console-tabs-use-up-connections.md) | Six tabs of the console used up the browser's connections | A fifth request each second, and a report shows up to a second later. |
 | [copy-in-a-checkpoint](copy-in-a-checkpoint.md) | A run finished on a store that a `cp` had spoilt | The store is read once more at the end. |
 | [copy-of-a-run-shares-its-mark](copy-of-a-run-shares-its-mark.md) | The store of a copy of the run passed for the run's own | One row of the store, and a new kind of entry in `resume.log`. `run.json` gains `resumed_ms`. |
+| [copy-races-the-collector](copy-races-the-collector.md) | A test that copied a run's folder failed now and then | None. |
 | [corrupt-answer-crashes-base](corrupt-answer-crashes-base.md) | One query's corrupt answer took the base down | One more pass over each answer, inside the sandbox. |
 | [corrupt-record-wrong-total](corrupt-record-wrong-total.md) | A damaged record in a log passed for a pause, so a total lacked its reading and was not provisional | A source with a damaged record is excluded from the summaries of that window. |
 | [crash-takes-back-a-word](crash-takes-back-a-word.md) | A restore by hand turns a complete window into an incomplete one for good | One more write and sync of flash for each round or answer in which a source speaks: a third more at the usual rates, spread over the ring. |
@@ -109,11 +111,13 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [damaged-index-hides-latest](damaged-index-hides-latest.md) | One flipped bit in an index made the latest reports, and a window's revisions, wrong | As for any damage that a request finds, each `/latest` that meets it gets 500 and restarts the base. |
 | [damaged-index-hides-rows](damaged-index-hides-rows.md) | Damage to an index, a query or a lookup table went unnoticed until the next resumption | A restart, and a question about the past, read a whole index: 0.1 s for a season's half a million chunks. |
 | [damaged-index-repeats-windows](damaged-index-repeats-windows.md) | One flipped bit in an index of the reports had windows reported twice, or hid them from a query's stream | Each report writes one more row, and reads one for each query that has ever reported. |
+| [damaged-row-hides-an-old-window](damaged-row-hides-an-old-window.md) | Damage to a report's number or start hid an open window, and a damaged index misled a wipe | None that could be measured: with three days of 40 queries, a restart searches for 1.8 s and the shelf for 0.2 s, as before. |
 | [damaged-store-traceback](damaged-store-traceback.md) | A damaged page of the store gave a traceback | `--resume` reads the whole store once before it starts. |
 | [dead-relay-drains-its-neighbours](dead-relay-drains-its-neighbours.md) | Two mends for lateness had the neighbours of a dead relay try it until they missed the season | When such a relay returns, the district behind it takes one more round trip, as it did before those mends. |
 | [dead-sensor-starves-questions](dead-sensor-starves-questions.md) | One sensor that was dead from the start kept every question waiting for ever | In air that is always full, a question takes one turn of the backlog in a minute. |
 | [dead-source-lengthens-floods](dead-source-lengthens-floods.md) | One dead source made a whole district send the same readings again and again | If such a source lives after all, it needs a routed request or a later flood for its older readings. |
 | [deep-expression-crashes-base](deep-expression-crashes-base.md) | A chain of 400 casts passed planning, and then killed the base | A query that is nested more deeply is refused. |
+| [deleted-backups](deleted-backups.md) | Deleting the store's backups ended the run, or made a rollback empty the store | A rollback soon after such a deletion takes less than its `back_s`, which `outages.csv` does not show. |
 | [dense-mesh-never-settles](dense-mesh-never-settles.md) | Where a hundred nodes all heard each other, the roll was called every 4.6 s for ever | If two calls in a row are lost in busy air, the third comes 4.6 s later than it did. |
 | [disk-fills-as-base-starts](disk-fills-as-base-starts.md) | A disk that fills while the base starts counts as a failure of its program | None. |
 | [distinct-collate-duplicates](distinct-collate-duplicates.md) | A `DISTINCT` listing published two spellings of one value | Those queries are refused, with what to write instead. |
@@ -121,8 +125,10 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [draft-in-a-history-blocks-resume](draft-in-a-history-blocks-resume.md) | A kill while the logs came home left a run that failed at every resumption | None. |
 | [drawn-workloads](drawn-workloads.md) | Of 260 drawn workloads, four that were admitted broke a promise | None. |
 | [dropped-text-in-the-api](dropped-text-in-the-api.md) | The API showed a dropped text's window for the query that took its name | A resumed query has no newest window, and no `window_` metrics, until it reports again. |
+| [earlier-run-with-codes](earlier-run-with-codes.md) | A run with a table of codes could not be resumed by the next version | The old guess stays in the code, for those runs alone. |
 | [empty-machine-is-taken-too-soon](empty-machine-is-taken-too-soon.md) | An empty machine that returned first cost another machine's nodes their logs | If several machines are lost and only some are replaced, their nodes stay down for up to five real minutes. |
 | [equated-interval-fails-every-window](equated-interval-fails-every-window.md) | `<> INTERVAL 10 SECONDS` beside a timestamp that is called `ts` failed in every window | Planning such a query binds it once or twice more. |
+| [evidence-vouches-for-another-plan](evidence-vouches-for-another-plan.md) | After an upgrade, evidence for a text's old plan vouched for its new one | The keys in stored evidence are longer. |
 | [excluded-node-in-hopping-total](excluded-node-in-hopping-total.md) | No fast test noticed when an excluded node was left in a hopping total | None. |
 | [exit-code-blames-the-input](exit-code-blames-the-input.md) | A command's exit code said "bad input" for a full disk, and for a file that had been half carried out | The Python client raises `Refused` for 507, where it raised its parent `ApiError`. |
 | [extra-time-ends-by-the-clock](extra-time-ends-by-the-clock.md) | The extra time after a restore ended though the store had taken nothing back | On a disk that never mends, such a run does not end by itself. |
@@ -137,6 +143,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [force-deletes-live-run](force-deletes-live-run.md) | `--force` deleted the folder of a run that was still going | None. |
 | [fragments-caches-are-not-charged](fragments-caches-are-not-charged.md) | The caches of `Fragments` are charged to no pool, and that is no bug | None. |
 | [frame-counters-reset](frame-counters-reset.md) | Two counters of the metrics fell to zero when the base restarted | They are up to a round old, and a crash leaves that round's frames uncounted. |
+| [frozen-explainer](frozen-explainer.md) | A stopped planning process hung every plan, and then the whole API | A look at `/proc` five times a second, while a plan is being made. |
 | [frozen-machine-deletes-its-logs-on-waking](frozen-machine-deletes-its-logs-on-waking.md) | A machine that was frozen as the run ended deleted its logs when it woke | None. |
 | [frozen-sandbox](frozen-sandbox.md) | A stopped sandbox delayed a query's reports without end | A short-lived thread for each request to the sandbox. |
 | [full-disk-ends-the-run](full-disk-ends-the-run.md) | A full disk ended the whole run, though the base is meant to go on when there is room | Mesh time stands still while the disk is full, and a fault or a storm is confirmed only once there is room. |
@@ -150,34 +157,49 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [idle-connections](idle-connections.md) | Silent connections with no token locked the API | Under the usual limit of 1,024 files, 256 viewers and 128 operators can be connected at once. |
 | [idle-machine-turns-a-reboot-into-a-wipe](idle-machine-turns-a-reboot-into-a-wipe.md) | An idle machine turned the reboot of another into a wipe | A spare that has already joined never takes over, so a share whose machine is gone for good stays down until a new address joins. |
 | [import-misreads-times](import-misreads-times.md) | The import moved readings to other times in silence | Dates by the week's number, and other separators than `T` or a space, are no longer read. |
+| [impossible-cast-fails-every-window](impossible-cast-fails-every-window.md) | `ts = INTERVAL '1 minute 30 seconds'` was admitted, and failed in every window | A new text is bound once more. |
 | [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
 | [jitter-fills-the-log](jitter-fills-the-log.md) | A window was admitted that the log could not hold once samples came a little late | The longest window over a table with no burst is halved: 57 hours with the default flash and a sample every 10 s. |
 | [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
+| [join-priced-at-nothing](join-priced-at-nothing.md) | A join over renamed readings, or over a `UNION` of very many parts, was priced at nothing | They are refused even if their windows are small. |
 | [kill-after-renumbering](kill-after-renumbering.md) | A kill in the midst of a restore made clients lack reports for good | One more synced entry for each restore. |
+| [kill-ends-keep-serving](kill-ends-keep-serving.md) | With `--keep-serving`, the death of the base's process ended the command | The whole store is checked before such a start, which leaves its usual notice there. |
+| [killed-run-blames-its-scenario](killed-run-blames-its-scenario.md) | `report` and `trace` said that the scenario of a killed run had moved | None. |
 | [large-answer-priced-at-nothing](large-answer-priced-at-nothing.md) | Summaries and DISTINCT queries were admitted whose answers could never be reported | Up to one more call of the sandbox for each join when a query is submitted. `HAVING` is not counted, so a query with millions of groups is refused however few it keeps. |
 | [last-chance-waits-its-turn](last-chance-waits-its-turn.md) | A window had no last chance while an earlier one waited for two dead sources | The first window shares its last seconds with the next. |
 | [late-refusal-lost-with-the-store](late-refusal-lost-with-the-store.md) | A query that the base had refused after the survey ran again after a restore | The emulator reads one more row in each second that has a commit. |
 | [late-wave-is-lost](late-wave-is-lost.md) | A load that the air could carry made window after window late, with no fault | Late waves are acknowledged. |
+| [leave-is-dropped](leave-is-dropped.md) | A busy base dropped a viewer's request to leave | None. |
+| [linked-store](linked-store.md) | A store that was a link had no working backups, and no check of its log | The store cannot lie on another disk than its run folder. |
+| [log-goes-as-it-is-checked](log-goes-as-it-is-checked.md) | Resuming could fail if a reader closed the store at that very moment | None. |
 | [logs-deleted-before-they-are-home](logs-deleted-before-they-are-home.md) | A machine of a cluster deleted its nodes' logs before the medium had stored them | One more call to each machine, and a sync for each node, at the end of a run. |
 | [long-absence-caught-up-slowly](long-absence-caught-up-slowly.md) | A source that came back after 14 hours was still named ten minutes later | Eight bytes of the base's memory for each node and each five minutes of open windows. |
 | [long-roll-call-starves-requests](long-roll-call-starves-requests.md) | A roll call that lasted for minutes kept all requests to a trickle | A survey that runs while windows fall due takes longer. |
+| [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | A summary of several rounds never lists a dead sensor in `no_reading` | None. |
 | [long-window-join-is-late](long-window-join-is-late.md) | Probes that slept through a long window could not be fetched by its deadline, which is only partly mended | The followers of such a join speak in every round, which admission prices. |
 | [long-window-never-finished](long-window-never-finished.md) | The base asked for the same span for ever, and always got the same newest readings | In such a span, readings that could not have matched are fetched too. |
 | [lost-commits-pass-for-a-restore](lost-commits-pass-for-a-restore.md) | A base that lost its own commits in a crash would have passed the verifier | None. |
 | [lost-parent-order](lost-parent-order.md) | Lost parent orders left the base with a wrong picture of the tree, and closed loops | Protocol: a new fact, a shorter code for a parent, and a reply for each dispatch of parents. |
 | [lost-store-takes-back-complete-windows](lost-store-takes-back-complete-windows.md) | After a loss of the store, a complete window can come again as incomplete | None. |
 | [lost-survey-misjudges](lost-survey-misjudges.md) | Admission misjudges once the base and every node have lost the survey | One write of 82 bytes, at the far end of the plan's area, which a plan may overwrite. |
+| [lost-total-is-fetched-raw](lost-total-is-fetched-raw.md) | When the totals of a long window are lost, every reading of it is fetched | None. |
 | [lost-write-at-the-oldest-record](lost-write-at-the-oldest-record.md) | A write that the flash confirmed and did not keep can make overwritten readings pass for a pause | The format of the flash changes, but not the size of a record. |
 | [machine-at-a-new-address-is-forgotten](machine-at-a-new-address-is-forgotten.md) | A machine that came back at a new address was never used again after its next outage | None. |
 | [machines-swap-addresses](machines-swap-addresses.md) | Machines that return at each other's addresses are both wiped | While a share is lost, it starts one actor a second on a free machine, and warns once of each that lacks its logs. |
 | [many-reboots-never-answered](many-reboots-never-answered.md) | An answer with a fact for each of many reboots outgrew a packet, and was dropped at every try | A span with many holes takes more requests. |
+| [many-viewers-keep-the-broker-away](many-viewers-keep-the-broker-away.md) | Beside a thousand viewers, the base could not reconnect to its broker | It leans on how the library's loop is written, and holds for any use of the library in the base's process. |
 | [mark-ignored-after-a-pause](mark-ignored-after-a-pause.md) | A source that is asked just after a pause takes back what it had vouched for | None in writes. |
 | [mqtt-backlog-dropped](mqtt-backlog-dropped.md) | Reports that still waited for the MQTT broker at a run's end were never sent | A run whose broker is away ends 30 s later. |
+| [mqtt-guide-takes-lost-reports](mqtt-guide-takes-lost-reports.md) | A consumer that followed the guide took lost reports after those that replaced them | None. |
+| [name-with-two-meanings](name-with-two-meanings.md) | A name that DuckDB binds to something else was pushed down, and complete windows were wrong | Such conditions are left to the base. |
 | [nameless-column-dropped](nameless-column-dropped.md) | The values in a CSV column with no name were left out in silence | A file that pandas wrote with its index is refused, with advice. |
+| [nan-constant-crashes-the-base](nan-constant-crashes-the-base.md) | A NaN constant crashed the check of casts | None. |
 | [narrow-rows-exhaust-base](narrow-rows-exhaust-base.md) | Fifteen million narrow rows passed for 2 MB, and exhausted the base | A window whose lists hold over a million values in all now fails, with the reason. |
 | [nearest-join-false-rows](nearest-join-false-rows.md) | A `NEAREST` join was taken for a listing, so the second nearest probe was published for good | None. |
 | [needless-parent-orders](needless-parent-orders.md) | Parent orders that nobody needed took the air of late windows | A whole new tree for 900 nodes takes about three rounds to lay, not one. |
 | [never-judged-on-the-real-links](never-judged-on-the-real-links.md) | The first queries were judged on the map, and never on the links that are really there | An admission in the first two or three minutes is provisional. |
+| [new-query-moves-long-totals](new-query-moves-long-totals.md) | A new query made an hourly total late, with no fault | Beside such a listing, each source sends its totals once more. |
+| [new-text-overtakes-the-old](new-text-overtakes-the-old.md) | After a change of a table or a text, a query's windows came out of order | A new text's first reports may wait, up to the deadline of the old one's last window, or for its slow answers. |
 | [no-history-admits-everything](no-history-admits-everything.md) | With no history, a join that matched all the time was admitted and emptied a battery | With no history, a listing over hundreds of nodes is refused for energy however selective it is. |
 | [noisy-backlog-never-answered](noisy-backlog-never-answered.md) | A piece of an answer was cut by its number of values, so noisy readings fitted no small queue or packet | Such a backlog takes more requests, and each piece pays for a span and a first value. |
 | [old-edition-unreadable](old-edition-unreadable.md) | A base that restarted while a new query plan was spreading threw away the far mesh's batches | One more value in the store, of 32 KB at most, and five plans to load at a start. |
@@ -196,6 +218,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. |
 | [percentile-is-a-listing](percentile-is-a-listing.md) | A percentile written with `WITHIN GROUP` was taken for a listing, and published a false row for good | A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be. |
 | [pivot-after-cross-join](pivot-after-cross-join.md) | A `WHERE` was pushed beneath an `UNPIVOT`, and a complete window had a wrong count | Such a query ships all its readings. |
+| [place-lapses-at-once](place-lapses-at-once.md) | A client's place lapsed as soon as it was taken | Each request for reports goes through the places once. |
 | [poll-and-enrol-for-ever](poll-and-enrol-for-ever.md) | A parent and its child polled and answered each other for as long as a round lasts | None. |
 | [polygons-in-degrees](polygons-in-degrees.md) | Polygons in degrees held no station, and parts that overlapped left one out | On a mesh with an origin, a table in metres that lies within 360 by 90 m of the base must now name its units. |
 | [port-can-be-taken](port-can-be-taken.md) | While the base was down, any user could listen on its port and read the operator's token | A console must be signed in again after `--resume`. `api.json` and `GET /identity` have gained temporary tokens. |
@@ -209,6 +232,8 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [reachable-called-unreachable](reachable-called-unreachable.md) | Sources whose answers stood in a queue were called unreachable | One ping for each node on the edge of a silent area. |
 | [reachable-sources-named-late](reachable-sources-named-late.md) | Over many hops, losses in spells made one window in ten late | Where links have spells, the reports of the first minute after a real failure come at their deadline, and hold up later ones until then. |
 | [reader-before-its-query](reader-before-its-query.md) | A client that came before its query did not count as a reader | `clients.cursor` may hold names that no query ever takes. |
+| [reader-of-a-restored-store](reader-of-a-restored-store.md) | A reader of a restored store made the base fail as the run resumed | A reader that never ends keeps the base from starting, as a full disk does. |
+| [readings-wait-unsaved](readings-wait-unsaved.md) | Readings that had reached the base were only in its memory until the next report | One more commit in such a round, if it brought anything. |
 | [refused-resume-deletes-results](refused-resume-deletes-results.md) | A resume that was refused had already deleted the run's rows | None. |
 | [refused-text-runs-after-lost-store](refused-text-runs-after-lost-store.md) | After a loss of the store, a text that had been refused ran in place of the confirmed one | Each change writes one more row. |
 | [repeated-change-answered-otherwise](repeated-change-answered-otherwise.md) | A change that was sent again, because its answer was lost, could be answered falsely | Loading the same table again no longer makes a new version. |
@@ -273,11 +298,15 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [table-change-misses-replaced-text](table-change-misses-replaced-text.md) | A change of a lookup table did not reach a replaced text that was still reporting | Such a successor is judged again even if it does not read the table, and its refusal refuses the table. |
 | [table-change-overloads-the-air](table-change-overloads-the-air.md) | A new lookup table was admitted although its readers' old texts did not fit beside the new ones | Such a table is refused until some of its readers are dropped. |
 | [table-poisons-queries](table-poisons-queries.md) | A table with a nameless column was confirmed, and then broke every new query and killed the base | Such tables are refused. |
+| [tests-that-race](tests-that-race.md) | Some tests raced with the machine's speed, or with each other | None. |
 | [tests-without-limits](tests-without-limits.md) | A test could hang for ever, and an expected failure excused anything | None. |
+| [three-mends-for-the-last-seconds](three-mends-for-the-last-seconds.md) | Three mends for a window's last seconds cure single incidents, and make a lasting overload worse | None. |
 | [three-table-join-refused](three-table-join-refused.md) | Large seeds 2047 and 2082 refuse a join of three tables, and that is no bug | Such a join on 900 nodes needs a shorter window. `meshjoin swarm` still fails those two seeds, whose scenarios allow no refusal. |
+| [three-table-union-is-refused](three-table-union-is-refused.md) | A plain `UNION` of three tables was refused as one "of so many parts" | A text with nine to fifteen reads, of which pricing leaves a union unsplit, is priced without that union's rows. |
 | [tie-changes-firm-row](tie-changes-firm-row.md) | A tie in `arg_max` was broken another way when an unrelated gauge returned, so a row that was not provisional changed | More rows are provisional while a source is missing: all those of `stddev`, of `arg_max` over a join, and the like. |
 | [ties-under-a-join](ties-under-a-join.md) | Under a join, the strategy decided which rows `LIMIT` and `DISTINCT ON` kept | Such queries need a longer `ORDER BY`. |
 | [tiny-hardware-traceback](tiny-hardware-traceback.md) | Settings that no node can run with ended the run with a traceback | A scenario needs 512 bytes of RAM, 512 of flash and a payload of 16. |
+| [token-in-a-path-is-logged](token-in-a-path-is-logged.md) | A token in a request's path or body was written to the logs | None. |
 | [trial-120](trial-120.md) | Trial 120: the base took its air for jammed, and began to ask 357 sources too late |  |
 | [trial-12055](trial-12055.md) | Trial 12055: a wave is lost just after the base starts, and the base takes its own absence for a jam | None. |
 | [trial-209](trial-209.md) | Trial 209: a district that was cut off was asked again and again, and 19 living sources not at all | Dormant sources whose answers to the call are only queued are asked last. |
@@ -301,12 +330,15 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [verify-blames-a-radio-between-outages](verify-blames-a-radio-between-outages.md) | `verify` said that a frame came from a radio that was off | None. |
 | [verify-blames-a-taken-name](verify-blames-a-taken-name.md) | `meshjoin verify` blamed the refusal of a scheduled query whose name an operator held | None. |
 | [verify-blames-a-tie](verify-blames-a-tie.md) | `meshjoin verify` called a right answer false when `arg_max` had a tie | The verifier sorts each window of a summary, and runs one with a tie again. |
+| [verify-blames-an-early-start](verify-blames-an-early-start.md) | The verifier called true rows false, if an operator started a scheduled query early | None. |
 | [verify-blames-static-query](verify-blames-static-query.md) | `verify` called a run inexact if a query read no sensor table | None. |
+| [verify-blames-text-columns](verify-blames-text-columns.md) | The verifier called right rows false, if a column was JSON, a list of times or a whole row | None. |
 | [verify-blames-wipe-after-replacement](verify-blames-wipe-after-replacement.md) | `meshjoin verify` and the base disagreed on what a replaced text owes after a wipe | None. |
 | [verify-excuses-a-drain](verify-excuses-a-drain.md) | One wipe of the base made `meshjoin verify` excuse a season that was broken | None. |
 | [verify-excuses-any-lost-commits](verify-excuses-any-lost-commits.md) | In a real run `meshjoin verify` excused a base that lost its own commits | A store that is deleted by hand under a running base is still made good, but the verdict then names that one violation, since a base could have done the same to itself. |
 | [verify-passes-a-failed-program](verify-passes-a-failed-program.md) | `verify` and `report` passed a run in which a program had raised an exception | `verify` and `report` print one more line. |
 | [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | In such a run the rate may rest on as little as 90 s. |
+| [viewer-releases-a-place](viewer-releases-a-place.md) | A viewer could release the place of a client with the operator's token | In `clients.cursor`, a viewer's name begins with `viewer:`. |
 | [watch-hung-up-on-its-reports](watch-hung-up-on-its-reports.md) | A lagging watcher missed a run's last reports | A watcher has two connections for up to a second, and holds the cursor back for that much longer. |
 | [watch-spoke-for-every-query](watch-spoke-for-every-query.md) | `query watch NAME` set a cursor for every query | None. |
 | [wave-between-rounds](wave-between-rounds.md) | A relay closed a round that its plan does not have, and its parent took that for a true round | A few full waves, from a relay that has missed a change of plan. |

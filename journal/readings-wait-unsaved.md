@@ -11,6 +11,6 @@ Even with no fault of the base, a question about those minutes had none of them,
 
 **Test.** `test_readings_that_wait_for_a_long_window_outlive_their_source_and_a_crash_of_the_base` in `tests/stories/test_base_disk.py`. The tester's script now gives 57 rows, and a complete answer.
 
-**Cost.** One more commit in such a round, if it brought anything.
+**Cost.** One more commit in such a round, if it brought anything. A base that restarts knows more, which changes the air: [trial 12055](trial-12055.md) went from 4 late reports to 16, and 940012, in the same commit, from 53 to 1.
 
 **Tried and failed.** Nothing. To commit each frame before it is acknowledged was not tried: the loop would wait for the disk many times in every wave.

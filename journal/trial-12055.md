@@ -31,5 +31,6 @@ What remains is some 600 sources to be asked through one neighbour in 30 s.
 ## Later at `3464248b`
 
 16 reports, of the four ends of windows from 1050 to 1140 s, name up to 371 reachable sources. At `5d9dc3ff` there were still 4. No other promise is broken.
-That commit [stores each round's evidence](readings-wait-unsaved.md) and [keeps long summaries at their sources](new-query-moves-long-totals.md). One of those is the likely cause, but two other commits lie between, and it was not traced.
+The cause of the change is [storing each round's evidence](readings-wait-unsaved.md): with only that switched off, the 4 are back. The base also crashes at 409 s, in the warm-up, and now returns with the readings that it had, which may be where the two runs part. The lateness still begins with the incident above.
+That fix mends a loss of data, so it stays. The second version of [the three mends](three-mends-for-the-last-seconds.md) was tried on this air, and left 8. The trial is unchanged, and its test allows 16.
 Between the same two commits trial 940012 went from 53 late reports to 1. At `016d98d3` the other 124 saved trials have the counts that they had.

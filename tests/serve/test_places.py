@@ -5,7 +5,9 @@ import json
 import re
 import subprocess
 import sys
+import threading
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -18,7 +20,7 @@ from meshjoin.serve.client import Client
 from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
 from tests.cli.test_scenario import meshjoin
 from tests.known_issues import known_issue, promised
-from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually
+from tests.serve.meshes import PATIENCE_S, WARMUP_S, VirtualMesh, eventually
 from tests.serve.test_console import browsing
 from tests.serve.test_cursors import assert_each_window_comes_once, wipe
 
@@ -75,6 +77,26 @@ def test_silence_counts_from_the_request_however_long_ago_the_service_looked_at_
     backend.cursors.note_time(mesh.now_ms + 60_000)
     backend.cursors.save()
     assert Cursors.of_run(mesh.folder).clients.places == {"slow/": 0, "other/": 0}
+
+
+@known_issue("leave-overtakes-a-request")
+def test_a_request_that_was_sent_before_a_client_left_does_not_take_its_place_again(mesh, monkeypatch):
+    arrived, has_left, note_reader = threading.Event(), threading.Event(), Backend.note_reader
+
+    def held_up(backend, query, after, reader):
+        if reader.name:
+            arrived.set()
+            has_left.wait(PATIENCE_S)
+        note_reader(backend, query, after, reader)
+
+    monkeypatch.setattr(Backend, "note_reader", held_up)
+    with ThreadPoolExecutor(1) as thread:
+        asked = thread.submit(mesh.http, "GET", "/api/v1/reports?reader=console&passing=true")
+        assert arrived.wait(PATIENCE_S) and mesh.http("GET", "/api/v1/leave?reader=console").is_success
+        has_left.set()
+        assert asked.result().is_success
+    assert mesh.http("GET", "/api/v1/stream?follow=false").is_success  # which saves the cursors
+    promised(not (places := Cursors.of_run(mesh.folder).clients.places), places)
 
 
 def test_a_script_that_names_itself_keeps_its_place_from_one_start_to_the_next(mesh):

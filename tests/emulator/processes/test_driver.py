@@ -61,6 +61,7 @@ def script(live, *steps):
 def hang(live, node, patience_s):
     """Returns what wakes it. Only the hang gets so little patience: a busy machine is slow to start a run."""
     line, pid = live._devices[node]._line, pid_of(live.world.folder.path, node)
+    assert line.patience_s == patience_s * Options.patience_s  # the run's own is as many times the default
     usual_s, line.patience_s = line.patience_s, patience_s
     os.kill(pid, signal.SIGSTOP)
 
