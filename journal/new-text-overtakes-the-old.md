@@ -10,7 +10,8 @@
 
 **Test.** `test_a_new_text_waits_for_the_last_window_of_the_old_one_which_lacks_a_source` and the next, in `tests/stories/test_slow_answers.py`.
 
-**Cost.** A new text's first reports may wait, up to the deadline of the old one's last window, or for its slow answers. If those overrun, it waits for one more try.
+**Cost.** A new text's first reports may wait, up to the deadline of the old one's last window, or for its slow answers. Once one of those has overrun, it waits no more.
 
 **Independent check.** It found that a mended text waited over six minutes behind the overruns of the one that it replaced. Such a text now passes over its remaining windows, which are tried later
 (`test_a_text_that_overruns_makes_way_for_the_one_that_replaces_it` in `tests/base/results/test_overruns.py`).
+A second check found that, beside other slow queries, even the passing over waited 166 s for a thread. It now needs none. A text that is slow, but never overruns, is still waited for.

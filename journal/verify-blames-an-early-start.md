@@ -14,3 +14,5 @@ that leaves no record, so a later submission is the operator's too. If the early
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Independent check.** Seven histories of an early start passed. By reading, a base that started a scheduled query early by itself would now pass for an operator's act, in a run that had an operator. A simulated run still catches that.

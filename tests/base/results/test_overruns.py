@@ -50,8 +50,13 @@ def test_errors_of_the_sql_itself_cost_no_other_window_its_try(tmp_path, monkeyp
     assert tried == FAILING and all(report.status == "complete" for report in reports[FAILING:])
 
 
-@pytest.mark.parametrize(("name", "tries"), [("q", 1), ("other", 30)])
-def test_a_text_that_overruns_makes_way_for_the_one_that_replaces_it(tmp_path, monkeypatch, name, tries):
+@pytest.mark.parametrize(
+    ("name", "has_threads", "tries"), [("q", True, 1), ("q", False, 1), ("other", True, 30)]
+)
+def test_a_text_that_overruns_makes_way_for_the_one_that_replaces_it(
+    tmp_path, monkeypatch, name, has_threads, tries
+):
+    """After its first overrun it may get no thread, as other slow queries have them all."""
     base, workers, tried = Base(tmp_path / "base.sqlite"), ByHand(), []
     base.submit(TOTALS)
     [old], publisher = base.catalog.running, Publisher(base.store, base.catalog, workers)
@@ -68,6 +73,8 @@ def test_a_text_that_overruns_makes_way_for_the_one_that_replaces_it(tmp_path, m
         for n, entry in enumerate([old] * 30 + base.catalog.running[-1:])
     ]
     publisher.submit(10**7, statements, Evidence(readings(), (), 0))
+    if not has_threads:
+        del workers.queued[1:-1]
     workers.finish()
     *failed, new = publisher.publish(10**7).values()
     assert (len(tried), len(failed), new.status) == (tries, 30, "complete")

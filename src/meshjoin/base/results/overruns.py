@@ -25,12 +25,16 @@ class Overruns:
     passed_over: int = 0  # since the last try
     is_in_the_way: bool = False  # of a later text's reports
 
+    @property
+    def makes_way(self) -> bool:
+        return self.is_in_the_way and self.in_a_row > 0
+
     def passes_over(self, start_ms: int) -> bool:
         is_behind = self.newest_ms - start_ms > MOST_BEHIND * self.advance_ms
         if is_behind and self.in_a_row >= LEAST_IN_A_ROW and self.passed_over < self.in_a_row:
             self.passed_over += 1
             return True
-        return self.is_in_the_way and self.in_a_row > 0
+        return self.makes_way
 
     def note_try(self, has_overrun: bool) -> None:
         self.in_a_row, self.passed_over = self.in_a_row + 1 if has_overrun else 0, 0

@@ -132,6 +132,12 @@ class Publisher:
         """Those that wait for no earlier statement of their queue."""
         answers, waiting = {}, set()
         for statement, job in self._jobs.items():
+            if (
+                not (statement.previous or job.answer.done())
+                and self._overruns[statement.entry.record.id].makes_way
+            ):
+                job.answer = Future()  # its turn among the slow ones may be minutes away
+                job.answer.set_result(failed(PASSED_OVER, statement.entry.query.is_summary, 0, None))
             if statement.queue in waiting or not job.answer.done():
                 waiting.add(statement.queue)
             elif isinstance(job.answer.exception(), OSError):
