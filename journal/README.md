@@ -138,6 +138,7 @@ One entry for each: how it showed, its cause, the fix and its test. Those that a
 | [fault-suspends-query](fault-suspends-query.md) | A sleeping probe made a sound summary fail, and that ended the query | None. |
 | [feature-id-is-dropped](feature-id-is-dropped.md) | A GeoJSON feature's id was dropped in silence | Such a table has one more column. |
 | [filtered-stream-hides-lost-reports](filtered-stream-hides-lost-reports.md) | A client of one query could not tell that reports had been lost, and got rows twice | One more field in each report, and in the store. |
+| [first-answer-after-a-restart-is-late](first-answer-after-a-restart-is-late.md) | A query's first report after a restart of the base came just past its deadline | In a live run, such a window waits for its sources for 49 s, where it was 58 s. |
 | [first-spell-is-believed](first-spell-is-believed.md) | On a long line, reports went out with most of their time left, and batches waited at its far end | The first report after a real failure comes about 35 s after its window, not 10 s. |
 | [force-deletes-foreign-folder](force-deletes-foreign-folder.md) | `--force` deleted folders and files that no run had written | Notes that are kept in a run's folder must be moved out before it can be replaced. |
 | [force-deletes-live-run](force-deletes-live-run.md) | `--force` deleted the folder of a run that was still going | None. |

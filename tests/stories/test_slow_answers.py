@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import Future
 
+import numpy as np
 import pytest
 
 from meshjoin.base import program
@@ -158,3 +159,18 @@ def test_and_for_its_last_answer(workers):
     work_until(mesh, workers, first_s + 45, but_for_lane=(old, True))
     work_until(mesh, workers, 615)
     assert first_starts_ms(mesh) == list(range(240_000, 600_000, 30_000))
+
+
+def test_the_first_window_to_end_after_a_restart_leaves_time_for_a_cold_sandbox(workers):
+    """A source cannot answer, and is not given up before the deadline. Then the answer takes 5 s."""
+    mesh = storm(FLASH_FLOOD)
+    work_until(mesh, workers, 320)
+    mesh.fault("crash", 0, for_s=1)
+    mesh.run_to(322)
+    standing = mesh.base._standing
+    mesh.base._standing = lambda now_ms: standing(now_ms)._replace(given_up_ms=np.full(5, -1))
+    mesh.fault("sleep", PROBE, for_s=200)
+    mesh.run_until(lambda: workers.queued)
+    work_until(mesh.run_to(mesh.now_s + 5), workers, 400)
+    [report] = mesh.reports(300)
+    assert report.missing == [PROBE] and 375_000 < report.reported_at <= 390_000

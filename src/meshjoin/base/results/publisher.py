@@ -88,6 +88,10 @@ class Publisher:
         """How long before a deadline the query's statement must be submitted."""
         return 0 if self._workers.is_instant else LEAST_LEAD_MS + 2 * self._took_ms.get(entry.record.id, 0)
 
+    def has_reported(self, entry: Entry) -> bool:
+        """Since the base started. Until then, nothing shows how long its answers take."""
+        return entry.record.id in self._took_ms
+
     def submit(self, now_ms: int, statements: Sequence[Statement], evidence: Evidence) -> None:
         """Commits the evidence and sets about the answers, or raises StoreError and does neither.
 

@@ -390,8 +390,11 @@ class Windows:
 
     def _deadline_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
-        if lead_ms and window.end_ms <= self._ready_ms:  # a backlog falls due at once, on cold sandboxes
-            lead_ms = allowed_ms
+        is_first_since_start = window.start_ms < self._ready_ms and not self._publisher.has_reported(
+            window.entry
+        )
+        if lead_ms and (window.end_ms <= self._ready_ms or is_first_since_start):
+            lead_ms = allowed_ms  # such windows fall due together, on cold sandboxes
         margin_ms = DEADLINE_MARGIN_MS + min(lead_ms, allowed_ms // 6)
         return max(window.end_ms, self._ready_ms) + allowed_ms - margin_ms
 
