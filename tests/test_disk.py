@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin import disk
 from meshjoin.serve.access import Access
-from tests.base.disk import files_limited_to
+from tests.support.disk import files_limited_to
 
 
 @pytest.mark.parametrize("write", [disk.append, disk.put])

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.base.disk import Disk
+from tests.support.disk import Disk
 
 
 @pytest.fixture

@@ -1,10 +1,10 @@
 """A mesh with more gauges than can be asked at once, as the base knows it after a survey in clear air."""
 
-from meshjoin.base.backfill.needs import Need
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
+from meshjoin.base.repair.needs import Need
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
-from tests.base.offline import workload_of
+from tests.support.offline import workload_of
 
 COLUMNS = "relay relay relay", *["rain " * 8] * 14, "soil"
 WORKLOAD = workload_of(*COLUMNS)

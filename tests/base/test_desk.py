@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.base.catalog import NoSuchQuery
-from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
+from tests.support.mesh import FLASH_FLOOD, STORM, line_of, query
 
 NEVER_MATCHES = query(where="r.mm > 50 AND s.saturation >= 95")
 BROKEN = query(where="r.inches > 8")

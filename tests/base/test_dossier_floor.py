@@ -1,9 +1,9 @@
 from pathlib import Path
 
 from meshjoin.base.evidence.dossier import Dossier
-from meshjoin.base.store import Store
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
+from meshjoin.store.store import Store
 
 
 def test_word_of_a_span_below_the_floor_is_not_saved_since_its_readings_are_not(tmp_path):

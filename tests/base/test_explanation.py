@@ -6,7 +6,7 @@ import signal
 from contextlib import closing
 
 from meshjoin.base.program import Base
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, deployment_of, line_of, query
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, deployment_of, line_of, query
 
 FLAG_WHERE = query("flag_where", select="DISTINCT s.node AS probe")
 

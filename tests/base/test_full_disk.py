@@ -2,11 +2,11 @@
 
 import pytest
 
-from meshjoin.base.errors import StoreError
 from meshjoin.scenario.model import ScheduledQuery
+from meshjoin.store.errors import StoreError
 from meshjoin.verify.violation import Promise
-from tests.known_issues import promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
+from tests.support.known_issues import promised
+from tests.support.mesh import FLASH_FLOOD, STORM, line_of, query
 
 CHANGES = {
     "submit": lambda desk: desk.submit(305_000, query("other")),

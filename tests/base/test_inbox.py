@@ -3,15 +3,15 @@
 import pytest
 
 from meshjoin.base.health.detector import ALIVE, SUSPECT
-from meshjoin.base.radio import Arrival
 from meshjoin.deployment import Radio
+from meshjoin.gateway.radio import Arrival
 from meshjoin.net.timing import usual_shape
 from meshjoin.node.join import start_batch
 from meshjoin.wire import messages as m
 from meshjoin.wire import series
 from meshjoin.wire.batch import write_batch
 from meshjoin.wire.bits import BitWriter
-from tests.stories.mesh import FLASH_FLOOD, line_of
+from tests.support.mesh import FLASH_FLOOD, line_of
 
 RELAY, GAUGE, PROBE = 1, 2, 3
 END_MS = 300_000

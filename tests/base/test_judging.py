@@ -6,9 +6,9 @@ import pytest
 
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.deployment import Hardware
-from tests.known_issues import known_issue, promised
 from tests.planner.test_admission import DRY_SEASON, mesh_with, submit
-from tests.stories.mesh import Mesh, deployment_of, query, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import Mesh, deployment_of, query, summary
 
 PROBES = summary("probes", "SELECT node, ts, saturation FROM soil")
 RAIN = summary("wet", "SELECT max(mm) FROM rain")

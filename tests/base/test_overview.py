@@ -1,6 +1,6 @@
 """What the base says that each node is doing."""
 
-from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, query
+from tests.support.mesh import FLASH_FLOOD, STORM, line_of, query
 
 
 def column(mesh, name):

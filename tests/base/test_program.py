@@ -7,7 +7,7 @@ import pytest
 from meshjoin.base.results import windows
 from meshjoin.deployment import Hardware
 from meshjoin.scenario.model import ScheduledQuery
-from tests.stories.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query
 
 DAMP = ScheduledQuery("damp", query("damp", where="r.mm < s.saturation - 80"), 330_000, 750_000)
 WRITES = ["add_readings", "add_evidence", "add_report", "put_state"]

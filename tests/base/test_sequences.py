@@ -19,10 +19,10 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
 
 from meshjoin.base.catalog import NoSuchQuery
-from meshjoin.base.errors import StoreError
-from meshjoin.base.store import CatalogCopy
-from tests.base.disk import Disk
-from tests.stories.mesh import STORM, WARMUP_S, line_of, query
+from meshjoin.store.errors import StoreError
+from meshjoin.store.store import CatalogCopy
+from tests.support.disk import Disk
+from tests.support.mesh import STORM, WARMUP_S, line_of, query
 
 INSTALL_S, DEADLINE_S, SETTLE_S = 120, 60, 700
 STEPS, LONGEST_WAIT_S = 25, 200

@@ -9,8 +9,8 @@ from meshjoin.cli.main import main
 from meshjoin.emulator.virtual import simulate
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import Recipe
-from tests.run_folders import copy_of_run
-from tests.serve.meshes import VirtualMesh, flood
+from tests.support.run_folders import copy_of_run
+from tests.support.served import VirtualMesh, flood
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 from meshjoin.cli.run import _prepare
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.processes.run_log import RunLog
-from meshjoin.review.played import as_planned
+from meshjoin.lab.review.played import as_planned
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS

@@ -11,7 +11,7 @@ import pytest
 from meshjoin.scenario.write import write_scenario
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
-from tests.serve.meshes import DOWNPOUR, dry_basin, eventually, flood, live_mesh
+from tests.support.served import DOWNPOUR, dry_basin, eventually, flood, live_mesh
 
 
 @pytest.fixture

@@ -17,10 +17,10 @@ from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import clear
 from meshjoin.serve.access import Access
 from tests.cli.test_scenario import meshjoin
-from tests.emulator.meshes import table
 from tests.emulator.processes.test_driver import pid_of, status_of
-from tests.serve.meshes import LiveMesh, eventually
 from tests.serve.test_console import browsing, tile
+from tests.support.scenarios import table
+from tests.support.served import LiveMesh, eventually
 
 NODES = 12
 

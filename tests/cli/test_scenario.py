@@ -9,7 +9,7 @@ from dataclasses import replace
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from tests.scenario.test_importer import RAIN, STATIONS
-from tests.verify.handmade import PROBE, Handmade
+from tests.support.handmade import PROBE, Handmade
 
 
 def meshjoin(*arguments):

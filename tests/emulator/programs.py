@@ -13,9 +13,9 @@ from contextlib import closing
 from pathlib import Path
 from zlib import crc32
 
-from meshjoin.base.store import CatalogCopy, QueryRecord
 from meshjoin.emulator.board import Software
 from meshjoin.net.ports import NEVER
+from meshjoin.store.store import CatalogCopy, QueryRecord
 from meshjoin.wire.frame import BROADCAST, Frame
 
 RELAYS = Software(*(f"{__name__}:{name}" for name in ("Relay", "saved_times", "Sink", "Archive")))

@@ -1,11 +1,11 @@
 import pytest
 
-from meshjoin.base.store import QueryRecord
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.meshes import fault, line
+from meshjoin.store.store import QueryRecord
 from tests.emulator.programs import RELAYS, noted
+from tests.support.scenarios import fault, line
 
 QUERIES = [
     ScheduledQuery("old", "OLD", 0, 400_000),

@@ -3,9 +3,9 @@ import pytest
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
-from tests.emulator.meshes import line
 from tests.emulator.processes.test_driver import FAST
 from tests.emulator.programs import RELAYS
+from tests.support.scenarios import line
 
 
 def refuses_to_clear(run):

@@ -8,7 +8,7 @@ import pytest
 from meshjoin.deployment import Radio
 from meshjoin.emulator.links import BurstyLoss, IndependentLoss, links_of, loss_in
 from meshjoin.scenario.model import Air
-from tests.emulator.meshes import line
+from tests.support.scenarios import line
 
 
 def test_range_is_inclusive():

@@ -6,12 +6,12 @@ import pytest
 from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import RunFolder, clear
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.review.played import scenario_folder
+from meshjoin.lab.review.played import scenario_folder
 from meshjoin.scenario.model import ScenarioError
-from tests.emulator.meshes import line
 from tests.emulator.programs import RELAYS
-from tests.known_issues import promised
-from tests.stories.mesh import line_of, summary
+from tests.support.known_issues import promised
+from tests.support.mesh import line_of, summary
+from tests.support.scenarios import line
 
 
 @pytest.mark.parametrize("text", ['{"experiment": 7}', "[]", "not JSON"])

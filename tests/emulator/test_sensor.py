@@ -3,7 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshjoin.emulator.sensor import Sensor
-from tests.emulator.meshes import trace
+from tests.support.scenarios import trace
 
 
 def ticks(sensor, count):

@@ -11,8 +11,8 @@ from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Air, ScheduledQuery
 from meshjoin.wire.frame import Frame
-from tests.emulator.meshes import fault, frames, line, saved_s, table
 from tests.emulator.programs import RELAYS, noted
+from tests.support.scenarios import fault, frames, line, saved_s, table
 
 
 @pytest.fixture

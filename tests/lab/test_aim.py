@@ -6,8 +6,8 @@ from meshjoin.lab.aim import TALLY, Moment, Staller, Target, fault_at, handovers
 from meshjoin.scenario.model import FAULT_KINDS
 from meshjoin.verify.record import read_frames
 from meshjoin.verify.violation import Promise
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, line_of
-from tests.verify.handmade import EVERY_PAIR, GAUGE, WINDOW_MS, WINDOWS, Handmade, scenario_asking
+from tests.support.handmade import EVERY_PAIR, GAUGE, WINDOW_MS, WINDOWS, Handmade, scenario_asking
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, line_of
 
 
 def test_a_handover_lies_between_a_relays_acknowledgement_and_its_forwarding(tmp_path):

@@ -23,7 +23,7 @@ from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 from tests.cli.test_scenario import meshjoin
-from tests.known_issues import known_issue, promised
+from tests.support.known_issues import known_issue, promised
 
 SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes

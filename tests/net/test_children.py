@@ -12,8 +12,8 @@ from meshjoin.net.transport import Transport
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
-from tests.net.air import KEY, Air, first
-from tests.node.basin import ROUND_MS, SETTINGS, compiled
+from tests.support.basin import ROUND_MS, SETTINGS, compiled
+from tests.support.channel import KEY, Air, first
 
 END_MS = 5 * ROUND_MS
 

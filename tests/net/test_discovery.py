@@ -1,6 +1,6 @@
 from meshjoin.net.discovery import SOLICITS
 from meshjoin.wire import messages as m
-from tests.net.air import SURVEYED_MS, Air
+from tests.support.channel import SURVEYED_MS, Air
 
 
 def costs(air):

@@ -14,8 +14,8 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES
-from tests.net.air import KEY, Air
-from tests.node.basin import SETTINGS
+from tests.support.basin import SETTINGS
+from tests.support.channel import KEY, Air
 
 FLASH_BYTES = SETTINGS.hardware.flash_bytes
 CHUNK_BYTES = SETTINGS.radio.payload_bytes - CHUNK_HEADER_BYTES

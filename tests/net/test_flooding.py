@@ -5,8 +5,8 @@ from itertools import combinations
 from meshjoin.net.flooding import MOST_COPIES
 from meshjoin.wire import band
 from meshjoin.wire import messages as m
-from tests.net.air import Air, first
-from tests.node.basin import compiled
+from tests.support.basin import compiled
+from tests.support.channel import Air, first
 
 FLOOD_S = 100
 

@@ -12,7 +12,7 @@ from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.seal import WINDOW_FRAMES
-from tests.node.basin import SETTINGS
+from tests.support.basin import SETTINGS
 
 KEY, FRAME_MS, SENDER, RECEIVER = bytes(16), 30, 1, 2
 PAYLOAD_BYTES = SETTINGS.radio.payload_bytes

@@ -7,8 +7,8 @@ import pytest
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.sets import members
-from tests.net.air import Air
-from tests.node.basin import PERIOD_MS, ROUND_MS, batch_of, compiled
+from tests.support.basin import PERIOD_MS, ROUND_MS, batch_of, compiled
+from tests.support.channel import Air
 
 END_MS, RELAY = 4 * ROUND_MS, 15
 PARENTS = {RELAY: 0, 5: RELAY, 2: 5, 4: 5, 3: RELAY, 6: 3, 1: 0}

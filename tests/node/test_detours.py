@@ -5,8 +5,8 @@ import pytest
 from meshjoin.node.detours import MOST_SETBACKS, TURN_BACK
 from meshjoin.wire import messages as m
 from meshjoin.wire.sets import members
-from tests.net.air import Air
-from tests.node.basin import ROUND_MS, compiled
+from tests.support.basin import ROUND_MS, compiled
+from tests.support.channel import Air
 
 END_MS = 2 * ROUND_MS
 

@@ -16,7 +16,7 @@ from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
-from tests.node.basin import ROUND_MS, SELECTS, WINDOWS, batch_of, compiled, logs, weather
+from tests.support.basin import ROUND_MS, SELECTS, WINDOWS, batch_of, compiled, logs, weather
 
 END_MS = 3 * ROUND_MS
 

@@ -9,10 +9,10 @@ import pytest
 from meshjoin.deployment import Hardware
 from meshjoin.net.link import Link
 from meshjoin.net.pools import NEIGHBOUR_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
-from tests.net.air import Air
-from tests.node.basin import ROUND_MS, SETTINGS, SOURCES, compiled
 from tests.node.census import POOLS, overdrafts, weigh
-from tests.stories.mesh import STORM, WETTER, columns_of, query
+from tests.support.basin import ROUND_MS, SETTINGS, SOURCES, compiled
+from tests.support.channel import Air
+from tests.support.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
 WEIGH_EVERY = 61  # events

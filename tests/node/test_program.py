@@ -14,8 +14,8 @@ from meshjoin.net.transport import Transport
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.frame import BROADCAST
-from tests.net.air import KEY, Air
-from tests.node.basin import ROUND_MS, SELECTS, SETTINGS, compiled
+from tests.support.basin import ROUND_MS, SELECTS, SETTINGS, compiled
+from tests.support.channel import KEY, Air
 from tests.wire.strategies import NOW_MS, damaged, messages, noise, patiently
 
 VICTIM = 5

@@ -10,8 +10,8 @@ from meshjoin.node.source import ANSWER_BYTES
 from meshjoin.wire import band, series
 from meshjoin.wire import messages as m
 from meshjoin.wire.facts import held_bytes
-from tests.net.air import Air
-from tests.node.basin import PERIOD_MS, SETTINGS
+from tests.support.basin import PERIOD_MS, SETTINGS
+from tests.support.channel import Air
 
 PING = m.Branch(m.Order(ping=True), {})
 TREE = m.Branch(None, {2: m.Branch(m.Order(ping=True), {4: PING}), 3: PING})

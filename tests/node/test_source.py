@@ -2,8 +2,8 @@
 
 from meshjoin.wire import messages as m
 from meshjoin.wire.sets import members
-from tests.net.air import Air
-from tests.node.basin import ROUND_MS, compiled
+from tests.support.basin import ROUND_MS, compiled
+from tests.support.channel import Air
 
 GAUGE, PROBE = 1, 10
 

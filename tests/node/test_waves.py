@@ -6,8 +6,8 @@ import pytest
 
 from meshjoin.wire import messages as m
 from meshjoin.wire.seal import sealed_ms
-from tests.net.air import Air
-from tests.node.basin import SETTINGS, compiled
+from tests.support.basin import SETTINGS, compiled
+from tests.support.channel import Air
 
 ROUND_MS, END_MS, GAUGE = 5_000, 120_000, 1
 QUERY, SHORTER = (compiled("totals", sizes_s=(20,), round_ms=ms) for ms in (ROUND_MS, 4_000))

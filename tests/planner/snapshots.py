@@ -11,7 +11,7 @@ from meshjoin.planner.plan import Effort, Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.pushdown.driver import plan_query
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 COLUMNS = "base", "relay " * 4, *["rain soil " * 3] * 4
 RELAYS, SOURCES, SIZE = range(1, 5), range(5, 29), 29

@@ -7,8 +7,8 @@ import pytest
 
 from meshjoin.deployment import Hardware, History, Table
 from meshjoin.net.pools import SMALLEST_RAM_BYTES
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query, summary
 
 ROAD = ("base", *["relay"] * 6)
 EVERYTHING = query("everything", where="s.saturation > r.mm")

@@ -10,7 +10,7 @@ from meshjoin.planner.bounds import Bounds, failing_bands
 from meshjoin.planner.outlook import Outlook
 from meshjoin.query.boxes import Boxes
 from meshjoin.wire import band
-from tests.stories.mesh import deployment_of, join_of, query
+from tests.support.mesh import deployment_of, join_of, query
 
 DEPLOYMENT = deployment_of("base", "rain rain rain soil soil soil relay")
 GAUGES, PROBES, RELAY, ROUND_MS = (1, 2, 3), (4, 5, 6), 7, 30_000

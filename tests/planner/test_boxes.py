@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.planner import boxes as box
-from tests.stories.mesh import deployment_of, join_of, query
+from tests.support.mesh import deployment_of, join_of, query
 
 DEPLOYMENT = deployment_of("base", "rain soil")
 GAUGE, PROBE = 1, 2

@@ -11,8 +11,8 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
-from tests.known_issues import known_issue, promised
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
+from tests.support.known_issues import known_issue, promised
 
 
 def budgets_exceeded(seed, longest_s, names, folder):

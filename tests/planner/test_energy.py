@@ -3,7 +3,7 @@ import pytest
 
 from meshjoin.deployment import Radio
 from meshjoin.planner.energy import days_left, link_cost
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 RADIO = Radio()
 

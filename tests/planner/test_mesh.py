@@ -2,7 +2,7 @@ import numpy as np
 
 from meshjoin.planner.mesh import NO_PARENT, WEAK, Mesh, depths, route
 from meshjoin.wire.messages import Hello
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 DEPLOYMENT = deployment_of("base", "relay", "relay", "rain")
 

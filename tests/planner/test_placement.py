@@ -11,7 +11,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.plan import NO_LEAD, Mode, Peak
 from tests.planner.snapshots import WORKLOAD, queries_of
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, deployment_of, query, summary
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, deployment_of, query, summary
 
 HOURLY = "SELECT node, sum(mm) FROM rain GROUP BY node"
 

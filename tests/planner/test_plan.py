@@ -18,7 +18,7 @@ from tests.planner.snapshots import (
     assert_is_a_tree,
     snapshot_of,
 )
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER
 
 
 def as_value(plan):

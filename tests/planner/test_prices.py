@@ -5,9 +5,9 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware, Lookup, Radio
-from tests.known_issues import known_issue, promised
 from tests.planner.test_admission import numbers, snapshots
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, query, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, query, summary
 
 WEAK_BATTERY_J = 1_000  # that lasts any story, and no season
 FIELD = ("base", "relay", *["rain rain " + "soil " * 6] * 4)

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from meshjoin.planner.rounds import round_ms as round_for
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.query.pushdown.driver import plan_query
-from tests.stories.mesh import deployment_of, query
+from tests.support.mesh import deployment_of, query
 
 DEPLOYMENT = deployment_of("base", "rain soil")
 SETTINGS = DEPLOYMENT.settings

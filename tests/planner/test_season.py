@@ -4,7 +4,7 @@ import numpy as np
 
 from meshjoin.deployment import History
 from meshjoin.planner.season import Season, share_of_time
-from tests.stories.mesh import FLASH_FLOOD, deployment_of, join_of
+from tests.support.mesh import FLASH_FLOOD, deployment_of, join_of
 
 DEPLOYMENT = deployment_of("base", "rain soil relay")
 GAUGE, PROBE, RELAY = 1, 2, 3

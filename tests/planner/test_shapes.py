@@ -10,7 +10,7 @@ from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import USABLE_ETX
 from tests.planner.snapshots import MESH, RELAYS, SIZE, SOURCES, WORKLOAD, assert_is_a_tree, queries_of, storm
-from tests.stories.mesh import TOTAL
+from tests.support.mesh import TOTAL
 
 LOAD = load_of(WORKLOAD, place(WORKLOAD, queries_of(TOTAL), Strategy.PATH, 60_000), 60_000, storm())
 

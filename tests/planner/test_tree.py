@@ -10,7 +10,7 @@ from meshjoin.planner.load import IDLE_WEIGHT, Load
 from meshjoin.planner.mesh import Mesh, depths, route
 from meshjoin.planner.tree import USABLE_ETX, Tree
 from tests.planner.snapshots import COLUMNS, GAUGES, MESH, RELAYS, SIZE, SOURCES, assert_is_a_tree
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 IS_SOURCE = np.isin(range(SIZE), SOURCES)
 SHIPPING = Load(1.0 * IS_SOURCE, 300.0 * IS_SOURCE, [0] * SIZE, 0, 0.0, ())

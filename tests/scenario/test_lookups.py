@@ -12,7 +12,7 @@ from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
-from tests.known_issues import promised
+from tests.support.known_issues import promised
 
 SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [9.123456789, 0], [9, 9], [0, 9], [0, 0]]]}
 THRESHOLDS = 'catchment,district,warning_mm\n1,"Ashby, North",6.5\n2,,\n'

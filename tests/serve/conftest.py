@@ -2,7 +2,7 @@ from contextlib import closing
 
 import pytest
 
-from tests.serve.meshes import WARMUP_S, VirtualMesh, live_mesh
+from tests.support.served import WARMUP_S, VirtualMesh, live_mesh
 
 
 @pytest.fixture

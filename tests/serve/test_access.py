@@ -15,9 +15,9 @@ from playwright.sync_api import expect
 from meshjoin.serve.access import LOOPBACK, reserve_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
-from tests.known_issues import known_issue, promised
-from tests.serve.meshes import PATIENCE_S, eventually, live_mesh
 from tests.serve.test_console import browsing
+from tests.support.known_issues import known_issue, promised
+from tests.support.served import PATIENCE_S, eventually, live_mesh
 
 NOBODY = 65_534
 

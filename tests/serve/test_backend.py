@@ -14,8 +14,8 @@ from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.questions import Asking
-from tests.known_issues import promised
-from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
+from tests.support.known_issues import promised
+from tests.support.served import PATIENCE_S, WARMUP_S, eventually, flood
 
 
 def test_many_readers_cost_the_base_one_call_a_second(mesh, client):

@@ -9,17 +9,17 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
-from meshjoin.base.errors import UncertainCommit, UnreadableStore
-from meshjoin.base.store import Store
 from meshjoin.scenario.model import Trace
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit, log, log_to
-from tests.base.disk import Disk, files_limited_to
-from tests.base.test_store_file import damage
+from meshjoin.store.errors import UncertainCommit, UnreadableStore
+from meshjoin.store.store import Store
 from tests.cli.test_scenario import meshjoin
-from tests.known_issues import known_issue, promised
-from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood
 from tests.serve.test_console import browsing, press, tile
+from tests.store.test_file import damage
+from tests.support.disk import Disk, files_limited_to
+from tests.support.known_issues import known_issue, promised
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
 
 
 @pytest.fixture

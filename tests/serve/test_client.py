@@ -13,7 +13,7 @@ from meshjoin.cli import once, query
 from meshjoin.cli.main import EXIT_CODES
 from meshjoin.serve.errors import Unreachable
 from meshjoin.serve.questions import Asking
-from tests.serve.meshes import flood
+from tests.support.served import flood
 
 BAD_GATEWAY = httpx.Response(502, text="<h1>Bad Gateway</h1>")
 

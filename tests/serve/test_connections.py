@@ -13,7 +13,7 @@ from meshjoin.serve.app import CONSOLE
 from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
 from meshjoin.serve.cursors import Cursors
 from meshjoin.serve.logs import LOG_NAME
-from tests.serve.meshes import PATIENCE_S, eventually
+from tests.support.served import PATIENCE_S, eventually
 
 FILES = 256
 CROWD = FILES // 2

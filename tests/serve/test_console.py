@@ -6,9 +6,9 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.serve.meshes import PATIENCE_S, WARMUP_S, eventually, flood
 from tests.serve.programs import program
 from tests.serve.summaries import Peaks
+from tests.support.served import PATIENCE_S, WARMUP_S, eventually, flood
 
 OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 MATCH, MISSING, PATH = (255, 84, 104), (255, 178, 36), (61, 219, 196)

@@ -10,8 +10,8 @@ from meshjoin.serve import client as stock
 from meshjoin.serve import cursors
 from meshjoin.serve.cursors import BROKER_NAME, CLIENTS_NAME, Cursors
 from meshjoin.serve.errors import Unreachable
-from tests.known_issues import known_issue, promised
-from tests.serve.meshes import PATIENCE_S, WARMUP_S, VirtualMesh, eventually
+from tests.support.known_issues import known_issue, promised
+from tests.support.served import PATIENCE_S, WARMUP_S, VirtualMesh, eventually
 
 
 def wipe(mesh):

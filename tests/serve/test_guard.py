@@ -4,7 +4,7 @@ import json
 
 from meshjoin.serve.guard import LARGEST_BODY_BYTES
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME
-from tests.serve.meshes import flood
+from tests.support.served import flood
 
 JSON = {"Content-Type": "application/json"}
 

@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 
 from meshjoin.serve.errors import Unreachable
-from tests.serve.meshes import eventually
+from tests.support.served import eventually
 
 OVER = """CREATE QUERY over AS SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm AND l.place = 0
 WINDOW TUMBLING (SIZE 30 SECONDS)"""

@@ -1,7 +1,7 @@
 from prometheus_client.parser import text_string_to_metric_families
 
 from meshjoin.serve import backend
-from tests.serve.meshes import eventually
+from tests.support.served import eventually
 
 
 def scrape(mesh):

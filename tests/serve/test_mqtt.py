@@ -29,9 +29,9 @@ from meshjoin.serve.logs import LOG_NAME
 from meshjoin.serve.mqtt import Publisher
 from tests.cli.test_scenario import meshjoin
 from tests.emulator.processes.test_driver import pid_of
-from tests.known_issues import known_issue, promised
-from tests.serve.meshes import WARMUP_S, VirtualMesh, eventually, flood, live_mesh
 from tests.serve.programs import program
+from tests.support.known_issues import known_issue, promised
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh
 
 
 class Mosquitto:

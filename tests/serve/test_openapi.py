@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.serve.meshes import DOWNPOUR, eventually
+from tests.support.served import DOWNPOUR, eventually
 
 # Half of all requests name things that exist. Faults spare the base, which would take the server down.
 CONFIG = """

@@ -1,10 +1,10 @@
 """A tally that starts late knows what one that ran all along does, without reading every report."""
 
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import QueryRecord, Store
 from meshjoin.serve.tally import RECENT_WINDOWS, Tally
-from tests.base.test_store import publish
-from tests.stories.mesh import deployment_of
+from meshjoin.store.store import QueryRecord, Store
+from tests.store.test_store import publish
+from tests.support.mesh import deployment_of
 
 
 def test_totals_and_newest_windows_reach_back_beyond_the_recent_reports(tmp_path):

@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.serve import backend
 from meshjoin.serve.questions import Asking
-from tests.serve.meshes import PATIENCE_S, flood
+from tests.support.served import PATIENCE_S, flood
 
 ONCE = Asking(sql="SELECT count(*) AS n FROM rain", from_ms=0, to_ms=500)
 

@@ -22,7 +22,7 @@ from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
 from tests.node.census import overdrafts
-from tests.stories.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
+from tests.support.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
 
 REJECTED, REPEATED = (1, 0), (0, 1)
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS wetness", "r.mm > 0")

@@ -5,8 +5,8 @@ import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.verdict import verify
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query, summary
 
 FIELD = "base", "relay relay relay", "rain soil soil rain", "soil rain soil soil", "rain soil rain soil"
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from meshjoin.base.results import windows
 from meshjoin.deployment import Radio
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query
+from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 

@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.deployment import Radio
-from tests.stories.mesh import FLASH_FLOOD, columns_of, summary
+from tests.support.mesh import FLASH_FLOOD, columns_of, summary
 
 WET = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8")
 

@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.deployment import Radio
 from meshjoin.wire.messages import Dispatch, Wake, Wave
-from tests.stories.mesh import DRY, FLAGS, FLASH_FLOOD, STORM, columns_of, complete
+from tests.support.mesh import DRY, FLAGS, FLASH_FLOOD, STORM, columns_of, complete
 
 HOUR_S = 3_600
 

@@ -8,7 +8,7 @@ from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Past, Recipe, Weather
-from tests.stories.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of
+from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of
 
 DAY_S = 86_400
 RELAYS = (1, 2, 3)

@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.base.past.questions import Asked
 from meshjoin.query.sandbox import process
-from tests.stories.mesh import columns_of, summary
+from tests.support.mesh import columns_of, summary
 
 INVERSES = summary("inverses", "SELECT node, ts, 100 // mm AS inverse FROM rain")
 SHARE = "SELECT 100 // count(s.node) AS share FROM rain r LEFT JOIN soil s ON r.x = s.x GROUP BY r.node"

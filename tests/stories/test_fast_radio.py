@@ -1,7 +1,7 @@
 """Timers count whole milliseconds, and a radio may be quicker than that."""
 
 from meshjoin.deployment import Radio
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 
 
 def test_a_mesh_runs_on_a_radio_whose_frames_take_under_a_millisecond():

@@ -6,7 +6,7 @@ from meshjoin.deployment import Hardware, Radio
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.violation import Promise
 from meshjoin.wire.messages import Beacon, Chunk
-from tests.stories.mesh import DRY, FLASH_FLOOD, STORM, columns_of, complete, line_of, query
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, columns_of, complete, line_of, query
 
 ONLY_DELAY = {Promise.ON_TIME, Promise.NOT_LOST}
 """What the verifier holds against a run that meets trouble which no fault of its scenario explains."""

@@ -6,9 +6,9 @@ import numpy as np
 
 from meshjoin.deployment import Radio
 from meshjoin.net.link import Link
-from tests.known_issues import promised
-from tests.stories.mesh import STORM, query, summary
 from tests.stories.test_still_late import late_windows, placed
+from tests.support.known_issues import promised
+from tests.support.mesh import STORM, query, summary
 
 
 def test_a_load_that_the_air_can_carry_is_on_time_with_no_fault():

@@ -1,7 +1,7 @@
 """On a live base, with real threads and a real sandbox, a query that overruns delays no other."""
 
 from meshjoin.base.catalog.queries import INSTALL_MS
-from tests.serve.meshes import eventually, live_mesh
+from tests.support.served import eventually, live_mesh
 
 ENDLESS = """CREATE QUERY endless AS
 SELECT sum(hash(i + first)) FROM (SELECT min(ts) AS first FROM rain HAVING count(*) > 0),

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from meshjoin.deployment import Hardware, Radio
-from tests.stories.mesh import FLASH_FLOOD, STORM, line_of, summary
+from tests.support.mesh import FLASH_FLOOD, STORM, line_of, summary
 
 WET = "SELECT node, ts, mm FROM rain WHERE mm > 8"
 

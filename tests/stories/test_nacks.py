@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.deployment import Radio
 from meshjoin.wire.messages import Detour, Dispatch, Enrol, Nack, Poll, Wave
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, complete
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, complete
 
 LINE = "base", "relay", "soil", "rain"
 ROUND_END_S = 540

@@ -3,8 +3,8 @@
 import pyarrow.parquet as pq
 import pytest
 
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, summary
 
 GAUGE, PROBE, STOPPED = 2, 3, 4
 

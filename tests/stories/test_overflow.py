@@ -10,9 +10,9 @@ from itertools import product
 import pytest
 
 from meshjoin.deployment import Hardware
-from meshjoin.review.wiretap import BatchReader, Listener
+from meshjoin.lab.review.wiretap import BatchReader, Listener
 from meshjoin.wire import messages as m
-from tests.stories.mesh import STORM, columns_of, query
+from tests.support.mesh import STORM, columns_of, query
 
 WETNESS = query("wetness", "count(*) AS pairs, sum(r.mm * s.saturation) AS sum", "r.mm > 0", within_m=1_000)
 RELAY, NEAR_PROBE, FAR_PROBE, GAUGES = 1, 2, 3, (4, 5, 6, 7)

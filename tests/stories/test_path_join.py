@@ -14,7 +14,7 @@ from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
 from meshjoin.wire.messages import Detour, Packed, Upward, Wave
 from meshjoin.wire.sets import members
-from tests.stories.mesh import (
+from tests.support.mesh import (
     FLAGS,
     PERIOD_MS,
     STORM,

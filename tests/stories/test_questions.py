@@ -2,11 +2,11 @@
 
 import pytest
 
-from meshjoin.base.backfill.needs import Need
 from meshjoin.base.past.questions import PATIENCE_MS, Asked
+from meshjoin.base.repair.needs import Need
 from meshjoin.base.results.windows import Windows
-from tests.known_issues import promised
-from tests.stories.mesh import FLASH_FLOOD, line_of, summary
+from tests.support.known_issues import promised
+from tests.support.mesh import FLASH_FLOOD, line_of, summary
 
 
 def test_a_question_about_a_reboot_names_a_hole():

@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.deployment import Radio
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 
 
 @pytest.mark.parametrize("seed", [1, 2])

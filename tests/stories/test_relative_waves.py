@@ -7,7 +7,7 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Deployment, Radio, Settings, Station, Table
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
-from tests.stories.mesh import summary
+from tests.support.mesh import summary
 
 LINE = (180, 0), (360, 0)
 FORK = (170, 130), (170, -130)

@@ -1,7 +1,7 @@
 """What `Fragments` remembers is charged to no pool, so a node must not need any of it."""
 
 from meshjoin.node import fragments
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of
 
 
 def forget(plan: fragments.Fragments) -> int:

@@ -9,8 +9,8 @@ import pytest
 from meshjoin.base.past.questions import MOST_UNFINISHED, Asked, Question
 from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import Fault, ScheduledQuery
-from tests.base.disk import Disk
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
+from tests.support.disk import Disk
+from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query, summary
 
 OVER = summary("over", "SELECT count(*) AS n FROM rain r, limits l WHERE r.mm > l.mm")
 LINE = "base", "relay", "soil", "rain"

@@ -7,7 +7,7 @@ from meshjoin.deployment import Radio
 from meshjoin.net.dissemination import Dissemination
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire.messages import Chunk, Dispatch, Fetch
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, complete, query
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, complete, query
 
 FIELD = "base", "relay relay", "relay relay", "rain soil"
 GAUGE, PROBE = 5, 6

@@ -7,12 +7,12 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.errors import UnreadableStore
 from meshjoin.scenario.model import Fault
+from meshjoin.store.errors import UnreadableStore
 from meshjoin.verify.violation import Promise
 from tests.base.test_judging import PROBES, RAIN, behind_six_gauges
-from tests.known_issues import promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, Mesh, line_of
+from tests.support.known_issues import promised
+from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, line_of
 
 EVERY_WINDOW = dict.fromkeys(range(240_000, 1_140_000, 30_000), 9)
 

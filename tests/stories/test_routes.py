@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.deployment import Radio
 from meshjoin.wire.messages import Dispatch
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, complete, line_of
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, complete, line_of
 
 CLEAR_AIR = Radio(loss=0)
 

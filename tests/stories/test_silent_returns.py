@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.known_issues import promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, line_of, query, summary
+from tests.support.known_issues import promised
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, line_of, query, summary
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 HOURLY = summary("hourly", "SELECT count(*) AS n, sum(mm) AS total FROM rain", "TUMBLING (SIZE 1 HOUR)")

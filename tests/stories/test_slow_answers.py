@@ -9,7 +9,7 @@ import pytest
 from meshjoin.base import program
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.workers import AtOnce, OnThreads
-from tests.stories.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete
+from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete
 
 PROBE, OTHER_PROBE = 3, 4
 

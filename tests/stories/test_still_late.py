@@ -6,8 +6,8 @@ Each story ends with what is promised. When one is mended, its mark goes, and it
 import numpy as np
 
 from meshjoin.deployment import Deployment, Radio, Station
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import Mesh, columns_of, deployment_of, query, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import Mesh, columns_of, deployment_of, query, summary
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 

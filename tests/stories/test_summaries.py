@@ -7,8 +7,8 @@ import pytest
 from meshjoin.deployment import Radio
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire.messages import Wave
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import STORM, TOTAL, columns_of, line_of, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import STORM, TOTAL, columns_of, line_of, summary
 
 BY_GAUGE = summary("by_gauge", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
 ALL_RAIN = summary("all_rain", "SELECT count(*) AS readings FROM rain")

@@ -8,7 +8,7 @@ import pytest
 from meshjoin.node.program import Node
 from meshjoin.node.replies import Replies
 from meshjoin.wire.messages import Dispatch
-from tests.stories.mesh import FLASH_FLOOD, columns_of
+from tests.support.mesh import FLASH_FLOOD, columns_of
 
 
 def test_the_base_comes_to_know_the_tree_although_a_relay_lost_orders_that_it_had_acknowledged():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.stories.mesh import STORM, line_of, summary
+from tests.support.mesh import STORM, line_of, summary
 
 DAYS = "(SELECT epoch_ms(ts)::DATE AS ts FROM rain)"
 

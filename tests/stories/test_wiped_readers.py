@@ -9,8 +9,8 @@ from meshjoin.emulator import readers
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
 from meshjoin.verify.verdict import verify
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
 
 
 def in_a_storm(*queries, seconds=900):

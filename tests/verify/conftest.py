@@ -1,6 +1,6 @@
 import pytest
 
-from tests.verify.handmade import Handmade
+from tests.support.handmade import Handmade
 
 
 @pytest.fixture

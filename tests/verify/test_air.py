@@ -5,7 +5,7 @@ import pytest
 from meshjoin.deployment import Radio
 from meshjoin.scenario.model import Air
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE, Transmission, hop
+from tests.support.handmade import FAR_PROBE, GAUGE, PROBE, Transmission, hop
 
 QUIET_US = 50_000_000  # nothing else is on the air then
 ACK = {"data": b"", "ack": True, "waited_us": 0}

@@ -1,7 +1,7 @@
 import pytest
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, GAUGE
+from tests.support.handmade import FAR_PROBE, GAUGE
 
 
 def test_a_running_node_saves_every_reading(run):

@@ -3,7 +3,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE, Transmission
+from tests.support.handmade import FAR_PROBE, GAUGE, PROBE, Transmission
 
 ROUNDS, SPAN_S = 28, 870  # between the end of warm-up and the last window's end
 FULL_S, ACK_S, TX_W, RX_W = 0.025, 0.009, 0.067, 0.024

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, PROBE
+from tests.support.handmade import FAR_PROBE, PROBE
 
 FAILED = {"status": "incomplete", "failure": "it took too long"}
 BAD_AT_THE_FAR_PROBE = f"SELECT node, 1 // (node <> {FAR_PROBE} OR ts // 30000 <> 5)::INT FROM soil"

@@ -3,7 +3,7 @@ import json
 import pytest
 
 from meshjoin.verify.geometry import lies_within
-from tests.verify.handmade import square
+from tests.support.handmade import square
 
 RING_AND_WEDGE = {
     "type": "MultiPolygon",

@@ -5,7 +5,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE
+from tests.support.handmade import FAR_PROBE, GAUGE, PROBE
 
 THREE_SIDES = """SELECT DISTINCT r.node, a.node, b.node
     FROM rain r JOIN soil a ON ST_DWithin(r.pos, a.pos, 200) JOIN soil b ON b.x > a.x

@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.scenario.model import Trace
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE
+from tests.support.handmade import FAR_PROBE, GAUGE, PROBE
 
 
 def test_a_reachable_source_may_not_be_named(run):

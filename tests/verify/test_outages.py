@@ -8,8 +8,8 @@ import pytest
 from meshjoin.scenario.model import Fault, ScheduledQuery
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.violation import Promise
-from tests.stories.mesh import line_of
-from tests.verify.handmade import PROBE, word_at
+from tests.support.handmade import PROBE, word_at
+from tests.support.mesh import line_of
 
 
 def wiped(run):

@@ -15,11 +15,11 @@ import pytest
 from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
-from meshjoin.base.store import Store
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import PRESETS, Workload
 from meshjoin.scenario.model import Fault
+from meshjoin.store.store import Store
 from meshjoin.verify.question import understand
 from meshjoin.verify.truth import Truth
 from meshjoin.verify.verdict import verify

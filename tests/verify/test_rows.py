@@ -4,7 +4,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import GAUGE, PROBE, Handmade
+from tests.support.handmade import GAUGE, PROBE, Handmade
 
 
 def test_an_honest_run_keeps_every_promise(run):

@@ -5,8 +5,8 @@ import pytest
 
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
-from tests.known_issues import promised
-from tests.stories.mesh import line_of, summary
+from tests.support.known_issues import promised
+from tests.support.mesh import line_of, summary
 
 SELECTS = "SELECT count(*) AS n FROM nodes", "SELECT node FROM nodes", "SELECT 1 AS one"
 

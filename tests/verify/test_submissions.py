@@ -11,7 +11,7 @@ from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import Entry
+from tests.support.handmade import Entry
 
 
 def with_history(run, *spans_ms, speed=1):

@@ -6,7 +6,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import FAR_PROBE, GAUGE, PROBE, Entry
+from tests.support.handmade import FAR_PROBE, GAUGE, PROBE, Entry
 
 FIRM, PROVISIONAL = False, True
 TOTALS = "SELECT count(*), sum(saturation), avg(saturation) / 7 FROM soil"

@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.verdict import verify
-from tests.stories.mesh import line_of, summary
+from tests.support.mesh import line_of, summary
 
 FIRST = summary("WET", "SELECT node, ts FROM rain WHERE mm > 8")
 LATER = ScheduledQuery("wet", summary("wet", "SELECT node, ts FROM rain WHERE mm > 1"), 300_000)

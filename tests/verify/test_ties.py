@@ -9,8 +9,8 @@ import pytest
 
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import columns_of, line_of, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import columns_of, line_of, summary
 
 
 def test_a_tie_within_one_table_is_no_violation():

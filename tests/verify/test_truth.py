@@ -4,7 +4,7 @@ import pytest
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.question import NotAQuestion, understand
 from meshjoin.verify.truth import Truth
-from tests.verify.handmade import EVERY_PAIR, FAR_PROBE, GAUGE, PROBE, scenario_asking
+from tests.support.handmade import EVERY_PAIR, FAR_PROBE, GAUGE, PROBE, scenario_asking
 
 SCENARIO = scenario_asking(EVERY_PAIR)
 HALF_MINUTES = "WINDOW TUMBLING (SIZE 30 SECONDS)"

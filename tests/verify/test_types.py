@@ -71,7 +71,7 @@ def test_a_column_goes_before_a_table_of_its_name(run):
 def test_the_truth_does_not_depend_on_the_time_zone_of_the_machine(tmp_path):
     """In a process of its own, since the zone is read only once."""
     check = (
-        "import pathlib, sys; from tests.verify.handmade import Handmade; "
+        "import pathlib, sys; from tests.support.handmade import Handmade; "
         "Handmade(pathlib.Path(sys.argv[1])).asking("
         "'SELECT hour(to_timestamp(min(ts) / 1000)) FROM rain', [(0, False)], is_summary=True).holds()"
     )

@@ -12,7 +12,7 @@ from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.model import Fault, ScenarioError
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
-from tests.run_folders import copy_of_run
+from tests.support.run_folders import copy_of_run
 
 ROWS = "rows/flash_flood"
 

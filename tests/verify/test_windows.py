@@ -1,7 +1,7 @@
 from dataclasses import replace
 
 from meshjoin.verify.violation import Promise
-from tests.verify.handmade import PROBE, Entry
+from tests.support.handmade import PROBE, Entry
 
 
 def test_every_owed_window_must_be_reported(run):

@@ -7,7 +7,17 @@ from meshjoin.node.join import merge
 from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.series import Series
-from tests.node.basin import PERIOD_MS, ROUND_MS, SELECTS, SOURCES, WINDOWS, batch_of, compiled, logs, weather
+from tests.support.basin import (
+    PERIOD_MS,
+    ROUND_MS,
+    SELECTS,
+    SOURCES,
+    WINDOWS,
+    batch_of,
+    compiled,
+    logs,
+    weather,
+)
 from tests.wire.strategies import damaged, noise
 
 MIXES = [("flags",), ("listing",), ("totals", "self_totals"), tuple(SELECTS)]

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from meshjoin.wire import plan as wire
 from meshjoin.wire.bits import Malformed
-from tests.node.basin import SELECTS, compiled
+from tests.support.basin import SELECTS, compiled
 from tests.wire.strategies import damaged, nodes, noise, patiently
 
 

@@ -10,7 +10,7 @@ from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, Frame
 from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, WINDOW_FRAMES, Seal
-from tests.node.basin import SETTINGS
+from tests.support.basin import SETTINGS
 
 KEY, SECRET, NOW_MS = bytes(range(16)), b"nine millimetres", 500_000
 WRAP_MS = EPOCH_MS << 32 - COUNT_BITS

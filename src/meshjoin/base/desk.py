@@ -15,7 +15,6 @@ from meshjoin.base.explanation import Explainer, Study
 from meshjoin.base.health.air import Spells
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview, describe_mesh
-from meshjoin.base.store import StoreError, TableVersion
 from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import Snapshot
@@ -23,6 +22,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
+from meshjoin.store.store import StoreError, TableVersion
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 SPELLS_FOUND_LATER = "It had been judged before the air was known"

@@ -8,8 +8,6 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.needs import Rechecks
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
@@ -17,10 +15,12 @@ from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.past.questions import Questions
-from meshjoin.base.radio import Arrival
+from meshjoin.base.repair.downlink import Downlink
+from meshjoin.base.repair.needs import Rechecks
 from meshjoin.base.results.batches import JoinedBatch
 from meshjoin.base.round import Round
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.gateway.radio import Arrival
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed

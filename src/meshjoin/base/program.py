@@ -12,9 +12,6 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.backfill.downlink import Downlink
-from meshjoin.base.backfill.flooded import FloodedRequests
-from meshjoin.base.backfill.needs import NOTHING_LACKING, Lacking, Need, Needs, Rechecks
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.control.controller import Controller, MeshState
 from meshjoin.base.control.runner import Delayed, Subprocess
@@ -31,16 +28,18 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.overview import Overview
 from meshjoin.base.past.questions import Questions
-from meshjoin.base.radio import Radio
+from meshjoin.base.repair.downlink import Downlink
+from meshjoin.base.repair.flooded import FloodedRequests
+from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking, Need, Needs, Rechecks
+from meshjoin.base.repair.scheduler import Scheduler
 from meshjoin.base.results.batches import pack_batches
 from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import Event, Phase, Round
-from meshjoin.base.scheduler import Scheduler
-from meshjoin.base.store import CatalogCopy, Store, StoreError
 from meshjoin.deployment import BASE, Deployment
+from meshjoin.gateway.radio import Radio
 from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import LONGEST_SPELL_MS, Timing, next_multiple
 from meshjoin.planner.admission import Wear
@@ -49,6 +48,7 @@ from meshjoin.planner.plan import TRIES_PER_LEVEL, Effort, Snapshot
 from meshjoin.planner.rounds import time_left_ms
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
+from meshjoin.store.store import CatalogCopy, Store, StoreError
 from meshjoin.wire.frame import Frame
 
 BUSY_STEP_MS, IDLE_STEP_MS = 200, 1_000

@@ -9,7 +9,6 @@ import sys
 
 import typer
 
-from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.cli import (
     bench,
     explain,
@@ -27,6 +26,7 @@ from meshjoin.cli import (
 from meshjoin.lab.spread import keep_working_folder_off_import_path, use_one_thread_for_arrays
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.errors import ApiError, Failed, Refused, Unreachable
+from meshjoin.store.errors import StoreError, UnreadableStore
 
 EXIT_CODES: dict[type[Exception], int] = {
     Refused: 1,

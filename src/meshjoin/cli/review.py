@@ -12,7 +12,7 @@ from typer import Argument, Option
 from meshjoin.wire.frame import BROADCAST
 
 if TYPE_CHECKING:
-    from meshjoin.review.wiretap import Contents, Tapped
+    from meshjoin.lab.review.wiretap import Contents, Tapped
 
 VERIFY_THREADS = 4
 
@@ -31,9 +31,9 @@ def report(
     from rich.console import Console
     from rich.progress import track
 
-    from meshjoin.review.page import render
-    from meshjoin.review.played import as_played
-    from meshjoin.review.wiretap import Wiretap, frame_log
+    from meshjoin.lab.review.page import render
+    from meshjoin.lab.review.played import as_played
+    from meshjoin.lab.review.wiretap import Wiretap, frame_log
     from meshjoin.verify.verdict import verify
 
     console, out = Console(stderr=True), out or run / "report.html"
@@ -65,8 +65,8 @@ def trace(
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each frame.")] = False,
 ) -> None:
     """Print a run's frames, decrypted and decoded. A message is shown on the frame that completes it."""
-    from meshjoin.review.played import scenario_folder
-    from meshjoin.review.wiretap import BatchReader, Role, Wiretap, frame_log
+    from meshjoin.lab.review.played import scenario_folder
+    from meshjoin.lab.review.wiretap import BatchReader, Role, Wiretap, frame_log
     from meshjoin.scenario.manifest import read_manifest
 
     settings = read_manifest(scenario_folder(run, scenario) / "scenario.toml").settings
@@ -82,7 +82,7 @@ def trace(
 
 
 def _line(tapped: Tapped, batches: list[Contents], as_json: bool) -> str:
-    from meshjoin.review.wiretap import Role, in_words, kind_of
+    from meshjoin.lab.review.wiretap import Role, in_words, kind_of
 
     frame, message = tapped.frame, tapped.message
     kind = None if message is None else kind_of(message)

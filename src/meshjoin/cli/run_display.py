@@ -10,10 +10,10 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import QueryRecord, Report
 from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import Deployment
 from meshjoin.emulator.run_folder import STORE_NAME, Summary
+from meshjoin.store.store import QueryRecord, Report
 
 MOST_NAMED = 3  # queries or nodes, in one line
 CLOCK_LINE_EVERY_MS = 300_000  # where there is no terminal for a progress bar

@@ -32,7 +32,7 @@ def verify(
     """Check that a run kept every promise. Exits 1 if it did not."""
     from rich.console import Console
 
-    from meshjoin.review.played import as_planned
+    from meshjoin.lab.review.played import as_planned
     from meshjoin.scenario.read import as_it_happened, read_faults
     from meshjoin.verify.verdict import verify as verify_run
 

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from meshjoin import disk
-from meshjoin.base.store_file import FRAME_HEADER, LOG_HEADER, damage_explained
+from meshjoin.store.file import FRAME_HEADER, LOG_HEADER, damage_explained
 
 BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log

@@ -12,8 +12,6 @@ from functools import partial
 from itertools import dropwhile
 from typing import Any
 
-from meshjoin.base.store import NUMBERS_PER_MS, CatalogCopy, Store
-from meshjoin.base.store_file import StoreWatch, once_not_in_use, require_own_log
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import BACK_UP_EVERY_MS, Backups
@@ -26,6 +24,8 @@ from meshjoin.emulator.readers import unsettled
 from meshjoin.emulator.run_folder import RunFolder
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.serve.cursors import Cursors
+from meshjoin.store.file import StoreWatch, once_not_in_use, require_own_log
+from meshjoin.store.store import NUMBERS_PER_MS, CatalogCopy, Store
 
 IN_TRANSIT_MS = (
     1_000  # a report as new as this may have been sent, and not have arrived. Inside those 2 s too

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
-from meshjoin.base.store_tables import CatalogCopy, QueryRecord, Report, Row
+from meshjoin.store.tables import CatalogCopy, QueryRecord, Report, Row
 
 NEVER_WIPED = CatalogCopy(wiped_ms=-1)  # as news, it takes back all that was noted of wipes
 

@@ -9,10 +9,10 @@ from collections.abc import Iterator
 from functools import cache
 
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Report
 from meshjoin.deployment import Deployment
 from meshjoin.node.log import horizon_ms
 from meshjoin.serve.cursors import Cursors
+from meshjoin.store.store import Report
 
 MOST_DOUBTED_WINDOWS = 5_000  # the base answers them all before their queries' new ones
 MOST_DOUBTED_READINGS = 300_000  # taken by the whole mesh, in the span in which those windows end

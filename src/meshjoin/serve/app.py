@@ -14,7 +14,6 @@ from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
 from meshjoin.base.catalog import NoSuchQuery
-from meshjoin.base.errors import StoreError, UncertainCommit, UnreadableStore
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.logs import Audit
@@ -22,6 +21,7 @@ from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
+from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
 MOST_COMPLAINTS = 5

@@ -15,10 +15,8 @@ from typing import Any, TypeVar
 from fastapi import HTTPException
 
 from meshjoin.base.desk import Planning, Unfinished
-from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Notice, QueryRecord, Report
 from meshjoin.query.statements import NAME
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
@@ -31,6 +29,8 @@ from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
 from meshjoin.serve.unconfirmed import Unconfirmed
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.store import Notice, QueryRecord, Report
 
 T = TypeVar("T")
 Texts = Callable[[Base, int], Planning]

@@ -24,11 +24,11 @@ from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
 from meshjoin import disk
-from meshjoin.base.store import Report
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
+from meshjoin.store.store import Report
 
 AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated

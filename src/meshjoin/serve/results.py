@@ -9,12 +9,12 @@ from functools import lru_cache
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from meshjoin.base import store
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Deployment
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
+from meshjoin.store import store
 
 CACHED_TABLES = 4  # enough for a few people paging at once
 CACHED_QUERIES = 512

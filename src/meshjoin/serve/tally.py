@@ -8,8 +8,8 @@ import threading
 from collections import Counter, deque
 
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.store import Report
 from meshjoin.serve.schemas import Delay
+from meshjoin.store.store import Report
 
 RECENT_REPORTS = 1_000  # so that streams that are keeping up need not each read the store
 RECENT_WINDOWS = 2_000  # for the delay: under half an hour of 40 queries

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from meshjoin.base.past.questions import Question
 from meshjoin.base.program import Base
-from meshjoin.base.store import QueryRecord, TableVersion
+from meshjoin.store.store import QueryRecord, TableVersion
 
 
 class _Before(NamedTuple):

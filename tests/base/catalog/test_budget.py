@@ -5,10 +5,10 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.base.catalog import Catalog, CatalogApi
-from meshjoin.base.store import Store
 from meshjoin.deployment import Deployment, History, Station
-from tests.known_issues import known_issue, promised
+from meshjoin.store.store import Store
 from tests.query.sandbox.basin import BASIN
+from tests.support.known_issues import known_issue, promised
 
 STATIONS = (
     Station(0, "base", 0, 0),

@@ -6,11 +6,11 @@ import pytest
 from sqlglot.parser import Parser
 
 from meshjoin.base.catalog import Catalog, CatalogApi, queries
-from meshjoin.base.store import Store
 from meshjoin.query import statements
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.session import Sandbox
+from meshjoin.store.store import Store
 from tests.query.sandbox.basin import BASIN
 
 MEDIANS = "SELECT node, median(mm) FROM rain WHERE {} GROUP BY node"

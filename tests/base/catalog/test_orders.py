@@ -8,8 +8,8 @@ from meshjoin.base.catalog import orders
 from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.emulator.orders import Order
 from meshjoin.scenario.model import ScheduledQuery
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import line_of, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import line_of, summary
 
 PATIENCE_S = 60  # only a failing test waits this long
 SLOW = summary("slow", "SELECT node, ts FROM rain WHERE mm > 8")

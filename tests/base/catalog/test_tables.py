@@ -4,9 +4,9 @@ from decimal import Decimal
 
 import pytest
 
-from meshjoin.base.errors import StoreError
 from meshjoin.base.results.publisher import Evidence, Statement
 from meshjoin.deployment import Lookup
+from meshjoin.store.errors import StoreError
 from tests.base.results.publishing import published
 from tests.base.results.test_answers import TOTALS, Base
 from tests.query.sandbox.basin import readings

@@ -10,8 +10,8 @@ from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import peaks, place
 from meshjoin.planner.plan import Effort
 from meshjoin.planner.strategy import Strategy
-from tests.base.offline import END_MS, Offline
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, query
+from tests.support.offline import END_MS, Offline
 
 COLUMNS = "relay relay", "rain soil soil"
 GAUGE, PROBES = 3, {4, 5}

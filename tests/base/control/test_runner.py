@@ -13,8 +13,8 @@ from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
 from meshjoin.base.explanation import InAnotherProcess, Study
 from meshjoin.planner.plan import Effort, make_plan
 from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
-from tests.serve.meshes import PATIENCE_S, eventually
-from tests.stories.mesh import TOTAL
+from tests.support.mesh import TOTAL
+from tests.support.served import PATIENCE_S, eventually
 
 
 def delay_ms(effort):

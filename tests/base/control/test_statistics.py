@@ -1,8 +1,8 @@
 import numpy as np
 
 from meshjoin.base.control.statistics import Statistics
-from tests.base.offline import END_MS, Offline
-from tests.stories.mesh import FLASH_FLOOD
+from tests.support.mesh import FLASH_FLOOD
+from tests.support.offline import END_MS, Offline
 
 GAUGE, PROBE, STOPPED, SILENT = 1, 2, 3, 4
 

@@ -4,8 +4,8 @@ import pytest
 
 from meshjoin.base.evidence import chains
 from meshjoin.wire.messages import Hole
-from tests.base.offline import START_MS, Offline
-from tests.stories.mesh import FLAGS, FLASH_FLOOD
+from tests.support.mesh import FLAGS, FLASH_FLOOD
+from tests.support.offline import START_MS, Offline
 
 GAUGE, ROUND_MS = 1, 30_000
 

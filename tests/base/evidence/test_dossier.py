@@ -1,7 +1,7 @@
 import pytest
 
-from tests.base.offline import MIDDLE_MS, START_MS, Offline
-from tests.stories.mesh import TOTAL, summary
+from tests.support.mesh import TOTAL, summary
+from tests.support.offline import MIDDLE_MS, START_MS, Offline
 
 FIELD = ("rain rain soil soil",)
 WINDOW = START_MS, MIDDLE_MS

@@ -7,8 +7,8 @@ from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Hole, Logged
 from meshjoin.wire.series import Shape
-from tests.base.offline import END_MS, MIDDLE_MS, START_MS, WET, Offline
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL
+from tests.support.offline import END_MS, MIDDLE_MS, START_MS, WET, Offline
 
 PAIR = ("rain soil soil",)
 GAUGE, PROBE, OTHER = 1, 2, 3

@@ -10,10 +10,10 @@ from meshjoin.base.catalog import Catalog
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.results.publisher import Publisher
-from meshjoin.base.store import Store
 from meshjoin.planner.boxes import band_of
+from meshjoin.store.store import Store
 from meshjoin.wire.band import NOTHING, everything, hull, meet
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 DEPLOYMENT = deployment_of("base", "rain")
 GAUGE, END_MS = 1, 24

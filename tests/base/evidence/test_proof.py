@@ -10,7 +10,7 @@ from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.wire import band
-from tests.stories.mesh import deployment_of, join_of, query
+from tests.support.mesh import deployment_of, join_of, query
 
 DEPLOYMENT = deployment_of("base", "rain rain soil soil")
 GAUGES, PROBES, END_MS = (1, 2), (3, 4), 30_000

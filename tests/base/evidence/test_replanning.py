@@ -16,9 +16,9 @@ from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox import session
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
-from tests.base.offline import Offline, as_tuples, workload_of
-from tests.known_issues import known_issue, promised
-from tests.stories.mesh import FLASH_FLOOD, summary
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLASH_FLOOD, summary
+from tests.support.offline import Offline, as_tuples, workload_of
 
 GAUGES = ("rain rain rain",)
 SUM = "SELECT sum(mm) FROM rain WHERE mm > 8"

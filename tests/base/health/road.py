@@ -3,7 +3,7 @@
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 DEPLOYMENT = deployment_of("base", "relay relay", "relay relay", "rain soil")
 SIZE = len(DEPLOYMENT.stations)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.health.batteries import Batteries
-from tests.stories.mesh import WARMUP_S, deployment_of
+from tests.support.mesh import WARMUP_S, deployment_of
 
 DEPLOYMENT = deployment_of("base", "relay rain")
 HARDWARE = DEPLOYMENT.settings.hardware

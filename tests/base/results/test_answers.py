@@ -12,8 +12,8 @@ from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.results import answers
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
-from meshjoin.base.store import Store
 from meshjoin.query.answers import pair_listing
+from meshjoin.store.store import Store
 from tests.base.results.publishing import published
 from tests.query.sandbox.basin import BASIN, readings
 

@@ -1,6 +1,6 @@
 """Rows are written out long after their report was published, from the readings that it was made from."""
 
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, query
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, query
 
 GAUGES_AT_RISK = query("at_risk", select="DISTINCT r.node AS gauge")
 PAIRS_AT_RISK = query("pairs", select="DISTINCT r.node AS gauge, s.node AS probe")

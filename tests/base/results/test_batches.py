@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.stories.mesh import FLASH_FLOOD, STORM, columns_of, line_of, query
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, line_of, query
 
 FLAGS, SUM = query(select="DISTINCT s.node"), query(select="sum(r.mm * s.saturation) AS wetness")
 

@@ -1,7 +1,7 @@
 """Windows of different lengths have deadlines that lie close together."""
 
-from tests.base.offline import Offline
-from tests.stories.mesh import summary
+from tests.support.mesh import summary
+from tests.support.offline import Offline
 
 RAIN = summary("rain_20", "SELECT count(*) AS n FROM rain", "TUMBLING (SIZE 20 SECONDS)")
 SOIL = summary("soil_30", "SELECT count(*) AS n FROM soil")

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 
 from meshjoin.base.catalog import Catalog, CatalogApi
-from meshjoin.base.errors import StoreError
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
-from meshjoin.base.store import Store
 from meshjoin.query.boxes import Readings
+from meshjoin.store.errors import StoreError
+from meshjoin.store.store import Store
 from tests.base.results.publishing import published
-from tests.stories.mesh import FLASH_FLOOD, deployment_of
+from tests.support.mesh import FLASH_FLOOD, deployment_of
 
 DEPLOYMENT = deployment_of("base", "rain soil soil")
 RAIN, SOIL, LATE_SOIL = (1, 241_000, 90), (2, 242_000, 970), (3, 243_000, 970)

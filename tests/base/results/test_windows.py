@@ -13,9 +13,9 @@ from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
-from tests.base.offline import END_MS, MIDDLE_MS, START_MS, Offline
-from tests.stories.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
 from tests.stories.test_slow_answers import ByHand
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
+from tests.support.offline import END_MS, MIDDLE_MS, START_MS, Offline
 
 PAIR = ("rain soil soil",)
 GAUGE, PROBE, OTHER = 1, 2, 3

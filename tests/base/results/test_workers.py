@@ -10,7 +10,7 @@ import pytest
 
 from meshjoin.base.results import workers as module
 from meshjoin.base.results.workers import MOST_AT_ONCE, TURNS, OnThreads
-from tests.known_issues import known_issue, promised
+from tests.support.known_issues import known_issue, promised
 
 PATIENCE_S = 30  # only a failing test waits this long
 

@@ -14,8 +14,8 @@ from meshjoin.scenario.read import read_scenario
 from tests.cli.test_scenario import meshjoin
 from tests.cli.test_working_folder import typed_among_strays
 from tests.emulator.cluster.loopback import HEAD, OTHER, SPARE, two_machines
-from tests.emulator.meshes import saved_s, table
 from tests.lab.test_swarm import QUICK_SEEDS
+from tests.support.scenarios import saved_s, table
 
 NODES = 12
 ON_OTHER = " ".join(map(str, range(2, NODES + 1, 2)))

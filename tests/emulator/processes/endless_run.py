@@ -5,8 +5,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from meshjoin.emulator.processes.driver import LiveRun, Options
-from tests.emulator.meshes import fault, line
 from tests.emulator.programs import RELAYS
+from tests.support.scenarios import fault, line
 
 if __name__ == "__main__":
     scenario = line(seconds=600, faults=[fault("pause", 0, None, 2)])

@@ -11,9 +11,9 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.board import MESHJOIN, Firmware
 from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
 from meshjoin.emulator.processes.service import BaseHandle, Service
-from tests.base.disk import Disk
-from tests.serve.meshes import eventually
-from tests.stories.mesh import FLASH_FLOOD, deployment_of
+from tests.support.disk import Disk
+from tests.support.mesh import FLASH_FLOOD, deployment_of
+from tests.support.served import eventually
 
 DEPLOYMENT = deployment_of("base", "soil", "rain")
 KEY = bytes(16)

@@ -16,8 +16,8 @@ from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
-from tests.emulator.meshes import fault, frames, line, saved_s, table
 from tests.emulator.programs import RELAYS, noted
+from tests.support.scenarios import fault, frames, line, saved_s, table
 
 FAST = Options(speed=100, software=RELAYS)
 

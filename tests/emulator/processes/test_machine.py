@@ -6,9 +6,9 @@ from dataclasses import replace
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import Health, LocalHost, ThisMachine, Trouble
 from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.meshes import line, saved_s, table
 from tests.emulator.processes.test_driver import FAST, pid_of, script
 from tests.emulator.programs import RELAYS
+from tests.support.scenarios import line, saved_s, table
 
 FOUND_SILENT_AFTER_S = 0.2
 

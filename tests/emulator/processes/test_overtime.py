@@ -1,7 +1,7 @@
 from meshjoin.emulator.processes.overtime import finish_ms, note_stuck
 from meshjoin.emulator.virtual import Simulation
-from tests.emulator.meshes import line
 from tests.emulator.programs import RELAYS
+from tests.support.scenarios import line
 
 
 def test_a_base_that_hangs_while_it_only_serves_does_not_reopen_the_run(tmp_path):

@@ -17,7 +17,6 @@ from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.scenario.model import Fault
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.verify.verdict import verify
-from tests.emulator.meshes import fault
 from tests.emulator.processes.test_driver import hang, script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_has_every_window,
@@ -25,11 +24,12 @@ from tests.emulator.processes.test_restored_by_hand import (
     restore,
     with_a_late_query,
 )
+from tests.support.scenarios import fault
 
 ROLLED_BACK = with_a_late_query(replace(fault("rollback", 230, 235, 0), back_ms=60_000))
 STEPS = {
     "logging": "meshjoin.emulator.run_folder:RunFolder.write_ahead",
-    "renumbering": "meshjoin.base.store:Store.publish_again",
+    "renumbering": "meshjoin.store.store:Store.publish_again",
     "dropping the history": "meshjoin.emulator.backups:Backups._remove_generations",
     "the whole restore": "meshjoin.emulator.base_mote:BaseMote.note_restore",
 }

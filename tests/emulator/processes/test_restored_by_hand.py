@@ -16,7 +16,6 @@ from types import SimpleNamespace
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.backups import Backups
@@ -26,11 +25,12 @@ from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.serve.backend import Backend
+from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.verify.verdict import verify
-from tests.emulator.meshes import fault, line, table
 from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
-from tests.run_folders import copy_of_run
 from tests.stories.test_restores import unnumbered
+from tests.support.run_folders import copy_of_run
+from tests.support.scenarios import fault, line, table
 
 
 def wet(mm):

@@ -11,8 +11,6 @@ from dataclasses import replace
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.errors import UnreadableStore
-from meshjoin.base.store import QueryRecord, Store
 from meshjoin.deployment import Column, History, Lookup, Radio
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.flash import Chip
@@ -21,9 +19,11 @@ from meshjoin.emulator.processes.host import ThisMachine
 from meshjoin.emulator.processes.run_log import RunLog
 from meshjoin.emulator.run_folder import key_of
 from meshjoin.scenario.model import Air, ScheduledQuery
-from tests.emulator.meshes import RAIN, fault, frames, line, saved_s, table
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.store import QueryRecord, Store
 from tests.emulator.processes.test_driver import FAST, eventually, pid_of, status_of
 from tests.emulator.programs import noted, saved_times
+from tests.support.scenarios import RAIN, fault, frames, line, saved_s, table
 
 RESUME = replace(FAST, speed=1_000, resume=True)
 

@@ -8,14 +8,13 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from meshjoin.base.errors import StoreError, UnreadableStore
 from meshjoin.base.program import Base
-from meshjoin.base.store import Store
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.remote_base import RemoteBase
-from tests.emulator.meshes import fault
+from meshjoin.store.errors import StoreError, UnreadableStore
+from meshjoin.store.store import Store
 from tests.emulator.processes.test_driver import script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_ends_with_every_window,
@@ -24,6 +23,7 @@ from tests.emulator.processes.test_restored_by_hand import (
     restore,
     with_a_late_query,
 )
+from tests.support.scenarios import fault
 
 
 def live_through(act, scenario, run):

@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.base.catalog.queries import plan_and_price
-from tests.stories.mesh import deployment_of
+from tests.support.mesh import deployment_of
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 100)"
 CASES = {  # the SELECT: its nodes, and its times

@@ -16,8 +16,8 @@ from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Tot
 from meshjoin.query.model import TRUE, Constant, Measured, Operation
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.session import Sandbox
-from tests.known_issues import known_issue, promised
 from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, chosen, needed, plan
+from tests.support.known_issues import known_issue, promised
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
 PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"

@@ -6,7 +6,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.question import understand
 from meshjoin.verify.truth import Truth
-from tests.verify.handmade import EVERY_PAIR, scenario_asking
+from tests.support.handmade import EVERY_PAIR, scenario_asking
 
 SCENARIO = scenario_asking(EVERY_PAIR)
 

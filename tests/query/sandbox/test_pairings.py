@@ -1,8 +1,8 @@
 import pytest
 
 from meshjoin.query.model import QueryError
-from tests.known_issues import known_issue, promised
 from tests.query.sandbox.test_session import SANDBOX
+from tests.support.known_issues import known_issue, promised
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 300)"
 SHOWN = f"SELECT r.node, r.ts, mm, s.node AS probe, s.ts AS probe_ts, saturation {PAIRS}"

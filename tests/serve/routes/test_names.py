@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.serve.errors import Refused
-from tests.serve.meshes import WARMUP_S, flood
+from tests.support.served import WARMUP_S, flood
 
 
 def test_a_name_cannot_be_spelt_anew_behind_its_clients_backs(client):

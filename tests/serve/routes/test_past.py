@@ -16,7 +16,7 @@ from meshjoin.serve.questions import Asking
 from meshjoin.verify.question import Question
 from meshjoin.verify.truth import Truth
 from meshjoin.verify.verdict import verify
-from tests.serve.meshes import WARMUP_S, VirtualMesh, flood
+from tests.support.served import WARMUP_S, VirtualMesh, flood
 
 NEAR = "FROM rain g JOIN soil p ON ST_DWithin(g.pos, p.pos, 250)"
 READINGS = "SELECT node, ts, mm FROM rain"

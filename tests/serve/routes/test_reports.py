@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.serve.errors import Refused, Unreachable
-from tests.serve.meshes import ORIGIN, PATIENCE_S, eventually, flood
+from tests.support.served import ORIGIN, PATIENCE_S, eventually, flood
 
 
 def streamed_ids(mesh, headers=(), **parameters):

@@ -14,10 +14,10 @@ from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
 from meshjoin.base.catalog.tables import TableChange
-from meshjoin.base.store import QueryRecord, TableVersion
 from meshjoin.deployment import Lookup
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name
+from meshjoin.store.store import QueryRecord, TableVersion
 
 AROUND_A_STATEMENT = whitespace + ";"
 

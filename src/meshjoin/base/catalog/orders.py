@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from meshjoin.base.catalog.admission import Decision
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
 from meshjoin.base.catalog.queries import INSTALL_MS, Planned
-from meshjoin.base.store import CatalogCopy, StoreError
+from meshjoin.store.store import CatalogCopy, StoreError
 
 RETRY_MS = 10_000  # each try runs admission, which takes seconds on a large mesh
 HOLD_S = 1.0  # of real time, in which an ordinary text is planned

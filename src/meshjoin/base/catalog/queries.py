@@ -13,7 +13,6 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.base.store import CatalogCopy, QueryRecord, Store, TableVersion
 from meshjoin.deployment import Deployment, Lookup
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
@@ -24,6 +23,7 @@ from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_query
 from meshjoin.query.sandbox.process import allowance
+from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted."""

@@ -9,8 +9,8 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import NamedTuple
 
-from meshjoin.base.store import TableVersion
 from meshjoin.deployment import Deployment
+from meshjoin.store.store import TableVersion
 
 
 class TableChange(NamedTuple):

@@ -12,7 +12,6 @@ from meshjoin.base.control.runner import Runner
 from meshjoin.base.control.statistics import Statistics
 from meshjoin.base.evidence.intake import Edition
 from meshjoin.base.evidence.subscriptions import Subscriptions
-from meshjoin.base.store import Store, StoreError
 from meshjoin.node import fragments
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import served_by
@@ -21,6 +20,7 @@ from meshjoin.planner.plan import Effort, Plan, Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+from meshjoin.store.store import Store, StoreError
 from meshjoin.wire.plan import editions_of
 
 SPREADING_SHARE = 0.35  # of a round, that must be left for a new edition to reach every node

@@ -16,17 +16,17 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from meshjoin.base.backfill.needs import Need, Needs
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
 from meshjoin.base.evidence.views import View
+from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.base.results.examiner import Standing
-from meshjoin.base.store import Store
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
+from meshjoin.store.store import Store
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NO_BLOCK = (-1, 0, "")  # a key that no plan has, so that no batch vouches for anything

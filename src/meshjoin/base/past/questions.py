@@ -18,7 +18,6 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from meshjoin.base.backfill.needs import Needs
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
@@ -26,13 +25,14 @@ from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.past.cost import Cost, energy_objections, estimate, size_objections
 from meshjoin.base.past.inquiry import Finding, Inquiry, unknown_ms
+from meshjoin.base.repair.needs import Needs
 from meshjoin.base.results.answers import packed, reason_for
 from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.workers import Workers
-from meshjoin.base.store import QueryRecord, Store, StoreError
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sql.statement import MAX_WINDOW_MS
+from meshjoin.store.store import QueryRecord, Store, StoreError
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NAME = "once"

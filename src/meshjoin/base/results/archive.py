@@ -21,17 +21,22 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.base.errors import UnreadableStore
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import count_pairs, unpack_batches
-from meshjoin.base.store_file import (
+from meshjoin.deployment import Deployment
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.pair_listing import PairListing
+from meshjoin.query.boxes import Readings
+from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.file import (
     connect,
     damage_explained,
     require_own_log,
     require_whole,
     require_whole_pages,
 )
-from meshjoin.base.store_tables import (
+from meshjoin.store.tables import (
     CATALOG_VERSION,
     LEG,
     MESH,
@@ -51,11 +56,6 @@ from meshjoin.base.store_tables import (
     table_versions,
     unpack_readings,
 )
-from meshjoin.deployment import Deployment
-from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.pair_listing import PairListing
-from meshjoin.query.boxes import Readings
-from meshjoin.query.pushdown.driver import plan_query
 
 T = TypeVar("T")
 

@@ -8,24 +8,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import (
-    Need,
-    Needs,
-    gathered,
-)
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import View
+from meshjoin.base.repair.needs import (
+    Need,
+    Needs,
+    gathered,
+)
 from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.publisher import Statement
-from meshjoin.base.store import Report
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Totals
+from meshjoin.store.store import Report
 
 FEW_AWAITED = 4
 

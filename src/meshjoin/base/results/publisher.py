@@ -21,10 +21,10 @@ from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.results.answers import Answer, failed, listing, may_pass, reason_for, summary
 from meshjoin.base.results.overruns import PASSED_OVER, Overruns
 from meshjoin.base.results.workers import AtOnce, Workers
-from meshjoin.base.store import Report, Store
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.store.store import Report, Store
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 

@@ -15,9 +15,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from meshjoin.base.store import Store
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
+from meshjoin.store.store import Store
 
 SLICE_MS = 3_600_000  # of windows, that are brought back into memory at once
 TURN_MS = 300_000  # for which a slice waits for its sources, while none of them answers

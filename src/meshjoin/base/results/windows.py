@@ -18,7 +18,9 @@ from itertools import chain, compress
 
 import numpy as np
 
-from meshjoin.base.backfill.needs import (
+from meshjoin.base.catalog import Catalog, Entry
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.repair.needs import (
     LAST_CHANCE_SHARE,
     MANY_SOURCES,
     NOTHING_LACKING,
@@ -28,12 +30,9 @@ from meshjoin.base.backfill.needs import (
     gathered,
     oldest_run,
 )
-from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.shelf import Shelf
-from meshjoin.base.store import Report, Store, StoreError
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms, most_records_per_period
@@ -41,6 +40,7 @@ from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Block
 from meshjoin.query.model import QueryError
+from meshjoin.store.store import Report, Store, StoreError
 
 HORIZON_MS = 24 * 3_600_000
 """An incomplete window stays in memory for as long as a running source's log can hold it, and for at least

@@ -14,8 +14,6 @@ from pkgutil import resolve_name
 from typing import Any
 
 from meshjoin import disk
-from meshjoin.base.errors import UnreadableStore
-from meshjoin.base.store_file import StoreWatch, once_not_in_use, require_own_log
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.losses import Progress
@@ -23,6 +21,8 @@ from meshjoin.emulator.processes.children import attach
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.file import StoreWatch, once_not_in_use, require_own_log
 
 log = logging.getLogger(__name__)
 

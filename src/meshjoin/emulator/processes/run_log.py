@@ -25,7 +25,6 @@ from typing import Any
 from zlib import crc32
 
 from meshjoin import disk
-from meshjoin.base.store import CatalogCopy
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.losses import Losses
@@ -36,6 +35,7 @@ from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
 from meshjoin.emulator.world import RESUME_AFTER_MS, Storm, World
 from meshjoin.scenario.fingerprint import fingerprint, require_scenario
 from meshjoin.scenario.model import Fault, Scenario
+from meshjoin.store.store import CatalogCopy
 
 ENTRY_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 ACCOUNTS_EVERY_MS = 10_000  # they are long. The energy of later frames is worked out again from the frames

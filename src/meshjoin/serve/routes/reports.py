@@ -16,7 +16,6 @@ from fastapi.responses import StreamingResponse
 from starlette.types import Receive, Send
 from starlette.types import Scope as Connection
 
-from meshjoin.base import store
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
@@ -26,6 +25,7 @@ from meshjoin.serve.downloads import WRITERS, file_name, plain_rows, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download
+from meshjoin.store import store
 
 router = APIRouter(tags=["reports"])
 

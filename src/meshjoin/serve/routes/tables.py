@@ -9,7 +9,6 @@ from fastapi import APIRouter, HTTPException, Path, Response
 
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.desk import Planning
-from meshjoin.base.errors import StoreError
 from meshjoin.base.program import Base
 from meshjoin.deployment import Lookup
 from meshjoin.query.sandbox.tables import lookup_table
@@ -21,6 +20,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.serve.schemas import LookupTable, TableChange, TableFile
+from meshjoin.store.errors import StoreError
 
 router = APIRouter(tags=["tables"])
 

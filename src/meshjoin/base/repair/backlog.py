@@ -1,0 +1,64 @@
+"""What can wait: the readings for late windows, orders that mend nothing, and checks on silent nodes.
+
+It gets the air that is left over. As there may never be any, it also has a turn in every half minute, and a
+share of its own once a source has waited for long.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.repair.needs import Needs, Rechecks, orders_for
+from meshjoin.deployment import BASE
+from meshjoin.planner.workload import Workload
+from meshjoin.wire.messages import Order
+
+STEP_MS, STARVED_MS = 2_000, 30_000  # between its turns, at least and at most
+PATIENCE_MS = 120_000
+
+
+@dataclass
+class Backlog:
+    workload: Workload
+    controller: Controller
+    monitor: Monitor
+    rechecks: Rechecks
+    _fed_ms: int = field(default=0, init=False)  # when it last had its turn
+    _owing_ms: dict[int, int] = field(
+        default_factory=dict, init=False
+    )  # since when each could have been asked
+
+    def is_ready(self, now_ms: int) -> bool:
+        return now_ms - self._fed_ms >= STEP_MS
+
+    def is_starved(self, now_ms: int, is_pressed: bool) -> bool:
+        """`is_pressed` if a live window needs all the air just now."""
+        is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
+        return now_ms - self._fed_ms >= STARVED_MS or (is_overdue and not is_pressed)
+
+    def take_turn(self, now_ms: int, needs: Needs, is_roll_call: bool) -> dict[int, Order]:
+        """In a roll call, nodes whose links are unknown may be about to introduce themselves unasked."""
+        controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
+        self._fed_ms = now_ms
+        self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
+        is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
+        is_due = self.rechecks.due(now_ms, detector, is_owing)
+        is_due[BASE] = False
+        if (is_sought := is_due & is_owing & reach.edge & reach.cut_off).any():  # though it was written off
+            is_sought &= ~controller.is_sure_to_speak(detector.suspected_ms)
+        # Silence may be only a queue. One try at each way in tells whether the area is really cut off.
+        is_untried = self.monitor.is_untried & self.monitor.topology.is_known
+        is_sought |= is_owing & reach.edge & ~reach.severed & is_untried
+        is_due &= ~reach.cut_off
+        pinged = np.flatnonzero(is_sought | (is_due & (reach.reachable | reach.border))).tolist()
+        strangers = set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}
+        owed = {} if controller.is_planning else controller.reconciler.owed
+        asked = {s: need for s, need in needs.items() if reach.reachable[s] or is_due[s]}
+        return (
+            {s: order for s, order in owed.items() if reach.reachable[s] and order.parent is None}
+            | dict.fromkeys(pinged, Order(ping=True))
+            | dict.fromkeys(() if is_roll_call else sorted(strangers), Order(introduce=True))
+            | orders_for(asked, reach, self.workload)
+        )

@@ -1,0 +1,428 @@
+"""Sends requests, probes and orders down source routes, no faster than the air delivers.
+
+As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
+shrinks when a dispatch times out for no known reason. A dead node is no sign of congestion: a report of a
+broken link only frees whatever was routed over it. The timeout follows the measured round trip for each hop,
+but nothing times out in a loaded branch while that still delivers, or a wave has the air:
+to ask again would only lengthen its queue.
+Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.health.monitor import Reach
+from meshjoin.base.repair.routing import laying, routes_to, tree_of
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.net.neighbours import GOOD_ETX
+from meshjoin.net.pools import Budget
+from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import PACKET_LIFE_MS, TRIES_PER_FRAME, Timing
+from meshjoin.node.source import answer_bytes
+from meshjoin.planner.mesh import route
+from meshjoin.wire import facts
+from meshjoin.wire.band import Band, write_band
+from meshjoin.wire.bits import BitWriter
+from meshjoin.wire.messages import STAMP_STEP_MS, Bounded, Dispatch, Fact, Hole, Logged, Order
+
+FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
+DISPATCH_FRAMES = 14  # of orders and their replies together
+FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
+ORDER_BYTES, HOP_BYTES = 4, 2
+SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
+FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
+LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
+LOST_PRICE = 2.0  # for each that it has lately carried in vain, so that a repeat takes other relays
+DRAIN_TRIES = 2.0  # that a frame of the backlog may take through a bottleneck
+QUEUED_MS = 9_000  # a round trip that takes longer has stood in a queue
+DELIVERING_TRIES = 60  # between the frames of a branch whose queue is draining, at most
+LONGEST_QUEUED_MS = 45_000
+
+PARENT_WAIT_MS = 30_000  # for its answer. A loss that is not reported is rarer than a long queue
+BURST_SWELL = 4  # times the usual size of an answer. Noise alone may double it
+DEAREST = 12.0  # price, so that no route goes very far round
+
+
+@dataclass(slots=True)
+class _Flight:
+    routes: dict[int, list[int]]  # of the targets that have not answered
+    orders: dict[int, Order]
+    size_bytes: dict[int, int]
+    sent_ms: int
+    until_ms: int
+    is_timed: bool  # nothing has failed, so its round trip is a fair sample
+    is_urgent: bool = False
+    is_probe: bool = False
+
+    @property
+    def parents(self) -> dict[int, Order]:
+        """Those of its orders that give one, and have not been answered."""
+        return {s: self.orders[s] for s in self.routes if self.orders[s].parent is not None}
+
+
+class Outgoing(NamedTuple):
+    first_hop: int
+    dispatch: Dispatch
+    orders: Mapping[int, Order]  # by station
+    spent_mj: np.ndarray  # by station, as it is expected to cost there and back
+
+
+class Downlink:
+    def __init__(self, deployment: Deployment) -> None:
+        settings = deployment.settings
+        self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
+        self._timing, self.is_harsh = Timing.of(settings), False
+        self._frame_bytes = settings.radio.payload_bytes
+        self._node_of = [station.node for station in deployment.stations]
+        queue_bytes = Budget.of(settings.hardware.ram_bytes).queue_bytes
+        self._dispatch_bytes = min(DISPATCH_FRAMES * self._frame_bytes, queue_bytes // 3)
+        self._least_window_bytes = min(LEAST_WINDOW_FRAMES * self._frame_bytes, queue_bytes // 8)
+        self._first_window_bytes = min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
+        self._most_window_bytes = min(MOST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
+        self._window_bytes = float(self._first_window_bytes)
+        self._answer_bytes = answer_bytes(queue_bytes, self._frame_bytes)
+        self._swell = dict.fromkeys(
+            settings.tables, 1.0
+        )  # how much larger answers are than at the usual rate
+        self._spare_window_bytes = self._window_bytes * FIRST_SPARE_SHARE
+        self.rerouted: set[int] = set()
+        """The stations whose urgent orders have met a broken link in this round or the last."""
+        self._rerouted_now: set[int] = set()
+        self.is_narrow = False
+        """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
+        self._delivered_ms: dict[int, int] = {}  # by neighbour: when its latest frame came
+        self._lost = np.zeros(len(self._node_of))
+        self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
+        self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
+        self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
+        self._issued_ms = self._shrunk_ms = self.answered_ms = self.progress_ms = 0
+        """When an urgent order was last answered, or found to have failed."""
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._flights
+
+    @property
+    def is_loaded(self) -> bool:
+        return 4 * self._awaited_bytes() > self._first_window_bytes
+
+    def is_flowing(self, now_ms: int) -> bool:
+        return now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
+
+    def is_draining(self, now_ms: int, sent_before_ms: int) -> bool:
+        """Whether the answers to earlier orders are still coming in, with many more to come."""
+        flights = (flight for flight in self._flights.values() if flight.sent_ms < sent_before_ms)
+        queued_bytes = sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
+        return self.is_flowing(now_ms) and 4 * queued_bytes > self._first_window_bytes
+
+    def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, tuple[int, int]]:
+        """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.
+        For each, the span that covers all that was asked for."""
+        awaited: dict[int, tuple[int, int]] = {}
+        for flight in self._flights.values():
+            if flight.sent_ms >= since_ms and flight.is_urgent >= is_urgent:
+                for station in flight.routes:
+                    if (order := flight.orders[station]).wants_reply:
+                        span = order.request[:2] if order.request and not flight.is_probe else (0, NEVER)
+                        before = awaited.get(station, span)
+                        awaited[station] = min(before[0], span[0]), max(before[1], span[1])
+        return awaited
+
+    def spare_bytes(self, left_ms: int, is_starved: bool) -> float:
+        """That orders which can wait may ask for now, if the air is to be clear again after so long."""
+        drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
+        spare_bytes = min(self._spare_window_bytes, drained_bytes) - self._awaited_bytes()
+        share_bytes = self._spare_window_bytes / 2 - (
+            self._awaited_bytes() - self._awaited_bytes(is_urgent=True)
+        )
+        return max(spare_bytes, share_bytes) if is_starved else spare_bytes
+
+    def begin_round(self) -> None:
+        """What shrank the window has probably been mended."""
+        self._window_bytes = max(self._window_bytes, self._first_window_bytes)
+        self._lost /= 2
+        self.rerouted, self._rerouted_now = self._rerouted_now, set()
+
+    def _awaited_bytes(self, is_urgent: bool = False) -> int:
+        flights = (flight for flight in self._flights.values() if flight.is_urgent >= is_urgent)
+        return sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
+
+    def send(
+        self,
+        now_ms: int,
+        orders: Mapping[int, Order],
+        reach: Reach,
+        price: np.ndarray,
+        plan_check: int,
+        spare_bytes: float | None = None,
+        is_unheard: np.ndarray | None = None,
+    ) -> list[Outgoing]:
+        """As many of them as there is room for, in the order of a walk round the mesh. They are urgent
+        unless `spare_bytes` is given.
+
+        One for a node that is not known to be reachable is a probe. Those that have not answered the
+        latest roll call go after those that have, and apart, so that no answer waits for a dead branch."""
+        is_urgent = spare_bytes is None
+        window_bytes = (
+            min(self._window_bytes, self._first_window_bytes / 3) if self.is_narrow else self._window_bytes
+        )
+        room_bytes = window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
+        dispatch_bytes = min(
+            self._dispatch_bytes, self._window_bytes if is_urgent else self._spare_window_bytes / 2
+        )
+        if not orders or room_bytes < dispatch_bytes / 3:
+            return []
+        price, outgoing = (
+            1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),
+            [],
+        )
+        price += LOST_PRICE * self._lost
+        for flight in self._flights.values():
+            price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
+        shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
+        doubt = np.maximum(2 * in_doubt, 0 if is_unheard is None else is_unheard)
+        stations = sorted(orders, key=lambda station: (doubt[station], route(shortest, station)[::-1]))
+        size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
+        while stations and room_bytes > 0:
+            group, group_bytes, is_probe, kind = [], 0, bool(in_doubt[stations[0]]), doubt[stations[0]]
+            while stations and group_bytes < dispatch_bytes and doubt[stations[0]] == kind:
+                group.append(stations.pop(0))
+                group_bytes += size_bytes[group[-1]]
+            room_bytes -= group_bytes
+            routes = routes_to(reach, group, price, self.is_harsh)
+            price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
+            for node, branch in tree_of(routes, orders, self._node_of).items():
+                own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
+                flight = self._launch(now_ms, own, orders, size_bytes, is_probe)
+                flight.is_urgent, flight.is_probe = is_urgent, is_probe
+                outgoing.append(
+                    Outgoing(
+                        node,
+                        Dispatch(self._issued_ms, plan_check, is_probe, branch),
+                        flight.orders,
+                        self._spent_mj(flight),
+                    )
+                )
+        return outgoing
+
+    def is_bursting(self, station: int) -> bool:
+        """By the size of its table's latest answers."""
+        return self._swell[self._deployment.stations[station].kind] > BURST_SWELL
+
+    def note_frame(self, now_ms: int, neighbour: int) -> None:
+        self._delivered_ms[neighbour] = now_ms
+
+    def send_parents(
+        self,
+        now_ms: int,
+        orders: Mapping[int, Order],
+        routes: dict[int, list[int]],
+        plan_check: int,
+        is_lot: bool,
+    ) -> list[Outgoing]:
+        """Down these routes of the tree, a subtree at a time. They have a window of their own. A *lot* is as
+        much as one dispatch holds, and goes only when nearly all before it have been answered."""
+        flights = self._flights.values()
+        awaited_bytes = sum(f.size_bytes[s] for f in flights for s in f.parents)
+        room_bytes = self._first_window_bytes - awaited_bytes
+        if is_lot:
+            room_bytes = self._dispatch_bytes if 8 * awaited_bytes < self._dispatch_bytes else 0
+        stations, outgoing = sorted(orders, key=routes.__getitem__), []
+        while stations and room_bytes > 0:
+            most_bytes = min(self._dispatch_bytes, room_bytes)
+            size_bytes, first, passed = dict[int, int](), routes[stations[0]][0], set[int]()
+            while stations and routes[stations[0]][0] == first and sum(size_bytes.values()) < most_bytes:
+                station = stations.pop(0)
+                hops = set(routes[station]) - passed
+                size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * (len(hops) - 1)
+                passed |= hops
+            room_bytes -= sum(size_bytes.values())
+            flight = self._launch(now_ms, {s: routes[s] for s in size_bytes}, orders, size_bytes, False)
+            [(node, branch)] = laying(flight.routes, orders, self._node_of).items()
+            dispatch = Dispatch(self._issued_ms, plan_check, False, branch)
+            outgoing.append(Outgoing(node, dispatch, flight.orders, self._spent_mj(flight)))
+        return outgoing
+
+    def placed(self, issued_ms: int, reached: Collection[int]) -> set[int]:
+        """Those that have had their parents by that dispatch, as it has reached these."""
+        if (recent := self._recent.get(issued_ms)) is None:
+            return set()
+        ways = (hops[: hops.index(s) + 1] for hops in recent.routes.values() for s in reached if s in hops)
+        placed = recent.parents.keys() & {hop for way in ways for hop in way}
+        if flight := self._flights.get(issued_ms):
+            flight.routes = {s: hops for s, hops in flight.routes.items() if s not in placed}
+            if placed and not flight.routes:
+                del self._flights[issued_ms]
+        return placed
+
+    def answered(self, now_ms: int, station: int, fact: Fact) -> None:
+        """Any word answers a ping, but a request is answered only by evidence within its span."""
+        is_evidence = isinstance(fact, Logged | Bounded | Hole)
+        self.answered_ms = now_ms if is_evidence else self.answered_ms
+        for flight in self._flights.values():
+            if station not in flight.routes or not flight.orders[station].wants_reply:
+                continue
+            if request := flight.orders[station].request:
+                if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
+                    continue
+                self._weigh(station, fact)
+            if not flight.is_urgent:
+                self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
+            del flight.routes[station]
+            self.progress_ms = now_ms if flight.is_urgent else self.progress_ms
+            self._window_bytes = min(
+                self._window_bytes + flight.size_bytes[station] / 2, self._most_window_bytes
+            )
+
+    def finished(self, now_ms: int, issued_ms: int) -> None:
+        """A dispatch's last reply has come. What it lacks may be on a detour, and gets a moment longer."""
+        if flight := self._flights.get(issued_ms):
+            if flight.parents:
+                return
+            if flight.is_timed and not flight.routes and issued_ms in self._recent:
+                self._time(now_ms, self._recent[issued_ms])
+            flight.until_ms, flight.is_timed = (
+                min(flight.until_ms, now_ms + self._timing.give_up_ms(self.is_harsh)),
+                False,
+            )
+        elif (late := self._recent.get(issued_ms)) and late.is_timed:
+            self._time(now_ms, late)  # or a timeout that is too short would stay so
+
+    def broken(self, now_ms: int, station: int, neighbour: int) -> dict[int, Order]:
+        """Returns the orders that were routed over this link, by station."""
+        lost = {}
+        for issued_ms, recent in self._recent.items():
+            for target, hops in list(recent.routes.items()):
+                if neighbour in hops and (BASE, *hops)[hops.index(neighbour)] == station:
+                    lost[target] = recent.orders[target]
+                    del recent.routes[target]
+                    recent.is_timed = False
+                    if flight := self._flights.get(issued_ms):
+                        if flight.routes.pop(target, None) and flight.is_urgent:
+                            self.progress_ms = now_ms
+                            self.rerouted.add(target)
+                            self._rerouted_now.add(target)
+                        flight.is_timed = False
+        return lost
+
+    def expire(self, now_ms: int) -> dict[int, Order]:
+        """Returns the orders whose replies have not come in time, by station."""
+        unanswered: dict[int, Order] = {}
+        # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
+        is_flowing = self.is_flowing(now_ms)
+        for issued_ms, flight in list(self._flights.items()):
+            until_ms = flight.until_ms + is_flowing * (flight.until_ms - flight.sent_ms) // 2
+            if until_ms <= now_ms and not self._is_queued(now_ms, flight):
+                del self._flights[issued_ms]
+                if issued_ms in self._recent:
+                    self._recent[issued_ms].is_timed = flight.is_timed
+                if lacking := {s: flight.orders[s] for s in flight.routes if flight.orders[s].wants_reply}:
+                    self._lost[list({hop for s in lacking for hop in flight.routes[s][:-1]})] += 1
+                    if flight.is_timed and flight.sent_ms > self._shrunk_ms:
+                        self._window_bytes = max(0.6 * self._window_bytes, self._least_window_bytes)
+                        self._shrunk_ms = now_ms
+                    unanswered |= lacking
+                unanswered |= flight.parents
+        self._recent = {ms: recent for ms, recent in self._recent.items() if now_ms - ms < PACKET_LIFE_MS}
+        return unanswered
+
+    def hops_of(self, issued_ms: int, answering: Iterable[int]) -> set[int]:
+        """The nodes that a reply from these stations has shown to be alive."""
+        routes = self._recent[issued_ms].routes if issued_ms in self._recent else {}
+        return {hop for station in answering for hop in routes.get(station, ())}
+
+    def _is_queued(self, now_ms: int, flight: _Flight) -> bool:
+        """One that is lost is found out when the others have been answered, as its branch is then light."""
+        first = next((hops[0] for s, hops in flight.routes.items() if flight.orders[s].wants_reply), None)
+        if first is None or flight.is_probe or now_ms - flight.sent_ms > LONGEST_QUEUED_MS:
+            return False
+        flights = self._flights.values()
+        load_bytes = sum(f.size_bytes[s] for f in flights for s, hops in f.routes.items() if hops[0] == first)
+        is_delivering = now_ms - self._delivered_ms.get(first, -NEVER) < DELIVERING_TRIES * self._try_ms
+        return (is_delivering or self.is_narrow) and 4 * load_bytes > self._first_window_bytes
+
+    def _time(self, now_ms: int, recent: _Flight) -> None:
+        hops = SPARE_HOPS + max(map(len, recent.routes.values()), default=0)
+        error_ms = (now_ms - recent.sent_ms) / hops - self._hop_ms
+        self._hop_ms += error_ms / 8
+        self._hop_spread_ms += (abs(error_ms) - self._hop_spread_ms) / 4
+        recent.is_timed = False
+
+    def _launch(
+        self,
+        now_ms: int,
+        routes: dict[int, list[int]],
+        orders: Mapping[int, Order],
+        size_bytes: dict[int, int],
+        is_probe: bool,
+    ) -> _Flight:
+        self._issued_ms = max(now_ms // STAMP_STEP_MS * STAMP_STEP_MS, self._issued_ms + STAMP_STEP_MS)
+        own, hops = (
+            {station: orders[station] for station in routes},
+            SPARE_HOPS + max(map(len, routes.values())),
+        )
+        if any(order.parent is not None for order in own.values()):
+            wait_ms: float = PARENT_WAIT_MS
+        elif any(order.wants_reply for order in own.values()):
+            failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
+            queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
+            wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
+            wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
+        else:
+            wait_ms = hops * self._hop_ms
+        flight = _Flight(dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
+        self._flights[self._issued_ms] = flight
+        self._recent[self._issued_ms] = _Flight(routes, own, size_bytes, now_ms, flight.until_ms, False)
+        return flight
+
+    def _spent_mj(self, flight: _Flight) -> np.ndarray:
+        radio, (carried_bytes, packets) = self._deployment.settings.radio, np.zeros((2, len(self._node_of)))
+        parents = flight.parents
+        for target, hops in flight.routes.items():
+            carried_bytes[hops] += flight.size_bytes[target] + 1.5 * len(hops) / len(flight.routes)
+            packets[hops] = np.maximum(
+                packets[hops], 1 + (flight.orders[target].wants_reply or target in parents)
+            )
+        frames = packets / 2 + np.maximum(packets / 2, carried_bytes / self._frame_bytes)
+        awake_s = 2 * frames * radio.awake_s(0) + carried_bytes * 8 / radio.bitrate
+        return GOOD_ETX * 0.8 * awake_s * (radio.tx_mw + radio.rx_mw)
+
+    def _pace(self, took_ms: int, size_bytes: int) -> None:
+        """What can wait must not stand in queues for long, where the next wave would stand behind it."""
+        is_prompt = took_ms < QUEUED_MS * (1 + self.is_harsh)
+        window_bytes = self._spare_window_bytes + (size_bytes if is_prompt else -size_bytes) / 2
+        self._spare_window_bytes = min(
+            max(window_bytes, 2 * self._least_window_bytes), self._most_window_bytes
+        )
+
+    def _weigh(self, station: int, fact: Fact) -> None:
+        """In a cloudburst, gauges sample many times faster."""
+        if isinstance(fact, Logged):
+            kind = self._deployment.stations[station].kind
+            swell = facts.size_bytes(fact) / self._usual_bytes(station, fact.end_ms - fact.start_ms)
+            self._swell[kind] += (max(swell, 1) - self._swell[kind]) / 8
+
+    def _usual_bytes(self, station: int, span_ms: int) -> int:
+        table = self._deployment.settings.tables[self._deployment.stations[station].kind]
+        return 3 + len(table.columns) * span_ms // table.period_ms * 2 // 3
+
+    def _size_bytes(self, station: int, order: Order) -> int:
+        """On the air near the base, there and back."""
+        size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
+        size_bytes += _wide_band_bytes(order.band or ())
+        if order.request:
+            size_bytes += _wide_band_bytes(order.request.band)
+            usual_bytes = self._usual_bytes(station, order.request.end_ms - order.request.start_ms)
+            size_bytes += min(
+                int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
+            )
+        return size_bytes
+
+
+def _wide_band_bytes(band: Band) -> int:
+    """What ORDER_BYTES does not allow for. Left out, bands of many columns could outgrow any packet."""
+    write_band(out := BitWriter(), band)
+    return max(out.length // 8 - ORDER_BYTES, 0)

@@ -1,0 +1,298 @@
+"""The air near the base is one resource, and this is its one scheduler. In order of priority:
+
+    what                          when                                           how much
+    the wave                      from just before a round ends until it is in   all the air that it needs
+    parents for orphans           at once                                        a window of their own
+    requests for live windows     the same; a few of them, at any time           that window, oldest first
+    a flood that asks nothing     when a crowd's batches have not come           once in a round
+    a flooded request             when those have stalled                        a few sources at a time
+    other parents                 while no crowd is lacking                      one dispatch at a time
+    the backlog, other orders     with what is left, and at least once a round   what can drain in the round
+
+Nothing that cures an overload waits behind it, and nothing is asked for that is only slow.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.repair.backlog import Backlog
+from meshjoin.base.repair.downlink import Downlink, Outgoing
+from meshjoin.base.repair.escalation import Escalation
+from meshjoin.base.repair.flooded import FloodedRequests
+from meshjoin.base.repair.needs import (
+    FEW_SOURCES,
+    MANY_SOURCES,
+    NOTHING_LACKING,
+    Lacking,
+    Needs,
+    Rechecks,
+    Urgency,
+    orders_for,
+)
+from meshjoin.base.repair.routing import routes_down
+from meshjoin.base.round import Phase, Round
+from meshjoin.gateway.radio import Radio
+from meshjoin.net.timing import next_multiple
+from meshjoin.planner.mesh import route
+from meshjoin.planner.workload import Workload
+from meshjoin.wire.codec import PLAN_CHECK_BITS
+from meshjoin.wire.messages import Flood, Order
+
+HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
+MOST_CALLED = 300  # sources whose readings a roll call may ask for
+ROLL_CALL_AIR_MS = 30_000  # for which its answers go before requests. A whole mesh's hellos take minutes
+UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
+MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
+MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
+LOT_PATIENCE_MS = 20_000  # at most, between two lots of the parents that can wait
+
+
+@dataclass
+class Scheduler:
+    workload: Workload
+    round: Round
+    controller: Controller
+    monitor: Monitor
+    batteries: Batteries
+    downlink: Downlink
+    flooded: FloodedRequests
+    rechecks: Rechecks
+    radio: Radio
+
+    def __post_init__(self) -> None:
+        self.escalation = Escalation(
+            self.round, self.monitor, self.downlink, self.flooded, self.rechecks, self.radio
+        )
+        self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
+        self._roll_call_ms: int | None = None
+        self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
+        self._lot_ms = 0  # when parents that can wait last went, or none was owed
+        self._wanted: tuple[Needs, Lacking] = {}, NOTHING_LACKING  # in the latest step
+
+    def step(
+        self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
+    ) -> None:
+        """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
+        urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
+        is_planless = self._is_planless(lacking)
+        if not is_planless:
+            self._mend(now_ms, lacking)
+        self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
+        self.escalation.suspect_the_deaf(now_ms)
+        if self.downlink.is_draining(now_ms, self.round.end_ms):
+            self.round.note_held_up(now_ms)
+        needs = self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency))
+        self.escalation.keep_to(needs)
+        within_reach = self._within_reach(needs)
+        if within_reach > FEW_SOURCES and self.round.is_still_jammed(now_ms):
+            needs = {}  # a window is given up, to save the rest
+        self._wanted = needs, lacking
+        if needs:
+            self._serve_live_windows(now_ms, needs, lacking, urgency, is_planless)
+        self._serve_backlog(now_ms, lacking, backlog, is_pressed=within_reach > 0 and urgency >= Urgency.LATE)
+
+    def call_roll(self, now_ms: int, flood: Flood) -> None:
+        """The call also asks for what is lacking, as routes that are known to work would come too late."""
+        needs, lacking = self._wanted
+        if 0 < len(needs) <= MOST_CALLED:
+            self.escalation.flood(now_ms, flood, needs, lacking)
+        else:
+            self.flooded.note_roll_call(now_ms)
+            self.radio.flood(now_ms, flood)
+
+    def is_air_free(self, now_ms: int) -> bool:
+        return self.flooded.is_ready(now_ms) and not (
+            self.round.is_backed_up(now_ms) or self.downlink.is_loaded
+        )
+
+    def is_stuck(self, now_ms: int) -> bool:
+        """Many sources are lacking, and not because their answers are queued."""
+        return self._within_reach(self._wanted[0]) > MANY_SOURCES and not self.downlink.is_flowing(now_ms)
+
+    @property
+    def would_send_to_a_suspect(self) -> bool:
+        """Parents go down the tree, so that has to be mended first."""
+        reachable, parent = self.monitor.reach.reachable, self.controller.parent or []
+        owed = (station for station in self.controller.reconciler.mending if reachable[station])
+        return any(not reachable[route(parent, station)].all() for station in owed)
+
+    # In order of priority
+
+    def _mend(self, now_ms: int, lacking: Lacking) -> None:
+        """A node with no working parent sends every round by a detour. The others can wait."""
+        controller, reconciler = self.controller, self.controller.reconciler
+        owed = reconciler.parents_due(now_ms)
+        routes = routes_down(self.monitor.reach, controller.parent or [], owed) if owed else {}
+        self._lot_ms = self._lot_ms if routes else now_ms
+        if not routes:
+            return
+        has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
+        has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
+        is_between_waves = has_time and not self._is_wave_near(now_ms)
+        pressing = reconciler.orphans(self.monitor.detector.state == ALIVE)
+        pressing = (pressing | reconciler.unplaced if is_between_waves else pressing) & routes.keys()
+        is_quiet = self._within_reach(lacking.urgent) <= FEW_SOURCES and self._roll_call_ms is None
+        is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
+        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
+        if pressing:
+            owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
+        elif controller.is_planning or not (is_between_waves and is_lot_due):
+            return
+        orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
+        if self._put_on_air(
+            now_ms, self.downlink.send_parents(now_ms, orders, routes, self._plan_check, not pressing)
+        ):
+            self._lot_ms = self._lot_ms if pressing else now_ms
+
+    def _serve_live_windows(
+        self, now_ms: int, needs: Needs, lacking: Lacking, urgency: Urgency, is_planless: bool
+    ) -> None:
+        district = self.escalation.lost_district(needs)
+        if is_planless and self.flooded.sent_ms < self.round.end_ms:
+            district = {station for station in needs if self.controller.leads[station]}
+        is_air_taken = (
+            self._is_wave_near(now_ms)
+            or self._is_roll_call_fresh(now_ms)
+            or self.round.is_backed_up(now_ms)
+            or (is_planless and not self.flooded.is_ready(now_ms))
+        )
+        if not is_air_taken and self._is_wave_stranded(needs):
+            self.escalation.renew_gradient(now_ms)
+        is_air_taken |= self.flooded.is_fetching_batches(now_ms)
+        routed = {station: need for station, need in needs.items() if station not in district}
+        self._request(now_ms, routed, lacking, urgency == Urgency.LAST_CHANCE, is_air_taken)
+        has_room = not is_air_taken or self._within_reach(needs) <= MANY_SOURCES
+        if has_room or is_planless or urgency == Urgency.LAST_CHANCE:
+            self.escalation.step(now_ms, needs, lacking, urgency, district)
+
+    def _request(
+        self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool, is_air_taken: bool
+    ) -> None:
+        """A window that has its last chance gets all the air. While that is taken, others get a trickle."""
+        reach, is_hedged = self.monitor.reach, is_last_chance and len(needs) <= FEW_SOURCES
+        timing = self.radio.timing
+        # A repeat cannot overtake a request that is sitting out a spell. It only stands in its answer's way.
+        hedge_ms = max(HEDGE_TRIES * timing.crowded_ms, timing.give_up_ms(self.monitor.air.is_harsh))
+        since_ms = now_ms - hedge_ms if is_hedged else 0
+        asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
+        is_saving = is_last_chance and self._within_reach(lacking.earliest) > 0
+        awaited, turns = set(asked), [lacking.earliest, needs]
+        if self._within_reach(needs) <= 2 * MANY_SOURCES:  # then what has fallen due since need not wait
+            rest = {s: need for s in awaited & needs.keys() if (need := needs[s].outside(*asked[s]))}
+            awaited, turns = awaited - rest.keys(), [needs | rest]
+        for turn, each in enumerate(turns):
+            self.downlink.is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn == 0)
+            orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload)
+            awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
+        sought = [s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s])]
+        self.escalation.note_sought(now_ms, sought)
+
+    def _serve_backlog(
+        self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_pressed: bool
+    ) -> None:
+        round_, is_roll_call = self.round, self._is_roll_call_fresh(now_ms)
+        is_starved = self._backlog.is_starved(now_ms, is_pressed or is_roll_call)
+        is_starved &= not (self._is_wave_near(now_ms) or round_.is_still_jammed(now_ms))
+        is_spare = round_.phase == Phase.REPAIRING and not is_roll_call
+        is_spare &= self._within_reach(lacking.urgent) <= FEW_SOURCES
+        if not (self._backlog.is_ready(now_ms) and (is_starved or is_spare)):
+            return
+        orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused, self._roll_call_ms is not None)
+        awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
+        orders = {station: order for station, order in orders.items() if station not in awaited}
+        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
+
+    # What they go by
+
+    def _within_reach(self, needs: Needs) -> int:
+        return int(self.monitor.reach.reachable[list(needs)].sum())
+
+    def _is_planless(self, lacking: Lacking) -> bool:
+        """Most of the mesh has never had the query plan, and windows are falling due. A tree is then of no
+        use yet, and each source answers any flood, so one flood a round fetches them all."""
+        leads = self.controller.leads
+        return (
+            len(lacking.urgent.keys() | lacking.excused.keys()) > 2 * MANY_SOURCES
+            and 2 * (leads & (self.controller.statistics.spoke_ms < 0)).sum() > leads.sum() > 0
+        )
+
+    def _is_wave_stranded(self, needs: Needs) -> bool:
+        """A crowd's batches have ceased to be awaited, and no flood has shown them a way in this round."""
+        round_, spoke_ms = self.round, self.controller.statistics.spoke_ms
+        unheard = {s: need for s, need in needs.items() if round_.due[s] and spoke_ms[s] < need.end_ms}
+        return self.flooded.sent_ms < round_.end_ms and self._within_reach(unheard) > MANY_SOURCES
+
+    def _is_roll_call_fresh(self, now_ms: int) -> bool:
+        return self._roll_call_ms is not None and now_ms - self._roll_call_ms < ROLL_CALL_AIR_MS
+
+    def _is_wave_near(self, now_ms: int) -> bool:
+        round_ = self.round
+        is_early = 3 * (now_ms - round_.end_ms) < round_.next_end_ms - round_.end_ms
+        return round_.phase == Phase.HUSHED or (round_.is_collecting and is_early)
+
+    def _not_merely_slow(self, now_ms: int, lacking: Lacking, urgency: Urgency) -> Needs:
+        """Without the many whose batches are probably still on their way."""
+        round_, needs, spoke_ms = self.round, lacking.urgent, self.controller.statistics.spoke_ms
+        round_ms = round_.next_end_ms - round_.end_ms
+        has_spoken = spoke_ms > max(round_.end_ms - 3 * round_ms, 0)
+        detector, reachable, ends_ms = self.monitor.detector, self.monitor.reach.reachable, {}
+        for s in (s for s, need in needs.items() if reachable[s] and spoke_ms[s] < need.end_ms):
+            if round_.summaries_ms[s] == needs[s].end_ms and not has_spoken[s]:
+                ends_ms[s] = needs[s].end_ms
+            elif round_.due[s] or has_spoken[s]:
+                ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
+        is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
+        failed_ms = detector.suspected_ms[detector.state != ALIVE].max(initial=0)
+        flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms, failed_ms)}
+        if sum(end_ms in flowing for end_ms in ends_ms.values()) <= MANY_SOURCES:  # then asking costs little
+            flowing &= {round_.end_ms} if is_undamaged and round_.is_collecting else set()
+        flowing |= {ms for ms in rounds_ms if failed_ms < ms and round_.is_wave_trickling(now_ms, ms)}
+        slow = {station for station, end_ms in ends_ms.items() if end_ms in flowing}
+        if urgency == Urgency.LAST_CHANCE:
+            slow -= lacking.earliest.keys()
+        return {station: need for station, need in needs.items() if station not in slow}
+
+    def _up_to_date(self, needs: Needs) -> Needs:
+        """A source that sends no batches is asked for the latest round too, before its windows are opened.
+        For a few that costs less than a second trip, unless they are in a burst."""
+        end_ms, spoke_ms = self.round.end_ms, self.controller.statistics.spoke_ms
+        silent_ms = end_ms - 2 * (self.round.next_end_ms - end_ms)
+        behind = (s for s, need in needs.items() if need.end_ms < end_ms and spoke_ms[s] < silent_ms)
+        behind = (s for s in behind if not self.downlink.is_bursting(s))
+        is_few = len(needs) <= MANY_SOURCES
+        return needs | {s: needs[s]._replace(end_ms=end_ms) for s in behind} if is_few else needs
+
+    def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
+        """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""
+        controller, reach = self.controller, self.monitor.reach
+        orders = controller.reconciler.added_to(orders)
+        price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
+        is_unheard = self.monitor.detector.heard_ms < self._called_ms
+        if self._roll_call_ms is not None:  # whoever has yet to answer it may be dead
+            link_etx = reach.link_etx * np.where(is_unheard[reach.mesh.dst], UNHEARD_PRICE, 1)
+            reach = reach._replace(link_etx=link_etx)
+        return self._put_on_air(
+            now_ms,
+            self.downlink.send(now_ms, orders, reach, price, self._plan_check, spare_bytes, is_unheard),
+        )
+
+    @property
+    def _plan_check(self) -> int:
+        edition = self.controller.edition
+        return edition.plan.checksum % (1 << PLAN_CHECK_BITS) if edition else 0
+
+    def _put_on_air(self, now_ms: int, dispatches: list[Outgoing]) -> set[int]:
+        sent = set[int]()
+        for outgoing in dispatches:
+            self.controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
+            self.rechecks.note_try(now_ms, list(outgoing.orders))
+            self.batteries.charge(now_ms, outgoing.spent_mj)
+            self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
+            sent |= outgoing.orders.keys()
+        return sent

@@ -1,0 +1,1 @@
+"""Where the base meets the mesh: its radio."""

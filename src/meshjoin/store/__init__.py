@@ -1,0 +1,1 @@
+"""What the base keeps on disk, and the only code that writes it."""

@@ -1,0 +1,278 @@
+"""What the store's tables hold, and how to read those that both the base and the archive need.
+
+A reader checks a table's checksum before it believes the table, so call each inside `damage_explained`.
+"""
+
+import json
+import sqlite3
+import zlib
+from collections.abc import Iterator, Sequence
+from contextlib import closing
+from hashlib import blake2s
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from meshjoin.deployment import Lookup
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.file import require_whole, with_checksum, without_checksum
+
+SCHEMA_VERSION = 4
+SCHEMA = """
+CREATE TABLE queries (
+    id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
+    submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT);
+CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
+CREATE TABLE reports (
+    report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
+    reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
+    after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
+    provisional_rows INT, failure TEXT, follows_in_query INT, checksum INT,
+    UNIQUE (query_id, window_start, revision));
+CREATE INDEX reports_by_query ON reports (query, report);
+CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
+CREATE TABLE totals (
+    query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
+CREATE TABLE newest (query_id INTEGER PRIMARY KEY, query TEXT COLLATE NOCASE, report INT, window_start INT);
+CREATE TABLE readings (chunk INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX readings_by_time ON readings (last_ms, first_ms);
+CREATE TABLE evidence (number INTEGER PRIMARY KEY, first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX evidence_by_time ON evidence (last_ms, first_ms);
+CREATE TABLE batches (first_ms INT, last_ms INT, data BLOB);
+CREATE INDEX batches_by_time ON batches (last_ms);
+CREATE TABLE questions (id INTEGER PRIMARY KEY, unfinished INT, record TEXT, answer BLOB);
+CREATE TABLE recalled (number INTEGER PRIMARY KEY, first_ms INT, last_ms INT, readings BLOB, evidence BLOB);
+CREATE INDEX recalled_by_time ON recalled (last_ms, first_ms);
+CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
+CREATE TABLE notices (at_ms INT, text TEXT);
+CREATE TABLE clock (written_ms INT);
+CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
+"""
+RECENT_NOTICES = 10
+CATALOG_VERSION, WIPE, MESH, LEG = "catalog version", "wipe", "mesh", "leg"  # keys of the state
+NO_WIPE = 0, (), (), ()
+AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
+
+Row = tuple[Any, ...]
+
+
+class QueryRecord(NamedTuple):
+    """One submission. A name may be used again once its query has been dropped."""
+
+    id: int
+    name: str
+    sql: str
+    admitted: bool
+    reason: str | None  # for a refusal
+    warning: str | None
+    submitted_ms: int
+    dropped_ms: int | None = None
+    paused: bool = False  # dropped, but meant to be resumed
+    overridden: str | None = None  # the objection over which an operator had it admitted
+    tables_version: int = 0  # the newest `TableVersion` that it sees
+
+    @property
+    def state(self) -> str:
+        if not self.admitted:
+            return "refused"
+        if self.dropped_ms is None:
+            return "running"
+        return "paused" if self.paused else "dropped"
+
+
+class Report(NamedTuple):
+    report: int
+    query_id: int
+    query: str
+    window_start: int
+    window_end: int
+    reported_at: int
+    revision: int
+    missing: list[int]
+    causes: list[str]  # for each missing node: unreachable, hole or late
+    rows: int  # that this revision adds to a listing, or all of a summary's
+    total_rows: int
+    after_chunk: int
+    upto_chunk: int
+    final: bool  # no revision will follow: it is complete, or lacks only what no log holds
+    excluded: tuple[int, ...] = ()  # the missing nodes whose readings a summary leaves out
+    no_reading: tuple[int, ...] = ()  # the sources that are known to have taken none in the window
+    follows: int = 0  # the number of the report before it in the store, of any query
+    provisional_rows: int | None = None  # of a summary's rows, those that the excluded could change
+    failure: str | None = None  # why its answer could not be worked out. It then brings no rows
+    follows_in_query: int = 0  # the number of the report before it under the same name
+
+    @property
+    def status(self) -> str:
+        return "incomplete" if self.missing or self.failure else "complete"
+
+    @property
+    def is_summary(self) -> bool:
+        return self.provisional_rows is not None
+
+    def as_row(self) -> list[Any]:
+        return with_checksum([json.dumps(each) if isinstance(each, list | tuple) else each for each in self])
+
+    @classmethod
+    def of_row(cls, row: Sequence[Any]) -> "Report":
+        return cls._make(without_checksum(row)).parsed()
+
+    def parsed(self) -> "Report":
+        """Of one whose fields are still as the store holds them."""
+        fields = self._asdict()
+        fields |= {name: json.loads(fields[name]) for name in ("missing", "causes")}
+        fields |= {name: tuple(json.loads(fields[name])) for name in ("excluded", "no_reading")}
+        return Report(**fields)._replace(final=bool(fields["final"]))
+
+
+class Total(NamedTuple):
+    """Of all the reports of one kind."""
+
+    query: str
+    status: str
+    revised: bool
+    reports: int
+    rows: int
+
+
+class TableVersion(NamedTuple):
+    """A lookup table as an operator loaded it. Versions rise across all tables."""
+
+    version: int
+    name: str
+    loaded_ms: int
+    lookup: Lookup
+
+
+class CatalogCopy(NamedTuple):
+    """All or part of the queries, lookup tables and questions, in plain values, as an operator keeps them."""
+
+    version: int = 0  # rises with every change
+    tables_version: int = 0
+    queries: Sequence[Row] = ()
+    tables: Sequence[Row] = ()
+    wiped_ms: int = 0  # when the base last came back from a wipe
+    reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
+    outliving: Sequence[int] = ()  # the ids of the queries that go on, though they had stopped by then
+    questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
+    unsettled_ms: Sequence[tuple[int, Sequence[int]]] = ()  # by query id: see `Wipe`
+
+
+class Wipe(NamedTuple):
+    """What the base has been told of its latest. Windows go by their starts, under the id of their query."""
+
+    ended_ms: int
+    reported_ms: dict[int, int]  # the last window before it
+    outliving: set[int]
+    unsettled_ms: dict[int, Sequence[int]]  # in order: the windows whose last word has not reached a reader
+
+
+class Notice(NamedTuple):
+    """Tells the operator what the store has lost, or may have."""
+
+    at_ms: int
+    text: str
+
+
+def has_schema(db: sqlite3.Connection, path: Path) -> bool:
+    """False for an empty file. Raises UnreadableStore."""
+    sql = "SELECT user_version, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version"
+    try:
+        version, tables = db.execute(sql).fetchone()
+    except sqlite3.OperationalError:
+        raise  # says nothing about what the file holds
+    except sqlite3.DatabaseError as error:
+        raise UnreadableStore(f"{path} is not a store: {error}") from None
+    if tables and version != SCHEMA_VERSION:
+        raise UnreadableStore(
+            f"{path} is a store of schema version {version}, and this meshjoin reads only version "
+            f"{SCHEMA_VERSION}. It has not been changed: read it with the meshjoin that wrote it"
+        )
+    return bool(tables)
+
+
+def mark_of(key: bytes) -> bytes:
+    """Tells the store of one mesh from that of another, and gives nothing of the key away."""
+    return blake2s(key, digest_size=16, person=b"store").digest()
+
+
+def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
+    require_whole(db, "queries")
+    records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
+    return [record._replace(admitted=bool(record.admitted), paused=bool(record.paused)) for record in records]
+
+
+def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
+    require_whole(db, "lookups")
+    rows = db.execute("SELECT * FROM lookups ORDER BY version")
+    return [
+        TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
+        for version, name, at_ms, data in rows
+    ]
+
+
+def last_words(
+    db: sqlite3.Connection, since_ms: int, among: str = "true", parameters: Sequence[int] = ()
+) -> Iterator[Report]:
+    """The latest report on each window that had one since then, newest first. None is `parsed` yet.
+
+    Damage can mislead any search, even by number. So this goes down the table from its end, and checks each
+    row for which the SQL `among` holds, whose first parameter is `since_ms`. Read it to the end: only then
+    is it known that no row is hidden, as the steps from each report to the next must cover the whole way."""
+    sql = f"SELECT * FROM reports NOT INDEXED WHERE reported_at < ?1 OR {among} ORDER BY report DESC"
+    seen, older = set(), 0
+    with closing(db.execute(sql, [since_ms, *parameters])) as rows:
+        for report in (Report._make(without_checksum(row)) for row in rows):
+            if report.reported_at < since_ms:
+                older = report.report
+                break
+            if (window := (report.query_id, report.window_start)) not in seen:
+                seen.add(window)
+                yield report
+    require_whole(db, "newest")
+    steps = "SELECT total(report - follows) FROM reports NOT INDEXED WHERE report > ?1"
+    if db.execute(f"SELECT 1 FROM newest WHERE report - ?1 > ({steps})", [older]).fetchall():
+        raise sqlite3.DatabaseError("a report cannot be found")
+
+
+def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
+    require_whole(db, "state", "question_records")
+    [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
+    if tables_version > after_table:
+        require_whole(db, "lookups")
+    wiped_ms, reported_ms, outliving, unsettled_ms = state_of(db, WIPE) or NO_WIPE
+    return CatalogCopy(
+        state_of(db, CATALOG_VERSION) or 0,
+        tables_version,
+        [tuple(record) for record in query_records(db)],
+        db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
+        wiped_ms,
+        reported_ms,
+        outliving,
+        [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
+        unsettled_ms,
+    )
+
+
+def _as_asked(question: dict[str, Any]) -> Row:
+    is_cancelled = question["state"] == "cancelled"
+    record = {key: question[key] for key in AS_ASKED} | {"state": "waiting", "is_repeated": True}
+    if is_cancelled:
+        record |= {"state": "cancelled", "ended_ms": question["ended_ms"]}
+    return question["id"], not is_cancelled, json.dumps(record), None
+
+
+def recent_notices(db: sqlite3.Connection) -> list[Notice]:
+    newest = db.execute("SELECT * FROM notices ORDER BY rowid DESC LIMIT ?", [RECENT_NOTICES])
+    return [Notice._make(row) for row in newest][::-1]
+
+
+def unpack_readings(data: bytes, width: int) -> np.ndarray:
+    """A row for each reading: station index, ts, values."""
+    return np.frombuffer(zlib.decompress(data), np.int64).reshape(-1, 2 + width)
+
+
+def state_of(db: sqlite3.Connection, key: str) -> Any:
+    [data] = db.execute("SELECT data FROM state WHERE key = ?", [key]).fetchone() or [None]
+    return json.loads(data) if isinstance(data, str) else data

@@ -1,0 +1,299 @@
+"""What the base sends, and when, while no answer comes unless a test gives one. Times are in seconds."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.repair.downlink import Downlink
+from meshjoin.base.repair.flooded import FloodedRequests
+from meshjoin.base.repair.needs import FEW_SOURCES, NOTHING_LACKING, Lacking, Rechecks
+from meshjoin.base.repair.scheduler import Scheduler
+from meshjoin.base.round import HUSH_MS, JAMMED_MS, Event, Round
+from meshjoin.gateway.radio import Radio
+from meshjoin.net.ports import Outbox
+from meshjoin.planner.mesh import route
+from meshjoin.wire.messages import Bounded
+from meshjoin.wire.sets import members
+from tests.base.control.test_controller import controller_of, replanned
+from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, RELAYS, SIZE, WORKLOAD, monitor, needs
+from tests.support.mesh import FLASH_FLOOD
+from tests.support.offline import Offline
+
+END_S, ROUND_S, WAVE_S = 330, 30, 4
+FEW, OTHERS = GAUGES[:3], GAUGES[3:]
+OLD = 0, 30_000
+
+
+class NotingRadio(Radio):
+    def __init__(self):
+        super().__init__(DEPLOYMENT.settings, bytes(16), Outbox(), 0, 1, b"", lambda: None)
+        self.orders, self.called = [], []
+
+    def send(self, now_ms, node, dispatch):
+        branches = [(node, dispatch.branch)]
+        for node, branch in branches:
+            branches += branch.onward.items()
+            self.orders += [(now_ms / 1000, node, branch.order)] * (branch.order is not None)
+
+    def flood(self, now_ms, flood, pages=()):
+        named = (WORKLOAD.station_of[members(page.sources)].tolist() for page in pages)
+        self.called += [(now_ms / 1000, station) for stations in named for station in stations]
+
+
+class Station:
+    """The scheduler among the base's real parts, as the round ends at END_S. The tree has been laid."""
+
+    def __init__(self, folder):
+        offline = Offline(folder, COLUMNS, FLASH_FLOOD)
+        self.controller, self.radio = controller_of(offline), NotingRadio()
+        replanned(offline, self.controller)
+        self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
+        self.controller.statistics.spoke_ms[:] = 30_000  # so the mesh has had the query plan
+        self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
+        self.scheduler = Scheduler(
+            WORKLOAD, self.round, self.controller, monitor(), Batteries(DEPLOYMENT, None), self.downlink,
+            FloodedRequests(WORKLOAD), Rechecks(SIZE, 1000 * END_S), self.radio,
+        )  # fmt: skip
+        self.now_ms, self.lacking, self.backlog = 1000 * END_S, NOTHING_LACKING, {}
+        self.wave_s, self.due, self.called_ms = WAVE_S, [], None
+        self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
+
+    def lack(self, stations, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
+        urgent = needs(stations, 1000 * (end_s - span_s), 1000 * end_s)
+        self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
+
+    def run_to(self, until_s, each_step=lambda: None):
+        round_ = self.round
+        for self.now_ms in range(self.now_ms, round(1000 * until_s), 200):  # noqa: B020
+            if self.now_ms >= round_.next_end_ms:
+                round_.begin(self.now_ms, 1000 * ROUND_S, np.isin(np.arange(SIZE), self.due))
+                self.downlink.begin_round()
+            if self.now_ms >= round_.end_ms + 1000 * self.wave_s:
+                round_.apply(Event.WAVE_IS_IN)
+            if self.now_ms >= round_.next_end_ms - HUSH_MS:
+                round_.apply(Event.END_IS_NEAR)
+            self.downlink.expire(self.now_ms)
+            each_step()
+            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog, self.called_ms)
+        self.now_ms = round(1000 * until_s)
+        return self
+
+    def requests(self, start_ms=None):
+        """When each was sent, and to whom."""
+        asked = ((at_s, node, order.request) for at_s, node, order in self.radio.orders if order.request)
+        return [(at_s, node) for at_s, node, request in asked if start_ms in (None, request.start_ms)]
+
+    def parents(self):
+        return [(at_s, node) for at_s, node, order in self.radio.orders if order.parent is not None]
+
+
+@pytest.fixture
+def base(tmp_path):
+    return Station(tmp_path)
+
+
+def test_with_nothing_lacking_nothing_is_sent(base):
+    base.run_to(END_S + 4 * ROUND_S)
+    assert base.radio.orders == base.radio.called == []
+
+
+def test_whatever_can_wait_leaves_the_air_to_the_wave_from_just_before_its_round_ends_until_it_is_in(base):
+    base.backlog = needs(FEW, *OLD)
+    base.run_to(END_S + 3 * ROUND_S, lambda: base.controller.reconciler.repeat_parent(1))
+    into_round_s = [at_s % ROUND_S for at_s, *_ in base.radio.orders]
+    assert min(into_round_s) == WAVE_S and max(into_round_s) < ROUND_S - HUSH_MS / 1000
+    assert base.requests() and base.parents()
+
+
+def test_so_do_most_requests_when_there_are_many(base):
+    base.lack(GAUGES, END_S - ROUND_S, span_s=290)
+    during = len(base.run_to(END_S + WAVE_S).requests())
+    assert 2 * during < len(base.run_to(END_S + WAVE_S + 0.2).requests())
+
+
+def test_a_roll_call_that_goes_on_and_on_does_not_keep_requests_to_a_trickle(tmp_path):
+    def asked(called_s):
+        (folder := tmp_path / str(called_s)).mkdir()
+        base = Station(folder).run_to(END_S + 10)
+        base.lack(GAUGES, span_s=290)
+        base.scheduler.step(base.now_ms, base.lacking, dict, called_s and 1000 * called_s)
+        return len(base.requests())
+
+    assert 2 * asked(END_S + 5) < asked(END_S - 40) == asked(None)
+
+
+def test_a_few_requests_do_not_wait_for_the_wave(base):
+    base.lack(FEW, END_S - ROUND_S)
+    assert sorted(base.run_to(END_S + 1).requests()) == [(END_S, gauge) for gauge in FEW]
+
+
+def test_a_source_whose_batch_is_only_slow_is_not_asked_until_the_wave_is_in(base):
+    base.due = FEW
+    base.lack(FEW)
+    assert sorted(base.run_to(END_S + WAVE_S + 1).requests()) == [(END_S + WAVE_S, gauge) for gauge in FEW]
+
+
+def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(base):
+    base.due = GAUGES
+    base.lack(GAUGES, deadline_s=END_S + 40)
+    base.run_to(END_S + 28, lambda: base.round.note_batch(base.now_ms, base.round.end_ms, 1))
+    assert END_S + 15 < base.requests()[0][0] < END_S + 28
+
+
+@pytest.mark.parametrize("end_s", [END_S, END_S - ROUND_S])
+def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(base, end_s):
+    base.due = FEW
+    base.controller.statistics.spoke_ms[:] = 1000 * (end_s - ROUND_S)
+    base.lack(FEW, end_s)
+    base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, 0))
+    assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 22).requests()
+
+
+def test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard(base):
+    base.run_to(END_S + 1).lack(GAUGES)
+    base.run_to(END_S + 15, lambda: base.round.note_batch(base.now_ms, base.now_ms - JAMMED_MS, 1))
+    assert base.requests() == base.radio.called == []
+    base.run_to(END_S + 22, lambda: setattr(base.radio, "last_frame_ms", base.now_ms))
+    assert base.round.is_jammed and base.requests()
+
+
+def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_their_window(base):
+    base.lacking = Lacking(needs(OTHERS, 0, 3_600_000), {}, 1000 * (END_S + 60), {})
+    assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(OTHERS)
+    for gauge in FEW:
+        base.controller.reconciler.repeat_parent(gauge)
+    on_the_way = {hop for gauge in FEW for hop in route(base.controller.parent, gauge)[:-1]}
+    assert set(base.run_to(END_S + WAVE_S + 2).parents()) == {(END_S + WAVE_S + 1, hop) for hop in on_the_way}
+    assert len([node for _, node in base.parents() if node in FEW]) == len(FEW)
+
+
+def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):
+    base.run_to(END_S + 22).controller.reconciler.mending_since_ms = base.now_ms
+    for gauge in GAUGES:
+        base.controller.reconciler.repeat_parent(gauge)
+    assert base.run_to(END_S + ROUND_S + WAVE_S + 1).parents()[0][0] == END_S + ROUND_S + WAVE_S
+
+
+def move(base, stations):
+    """Each is owed a parent, though the one that it has still works."""
+    reconciler = base.controller.reconciler
+    reconciler.note_placed(0, range(SIZE))
+    for station in stations:
+        reconciler.repeat_parent(station)
+
+
+def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
+    move(base, GAUGES[:40])
+    base.lack(GAUGES[: 2 * FEW_SOURCES])
+    assert not base.run_to(END_S + 19).parents()
+    lot = base.run_to(END_S + 21).parents()
+    assert {node for _, node in lot} >= set(FEW), "or they would starve"
+    base.lacking = NOTHING_LACKING
+    base.controller.reconciler.repeat_parent(GAUGES[-1])
+    assert base.run_to(END_S + ROUND_S + 10).parents() == lot
+    for issued_ms in list(base.downlink._recent):
+        base.downlink.placed(issued_ms, GAUGES)
+    assert GAUGES[-1] in {node for _, node in base.run_to(END_S + ROUND_S + 11).parents()}
+
+
+def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):
+    move(base, GAUGES)
+    reconciler, tree = base.controller.reconciler, base.controller.parent
+    dead = next(relay for relay in RELAYS if relay != tree[FEW[0]])
+    mended = [tree[FEW[0]] if above == dead else above for above in tree]
+    reconciler.parent = [*mended[: FEW[0]], dead, *mended[FEW[0] + 1 :]]
+    reconciler.follow(base.now_ms, SimpleNamespace(parent=mended, bands=None), 0, np.zeros(SIZE, bool))
+    base.scheduler.monitor.broken(base.now_ms, 0, dead, False)
+    assert {node for _, node in base.run_to(END_S + 1).parents()} == {FEW[0], tree[FEW[0]]}
+
+
+def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):
+    first = needs(GAUGES[-5:], 0, 3_600_000)
+    base.lacking = Lacking(needs(GAUGES, 0, 3_600_000), first, 1000 * (END_S + 60), {})
+    base.run_to(END_S + WAVE_S + 0.2)
+    assert first.keys() <= {node for _, node in base.requests()} < set(GAUGES)
+
+
+def test_a_source_is_flooded_only_once_its_routed_request_has_stalled(base):
+    base.lack(FEW[:1])
+    base.run_to(END_S + 25)
+    (asked_s, _), (called_s, called) = base.requests()[0], base.radio.called[0]
+    assert called == FEW[0] and asked_s + 3 < called_s < asked_s + 15
+
+
+def test_one_that_answers_is_never_flooded(base):
+    base.lack(FEW[:1])
+    base.run_to(END_S + 2).downlink.answered(base.now_ms, FEW[0], Bounded(FEW[0], 0, base.now_ms, ()))
+    base.lacking = NOTHING_LACKING
+    assert len(base.run_to(END_S + 60).requests()) == 1 and base.radio.called == []
+
+
+def test_the_backlog_goes_as_soon_as_the_wave_is_in_if_no_live_window_needs_the_air(base):
+    base.backlog = needs(FEW, *OLD)
+    assert sorted(base.run_to(END_S + WAVE_S + 1).requests()) == [(END_S + WAVE_S, gauge) for gauge in FEW]
+
+
+def test_the_backlog_gives_way_to_live_windows_but_has_its_turn_in_every_round(base):
+    base.run_to(END_S + 10)
+    base.backlog = needs(FEW, *OLD)
+    base.run_to(END_S + 10 + 5 * ROUND_S, lambda: base.lack(OTHERS, base.now_ms // 1000, 1_000))
+    turns_s = sorted({END_S + 10, *(at_s for at_s, _ in base.requests(start_ms=OLD[0])), base.now_ms / 1000})
+    assert turns_s[1] > END_S + 20 and np.diff(turns_s).max() <= ROUND_S + WAVE_S + HUSH_MS / 1000
+
+
+def test_a_source_that_a_report_may_rightly_name_is_asked_with_the_backlog(base):
+    base.lacking = NOTHING_LACKING._replace(excused=needs(FEW, *OLD))
+    assert {at_s for at_s, _ in base.run_to(END_S + WAVE_S + 1).requests()} == {END_S + WAVE_S}
+
+
+@pytest.mark.parametrize(("spoke_s", "until_s"), [(30, END_S), (END_S - 2 * ROUND_S, END_S - ROUND_S)])
+def test_a_few_sources_that_send_no_batches_are_asked_for_the_latest_round_too(base, spoke_s, until_s):
+    base.controller.statistics.spoke_ms[FEW] = 1000 * spoke_s
+    base.lack(FEW, end_s=END_S - ROUND_S, deadline_s=END_S + 30)
+    base.run_to(END_S + 10)
+    assert {order.request.end_ms for *_, order in base.radio.orders if order.request} == {1000 * until_s}
+
+
+def test_a_few_sources_behind_suspects_are_asked_without_waiting_for_those_to_be_cleared(base):
+    base.scheduler.monitor.end_roll_call(base.now_ms, np.array(GAUGES[:16]))
+    base.lack(far := GAUGES[-3:])
+    assert {node for _, node in base.run_to(END_S + 6).requests()} == set(far)
+
+
+def test_those_that_answered_the_roll_call_are_asked_first_and_apart(base):
+    base.run_to(END_S + 10).lack(GAUGES[:8])
+    base.scheduler.monitor.heard(base.now_ms, [*RELAYS, *GAUGES[4:8]])
+    base.scheduler.step(base.now_ms, base.lacking, dict, base.now_ms - 1_000)
+    asked = [set(flight.orders) for flight in base.downlink._flights.values()]
+    assert asked[0] <= set(GAUGES[4:8])
+    assert all(each <= set(GAUGES[:4]) or each <= set(GAUGES[4:8]) for each in asked)
+
+
+def test_the_backlog_gives_way_to_a_roll_call_for_half_a_minute_and_not_for_all_the_hellos(base):
+    base.backlog, base.called_ms = needs(FEW, *OLD), 1000 * END_S
+    answer = Bounded(0, *OLD, ())
+
+    def answer_all():
+        for gauge in FEW:
+            base.downlink.answered(base.now_ms, gauge, answer)
+
+    turns_s = {at_s for at_s, _ in base.run_to(END_S + 2 * ROUND_S, answer_all).requests()}
+    first = {at_s for at_s in turns_s if at_s < END_S + ROUND_S}
+    assert len(first) == 1 and len(turns_s - first) > 5
+
+
+def test_nobody_is_asked_for_a_hello_while_a_roll_call_may_bring_it(base):
+    del base.scheduler.monitor.topology.hellos[FEW[0]]
+    base.called_ms = 1000 * END_S
+    assert not base.run_to(END_S + 2 * ROUND_S).radio.orders
+    base.called_ms = None
+    assert any(order.introduce for *_, order in base.run_to(END_S + 3 * ROUND_S).radio.orders)
+
+
+def test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_may_be_in_a_spell(base):
+    base.scheduler.monitor.air.is_harsh = base.downlink.is_harsh = True
+    base.run_to(END_S + 5).lack(FEW[:1], deadline_s=END_S + 22)
+    times_s = [at_s for at_s, _ in base.run_to(END_S + 22).requests()]
+    assert len(times_s) > 1 and min(np.diff(times_s)) > 7

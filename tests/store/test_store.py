@@ -1,0 +1,66 @@
+"""What a restart reads from a store, and what it refuses to read."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from meshjoin.base.results.archive import Archive
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.store import Report, Store
+from tests.support.mesh import deployment_of
+
+WINDOW_MS = 30_000
+
+
+def publish(store, window, at_ms=None, revision=0, missing=(), query="flood", query_id=1):
+    """A report of two rows. Unless told when, it comes the moment that its window ends."""
+    start_ms, end_ms = window * WINDOW_MS, (window + 1) * WINDOW_MS
+    times_ms, causes = (start_ms, end_ms, at_ms or end_ms), ["late"] * len(missing)
+    number, final = store.last_report + 1, not missing
+    report = Report(number, query_id, query, *times_ms, revision, list(missing), causes, 2, 2, 0, 0, final)
+    report = report._replace(follows=store.last_report)
+    store.add_report(report)
+    return report
+
+
+def test_only_recent_windows_whose_last_word_is_not_final_are_open(tmp_path):
+    store = Store(tmp_path / "base.sqlite", durable=False, now_ms=0)
+    firsts = [publish(store, window, missing=[7, 8]) for window in range(5)]
+    _, _, revised = (
+        publish(store, window, 10 * WINDOW_MS, revision=1, missing=missing)
+        for window, missing in ((0, [7]), (3, []), (4, [7]))
+    )
+    assert store.open_reports(since_ms=firsts[1].window_end) == [firsts[1], firsts[2], revised]
+    assert len(store.open_reports(since_ms=0)) == 4
+
+
+def test_state_comes_back_as_it_was_put_whether_bytes_or_not(tmp_path):
+    states = {"bytes": b"[1]", "nothing": b"", "text": "12", "list": [1, None]}
+    with closing(Store(tmp_path / "base.sqlite", durable=False, now_ms=0)) as store:
+        for key, state in states.items():
+            store.put_state(key, state)
+    store = Store(tmp_path / "base.sqlite", durable=False, now_ms=0)
+    assert {key: store.state(key) for key in (*states, "never")} == states | {"never": None}
+
+
+def write_a_store_with_no_version(path):
+    with closing(sqlite3.connect(path)) as db:
+        db.execute("CREATE TABLE reports (report INTEGER PRIMARY KEY)")
+
+
+@pytest.mark.parametrize(
+    ("write", "complaint"),
+    [
+        (write_a_store_with_no_version, "schema version 0, and this meshjoin reads only version"),
+        (lambda path: path.write_text("node,ts\n" * 100), "is not a store"),
+    ],
+)
+def test_a_file_of_another_version_is_refused_and_left_as_it_was(tmp_path, write, complaint):
+    write(path := tmp_path / "base.sqlite")
+    before = path.read_bytes()
+    with pytest.raises(UnreadableStore, match=complaint):
+        Store(path, durable=False, now_ms=0)
+    with pytest.raises(UnreadableStore, match=complaint):
+        Archive(path, deployment_of("base")).reports()
+    assert path.read_bytes() == before
