@@ -214,5 +214,5 @@ def test_but_a_drain_that_outlasts_the_recovery_is():
     mesh.fault("crash", *range(1, 43), for_s=10)
     restore(mesh, None)
     for time_s in range(390, 480, 30):
-        mesh.run_to(time_s).base._roll_call._next_at_ms = 0
+        mesh.run_to(time_s).base.repair.roll_call._next_at_ms = 0
     assert list(mesh.verdict(operated=True).broken()) == [Promise.WITHIN_BUDGET]

@@ -167,8 +167,8 @@ def test_the_first_window_to_end_after_a_restart_leaves_time_for_a_cold_sandbox(
     work_until(mesh, workers, 320)
     mesh.fault("crash", 0, for_s=1)
     mesh.run_to(322)
-    standing = mesh.base._standing
-    mesh.base._standing = lambda now_ms: standing(now_ms)._replace(given_up_ms=np.full(5, -1))
+    standing = mesh.base.repair.standing
+    mesh.base.repair.standing = lambda now_ms: standing(now_ms)._replace(given_up_ms=np.full(5, -1))
     mesh.fault("sleep", PROBE, for_s=200)
     mesh.run_until(lambda: workers.queued)
     work_until(mesh.run_to(mesh.now_s + 5), workers, 400)

@@ -1,0 +1,45 @@
+"""Saves what the base has learnt of the mesh, once a round, so that a restart need not survey it again.
+
+All of it can be learnt again, so a commit that fails is let pass.
+"""
+
+from contextlib import suppress
+
+from meshjoin.base.inbox import Inbox
+from meshjoin.base.knowledge import MeshKnowledge
+from meshjoin.base.results.batches import pack_batches
+from meshjoin.gateway.radio import Radio
+from meshjoin.store.store import Store, StoreError
+
+
+class Checkpoint:
+    def __init__(self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Radio) -> None:
+        self._store, self._knowledge, self._inbox, self._radio = store, knowledge, inbox, radio
+        self._frames_before = self.stored_frames
+
+    @property
+    def frames(self) -> tuple[int, int]:
+        """Rejected and repeated, in this life."""
+        return self._radio.rejected_frames + self._inbox.malformed, self._radio.repeated_frames
+
+    @property
+    def stored_frames(self) -> tuple[int, int]:
+        """The same in all its lives, until this round began. So no restart makes them fall."""
+        rejected, repeated = self._store.state("frames") or (0, 0)
+        return rejected, repeated
+
+    def save(self, now_ms: int) -> None:
+        store, known, topology = self._store, self._knowledge, self._knowledge.topology
+        joined, self._inbox.joined = self._inbox.joined, []
+        with suppress(StoreError), store.transaction():
+            store.put_state("batteries", known.batteries.state)
+            store.put_state("parents", known.controller.parent)
+            store.put_state("unplaced", known.controller.reconciler.state(now_ms))
+            store.put_state("harsh air", known.monitor.air.state)
+            store.put_state("frames", list(map(sum, zip(self._frames_before, self.frames, strict=True))))
+            if joined:
+                store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))
+            if not topology.is_saved and not known.repair.is_calling_roll:
+                store.put_state("hellos", topology.state)
+                store.put_state("undercounted", topology.undercounted)
+                topology.is_saved = True

@@ -1,0 +1,59 @@
+"""What the base knows of the mesh, as values for the planner, for admission and for the operator."""
+
+from dataclasses import dataclass
+
+from meshjoin.base.control.controller import Controller, MeshState
+from meshjoin.base.health.air import Spells
+from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.topology import Topology
+from meshjoin.base.overview import Overview
+from meshjoin.base.repair.repair import Repair
+from meshjoin.base.round import Round
+from meshjoin.planner.admission import Wear
+from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.plan import Effort, Snapshot
+
+
+@dataclass(frozen=True)
+class MeshKnowledge:
+    round: Round
+    controller: Controller
+    monitor: Monitor
+    batteries: Batteries
+    repair: Repair
+
+    @property
+    def topology(self) -> Topology:
+        return self.monitor.topology
+
+    def surveyed_mesh(self) -> Mesh | None:
+        return self.topology.mesh if self.controller.parent and self.topology.hellos else None
+
+    def wear(self) -> Wear:
+        end_ms = max(self.round.end_ms, 0)
+        return Wear(end_ms, self.batteries.used_j(end_ms), self.spells() == Spells.WEARING)
+
+    def spells(self) -> Spells:
+        end_ms, controller = self.round.end_ms, self.controller
+        speakers = int((controller.statistics.spoke_ms >= max(end_ms - controller.round_ms, 0)).sum())
+        return self.monitor.air.spells(end_ms, speakers, controller.round_ms)
+
+    def snapshot(self, now_ms: int) -> Snapshot:
+        mesh = self.mesh_state() if self.surveyed_mesh() else self.mesh_state()._replace(quality=None)
+        return self.controller.snapshot(now_ms, self.round.end_ms, mesh, Effort.KEEP)
+
+    def overview(self, now_ms: int) -> Overview:
+        controller = self.controller
+        known = self.monitor.presence(), controller.statistics.activity(), self.batteries.gauges(now_ms)
+        return Overview(now_ms, controller.strategy.value, controller.round_ms, controller.parent, *known)
+
+    def mesh_state(self) -> MeshState:
+        is_surveyed = len(self.topology.hellos) > 1 and not self.repair.is_calling_roll
+        return MeshState(
+            self.topology.mesh.quality if is_surveyed else None,
+            self.monitor.detector.state == ALIVE,
+            self.batteries.spent_mj,
+            self.monitor.air.is_harsh,
+        )

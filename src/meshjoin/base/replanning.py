@@ -1,0 +1,54 @@
+"""When the planner runs, and when its plan goes to the mesh. `Controller` knows how."""
+
+from dataclasses import dataclass
+
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.inbox import Inbox
+from meshjoin.base.knowledge import MeshKnowledge
+from meshjoin.base.repair.repair import Repair
+from meshjoin.base.round import Phase, Round
+from meshjoin.gateway.radio import Radio
+from meshjoin.planner.plan import Effort
+
+REPLAN_AHEAD_SHARE = 0.5  # of a round, that must be left for a change of the queries to be planned at once
+
+
+@dataclass
+class Replanning:
+    round: Round
+    controller: Controller
+    knowledge: MeshKnowledge
+    repair: Repair
+    inbox: Inbox
+    radio: Radio
+    is_commissioning: bool
+    """The base started before the survey's end, so the mesh has no plan from an earlier life."""
+    _effort: Effort | None = None
+
+    def note_wave(self) -> None:
+        self._effort = Effort.ADJUST
+
+    def note_roll_call(self) -> None:
+        self._effort = self._effort or Effort.KEEP
+
+    def step(self, now_ms: int) -> None:
+        """Takes up the plan that is ready, and begins the next if there is cause."""
+        controller, round_, radio, repair = self.controller, self.round, self.radio, self.repair
+        if controller.plan is None:
+            is_surveying = self.is_commissioning and not repair.roll_call.has_ended_once
+            if radio.is_catching_up(now_ms) or is_surveying:
+                return
+            if not controller.is_planning:
+                controller.log = radio.log
+            controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), Effort.KEEP)
+        if controller.take_up_plan(now_ms, round_.end_ms, round_.is_collecting) and controller.edition:
+            radio.publish(now_ms, controller.edition.plan, controller.log)
+            self.inbox.open_early(now_ms)
+        if round_.phase != Phase.REPAIRING or repair.is_calling_roll or controller.is_planning:
+            return
+        has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
+        is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
+        has_cause = self._effort or is_pressing
+        if len(self.knowledge.topology.hellos) > 1 and (has_cause or repair.needs_a_new_tree):
+            controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), self._effort or Effort.KEEP)
+            self._effort = None
