@@ -6,12 +6,10 @@ import pytest
 
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.deployment import Hardware
-from tests.planner.test_admission import DRY_SEASON, mesh_with, submit
+from tests.support.admission import DRY_SEASON, PROBES, RAIN, behind_six_gauges, mesh_with, submit
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import Mesh, deployment_of, query, summary
+from tests.support.mesh import Mesh, deployment_of, query
 
-PROBES = summary("probes", "SELECT node, ts, saturation FROM soil")
-RAIN = summary("wet", "SELECT max(mm) FROM rain")
 SEASON_S = 1_500
 
 
@@ -54,15 +52,6 @@ def test_a_relay_that_is_nearly_empty_refuses_a_query_only_if_there_is_no_way_ro
     )
     mesh.base.batteries.read_gauge(mesh.simulation.now_ms, 1, level_mj=100_000)
     assert decisions(mesh, PROBES) == (admitted, admitted)
-
-
-def behind_six_gauges(heard):
-    """On the map, all six share the work of relaying. Only the first few really hear the probes."""
-    columns, hardware = ("base", "rain " * 6, *["soil " * 12] * 3), Hardware(battery_j=14_000)
-    deployment = deployment_of(*columns, seconds=120, hardware=hardware)
-    deployment = replace(deployment, settings=replace(deployment.settings, must_last_season=True))
-    pairs = [(gauge, probe) for gauge in range(1 + heard, 7) for probe in range(7, 19)]
-    return Mesh(deployment).with_links({link: 0 for pair in pairs for link in (pair, pair[::-1])})
 
 
 def states(mesh):

@@ -15,7 +15,7 @@ from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
-from tests.scenario.test_polygons import LAKES, box, polygon
+from tests.support.surveys import LAKES, box, polygon
 
 TOUCHING = [[-500, 0], [0, 0], [-50, 50], [50, 50], [0, 0], [500, 0], [500, 500], [-500, 500], [-500, 0]]
 

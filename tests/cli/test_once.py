@@ -10,8 +10,8 @@ import pytest
 import typer
 
 from meshjoin.cli.once import time_ms
-from tests.cli.test_scenario import meshjoin
-from tests.emulator.processes.test_driver import pid_of
+from tests.support.commands import meshjoin
+from tests.support.processes import pid_of
 from tests.support.served import ORIGIN, eventually, live_mesh
 
 COUNTS = "SELECT node, count(*) AS readings FROM soil GROUP BY node ORDER BY node"

@@ -9,8 +9,8 @@ import sys
 import pytest
 
 from meshjoin.scenario.write import write_scenario
-from tests.cli.test_scenario import meshjoin
-from tests.emulator.processes.test_driver import pid_of
+from tests.support.commands import meshjoin
+from tests.support.processes import pid_of
 from tests.support.served import DOWNPOUR, dry_basin, eventually, flood, live_mesh
 
 

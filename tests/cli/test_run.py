@@ -16,9 +16,9 @@ from playwright.sync_api import expect
 from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import clear
 from meshjoin.serve.access import Access
-from tests.cli.test_scenario import meshjoin
-from tests.emulator.processes.test_driver import pid_of, status_of
-from tests.serve.test_console import browsing, tile
+from tests.support.browser import browsing, tile
+from tests.support.commands import meshjoin
+from tests.support.processes import pid_of, status_of
 from tests.support.scenarios import table
 from tests.support.served import LiveMesh, eventually
 

@@ -8,13 +8,9 @@ from dataclasses import replace
 
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
-from tests.scenario.test_importer import RAIN, STATIONS
+from tests.support.commands import meshjoin
 from tests.support.handmade import PROBE, Handmade
-
-
-def meshjoin(*arguments):
-    command = [sys.executable, "-m", "meshjoin.cli.main", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
+from tests.support.surveys import RAIN, STATIONS
 
 
 def test_options_override_a_preset(tmp_path):

@@ -1,30 +1,12 @@
 """A command is typed in a folder that holds somebody else's Python files. No process may import them."""
 
-import os
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from tests.cli.test_scenario import meshjoin
-from tests.lab.test_swarm import QUICK_SEEDS
-
-STRAYS = ("numpy", "pyarrow", "multiprocessing", "pickle", "struct", "meshjoin")
-
-
-def typed_among_strays(folder, *args, env=os.environ, program="meshjoin"):
-    """The strays that were imported."""
-    for name in STRAYS:
-        (folder / f"{name}.py").write_text(
-            f"open({str(folder / name)!r} + '.ran', 'w')\nraise SystemExit(1)\n"
-        )
-    command = [Path(sys.executable).with_name(program), *args]
-    plain = {name: value for name, value in env.items() if name != "PYTHONSAFEPATH"}
-    ended = subprocess.run(command, cwd=folder, env=plain, capture_output=True, text=True)
-    imported = [path.stem for path in folder.glob("*.ran")]
-    assert imported or ended.returncode == 0, ended.stderr
-    return imported
+from tests.support.commands import meshjoin, typed_among_strays
+from tests.support.seeds import QUICK_SEEDS
 
 
 def test_the_processes_of_a_run_import_nothing_from_the_working_folder(tmp_path):

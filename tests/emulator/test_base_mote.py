@@ -4,7 +4,7 @@ from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.store.store import QueryRecord
-from tests.emulator.programs import RELAYS, noted
+from tests.support.programs import RELAYS, noted
 from tests.support.scenarios import fault, line
 
 QUERIES = [

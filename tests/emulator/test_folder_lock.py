@@ -3,8 +3,8 @@ import pytest
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
-from tests.emulator.processes.test_driver import FAST
-from tests.emulator.programs import RELAYS
+from tests.support.processes import FAST
+from tests.support.programs import RELAYS
 from tests.support.scenarios import line
 
 

@@ -8,9 +8,9 @@ from meshjoin.emulator.run_folder import RunFolder, clear
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.review.played import scenario_folder
 from meshjoin.scenario.model import ScenarioError
-from tests.emulator.programs import RELAYS
 from tests.support.known_issues import promised
 from tests.support.mesh import line_of, summary
+from tests.support.programs import RELAYS
 from tests.support.scenarios import line
 
 

@@ -11,7 +11,7 @@ from meshjoin.emulator.run_folder import clear
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Air, ScheduledQuery
 from meshjoin.wire.frame import Frame
-from tests.emulator.programs import RELAYS, noted
+from tests.support.programs import RELAYS, noted
 from tests.support.scenarios import fault, frames, line, saved_s, table
 
 

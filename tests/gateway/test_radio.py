@@ -5,9 +5,9 @@ from random import Random
 from meshjoin.gateway.radio import FETCHING_MS, Radio
 from meshjoin.net.ports import Outbox
 from meshjoin.wire import messages as m
-from tests.net.test_dissemination import MORE, PLAN, held_by_all
 from tests.support.basin import SETTINGS, compiled
 from tests.support.channel import KEY, Air
+from tests.support.dissemination import MORE, PLAN, held_by_all
 
 
 class Bare:

@@ -22,12 +22,11 @@ from meshjoin.lab.swarm import Outcome, Replay, run_saved, run_seed, swarm
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
-from tests.cli.test_scenario import meshjoin
+from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
+from tests.support.seeds import QUICK_SEEDS, SHORT_SWARM
 
-SHORT_SWARM = range(1, 13)
 FULL_SIZE_CORES = 16  # each such seed takes two minutes
-QUICK_SEEDS = sorted(SHORT_SWARM, key=lambda seed: draw_trial(seed).recipe.nodes)[:2]
 LATE_REPORTS = {  # that name a reachable source; no more are allowed
     **{"952036-odd": 3, "31333": 1, "120-full": 13, "412-full": 14, "6071-full": 15, "12055-full": 16},
     **{"940002-full": 5, "940003-full": 14, "940012-full": 1, "940036-full": 1},

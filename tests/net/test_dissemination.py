@@ -6,29 +6,16 @@ from random import Random
 import pytest
 
 from meshjoin.emulator.flash import Chip, PowerCut
-from meshjoin.net.dissemination import NO_PLAN, Dissemination, plan_room_bytes
-from meshjoin.net.pools import Memory
-from meshjoin.net.ports import Outbox
-from meshjoin.net.transport import Transport
+from meshjoin.net.dissemination import NO_PLAN, plan_room_bytes
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES
 from tests.support.basin import SETTINGS
-from tests.support.channel import KEY, Air
+from tests.support.channel import Air
+from tests.support.dissemination import FLASH_BYTES, MORE, OTHER, PLAN, booted, held_by_all
 
-FLASH_BYTES = SETTINGS.hardware.flash_bytes
 CHUNK_BYTES = SETTINGS.radio.payload_bytes - CHUNK_HEADER_BYTES
-PLAN, OTHER, MORE = (Random(seed).randbytes(size) for seed, size in enumerate((1_500, 1_600, 50)))
-
-
-def booted(chip):
-    return Dissemination(Transport(9, SETTINGS, KEY, Outbox(), Memory(4_096), Random(1)), chip, FLASH_BYTES)
-
-
-def held_by_all(air):
-    (plan,) = {booted(air.chips[node]).read() for node in air.programs if node}
-    return plan
 
 
 def holding(plan, chain=(0, 1, 2, 3)):

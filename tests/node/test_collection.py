@@ -7,24 +7,10 @@ import pytest
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.sets import members
-from tests.support.basin import PERIOD_MS, ROUND_MS, batch_of, compiled
-from tests.support.channel import Air
+from tests.support.basin import PERIOD_MS, ROUND_MS, batch_of
+from tests.support.collection import END_MS, PARENTS, QUERY, RELAY, measure, running
 
-END_MS, RELAY = 4 * ROUND_MS, 15
-PARENTS = {RELAY: 0, 5: RELAY, 2: 5, 4: 5, 3: RELAY, 6: 3, 1: 0}
 SOURCES = sorted(PARENTS.keys() - {RELAY})
-QUERY = compiled("totals", "flags")
-
-
-def measure(node, now_ms):
-    return ((60 if node % 2 else 940) + Random(node * now_ms).randrange(50),)
-
-
-def running(*spare_links):
-    air = Air(*PARENTS.items(), *spare_links)
-    air.measure = measure
-    air.collecting(QUERY, PARENTS).run_to(END_MS - 1).log.clear()
-    return air
 
 
 def at_base(air, end_ms=END_MS):

@@ -11,7 +11,7 @@ from meshjoin.wire.batch import write_batch
 from meshjoin.wire.bits import BitWriter, Malformed
 from meshjoin.wire.sets import members
 from tests.support.basin import ROUND_MS, SELECTS, SETTINGS, batch_of, compiled, weather
-from tests.wire.strategies import damaged
+from tests.support.messages import damaged
 
 TRUE, THIRD_FIELD_IS_SMALL = b"\x2b", b"\x08\x02\x13"
 

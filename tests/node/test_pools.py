@@ -9,8 +9,8 @@ import pytest
 from meshjoin.deployment import Hardware
 from meshjoin.net.link import Link
 from meshjoin.net.pools import NEIGHBOUR_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
-from tests.node.census import POOLS, overdrafts, weigh
 from tests.support.basin import ROUND_MS, SETTINGS, SOURCES, compiled
+from tests.support.census import POOLS, overdrafts, weigh
 from tests.support.channel import Air
 from tests.support.mesh import STORM, WETTER, columns_of, query
 

@@ -16,7 +16,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.frame import BROADCAST
 from tests.support.basin import ROUND_MS, SELECTS, SETTINGS, compiled
 from tests.support.channel import KEY, Air
-from tests.wire.strategies import NOW_MS, damaged, messages, noise, patiently
+from tests.support.messages import NOW_MS, damaged, messages, noise, patiently
 
 VICTIM = 5
 PARENTS = {VICTIM: 0, 2: VICTIM, 3: VICTIM}

@@ -9,8 +9,8 @@ from meshjoin.net.ports import NEVER
 from meshjoin.node.round import TRANSITIONS, Event, Round, State
 from meshjoin.node.waves import SentWave, pack
 from meshjoin.wire import messages as m
-from tests.node.test_collection import END_MS, QUERY, RELAY, running
 from tests.support.basin import ROUND_MS, batch_of
+from tests.support.collection import END_MS, QUERY, RELAY, running
 
 BATCH = batch_of(QUERY.plan, END_MS, {1: ((END_MS - 1_000, (90,)),)})
 SENDINGS = Event.WAVE_GOES_ONCE, Event.WAVE_GOES_WITH_ACKS

@@ -3,10 +3,8 @@
 import pytest
 
 from meshjoin.verify.question import Question
-from tests.outside.outages import Outage
+from tests.outside.examples import WIPE
 from tests.outside.terms import Term
-
-WIPE = Outage("wipe", frozenset({0}), 398_000, 422_000, 402_000, 418_000, 0)
 
 
 def is_enough(from_s, until_s=600, **end):

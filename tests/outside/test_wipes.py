@@ -1,6 +1,6 @@
 """Each finding about a wipe can be made. No record in real time is needed, so none depends on luck."""
 
-from tests.outside.test_terms import WIPE
+from tests.outside.examples import WIPE
 from tests.outside.wipes import never_made_good, rows_differ, told_twice
 
 

@@ -1,46 +1,18 @@
 """Refusals as an operator meets them: on a running mesh, with a reason that says what would fit."""
 
-import re
 from dataclasses import replace
 
 import pytest
 
-from meshjoin.deployment import Hardware, History, Table
+from meshjoin.deployment import Hardware
 from meshjoin.net.pools import SMALLEST_RAM_BYTES
+from tests.support.admission import DRY_SEASON, ROAD, mesh_with, numbers, submit
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, query, summary
 
-ROAD = ("base", *["relay"] * 6)
 EVERYTHING = query("everything", where="s.saturation > r.mm")
 
 
-def mesh_with(history, *columns, must_last=True, period_ms=10_000, **options):
-    """`history` has one snapshot for each (mm, saturation) given, the same at every sensor."""
-    deployment = deployment_of(*ROAD, *columns, **options)
-    tables = {name: replace(table, period_ms=period_ms) for name, table in deployment.settings.tables.items()}
-    settings = replace(deployment.settings, must_last_season=must_last, tables=tables)
-    past = {name: snapshots(deployment, table, history) for name, table in tables.items()}
-    return Mesh(replace(deployment, settings=settings, history=past))
-
-
-def snapshots(deployment, table: Table, history):
-    nodes = [station.node for station in deployment.stations if station.kind == table.name]
-    rows = [(n, ts, 10 * levels[table.name == "soil"]) for ts, levels in enumerate(history) for n in nodes]
-    node, ts, values = zip(*rows, strict=True)
-    return History(node, ts, (values,))
-
-
-def numbers(pattern, reason):
-    found = re.search(pattern.replace("#", r"([\d,.]*\d)"), reason)
-    assert found, reason
-    return [float(number.replace(",", "")) for number in found.groups()]
-
-
-def submit(mesh, sql):
-    return mesh.base.submit(mesh.simulation.now_ms, sql)
-
-
-DRY_SEASON = [(0, 40)] * 20
 CROWD = "rain " * 10 + "soil " * 10
 
 

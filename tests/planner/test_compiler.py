@@ -8,8 +8,8 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.sets import members
-from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, queries_of
 from tests.support.mesh import FLASH_FLOOD, TOTAL, deployment_of, query
+from tests.support.snapshots import DEPLOYMENT, WORKLOAD, queries_of
 
 
 def compiled(*statements, previous=b"", workload=WORKLOAD):

@@ -7,8 +7,8 @@ from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.wire.messages import Dispatch
 from meshjoin.wire.sets import members
-from tests.planner.snapshots import GAUGES, PROBES, RELAYS, SIZE, SOURCES, WORKLOAD, queries_of, storm
 from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, columns_of, query
+from tests.support.snapshots import GAUGES, PROBES, RELAYS, SIZE, SOURCES, WORKLOAD, queries_of, storm
 
 
 def placed(sql, strategy=Strategy.AUTO):

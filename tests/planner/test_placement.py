@@ -10,8 +10,8 @@ from meshjoin.planner.placement import peaks, place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.plan import NO_LEAD, Mode, Peak
-from tests.planner.snapshots import WORKLOAD, queries_of
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, deployment_of, query, summary
+from tests.support.snapshots import WORKLOAD, queries_of
 
 HOURLY = "SELECT node, sum(mm) FROM rain GROUP BY node"
 

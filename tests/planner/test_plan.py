@@ -8,7 +8,8 @@ from meshjoin.planner.mesh import route
 from meshjoin.planner.plan import Effort, make_plan
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
-from tests.planner.snapshots import (
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER
+from tests.support.snapshots import (
     DEPLOYMENT,
     GAUGES,
     MESH,
@@ -18,7 +19,6 @@ from tests.planner.snapshots import (
     assert_is_a_tree,
     snapshot_of,
 )
-from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER
 
 
 def as_value(plan):

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware, Lookup, Radio
-from tests.planner.test_admission import numbers, snapshots
+from tests.support.admission import numbers, snapshots
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, query, summary
 

@@ -9,8 +9,8 @@ from meshjoin.planner.mesh import route
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import USABLE_ETX
-from tests.planner.snapshots import MESH, RELAYS, SIZE, SOURCES, WORKLOAD, assert_is_a_tree, queries_of, storm
 from tests.support.mesh import TOTAL
+from tests.support.snapshots import MESH, RELAYS, SIZE, SOURCES, WORKLOAD, assert_is_a_tree, queries_of, storm
 
 LOAD = load_of(WORKLOAD, place(WORKLOAD, queries_of(TOTAL), Strategy.PATH, 60_000), 60_000, storm())
 

@@ -9,8 +9,8 @@ from meshjoin.planner import shapes
 from meshjoin.planner.load import IDLE_WEIGHT, Load
 from meshjoin.planner.mesh import Mesh, depths, route
 from meshjoin.planner.tree import USABLE_ETX, Tree
-from tests.planner.snapshots import COLUMNS, GAUGES, MESH, RELAYS, SIZE, SOURCES, assert_is_a_tree
 from tests.support.mesh import deployment_of
+from tests.support.snapshots import COLUMNS, GAUGES, MESH, RELAYS, SIZE, SOURCES, assert_is_a_tree
 
 IS_SOURCE = np.isin(range(SIZE), SOURCES)
 SHIPPING = Load(1.0 * IS_SOURCE, 300.0 * IS_SOURCE, [0] * SIZE, 0, 0.0, ())

@@ -2,7 +2,7 @@ import numpy as np
 
 from meshjoin.deployment import Deployment, Station
 from meshjoin.planner.workload import Workload
-from tests.planner.snapshots import DEPLOYMENT, GAUGES, PROBES, WORKLOAD
+from tests.support.snapshots import DEPLOYMENT, GAUGES, PROBES, WORKLOAD
 
 
 def test_the_directory_has_each_source_once_under_its_table():

@@ -12,29 +12,8 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.topology import survey
 from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.verdict import verify
+from tests.support.surveys import RAIN, STATIONS
 
-# At 60 degrees north, 0.002 degrees is 222 m northward and 111 m eastward.
-STATIONS = """station,kind,latitude,longitude,altitude
-Mill,rain,60.002,10,40
-Office,base,60,10,12
-Ridge,rain,60.004,10,95
-Island,rain,60,10.01,3
-Typo,rain,600,10,1
-Mast,wind,60,10,1
-Mill,rain,61,11,1
-"""
-RAIN = """station,time,mm,pressure
-Mill,2026-03-01T14:05:00Z,0.25,1013.27
-Mill,2026-03-01T15:05:10+01:00,1.5,1013.2
-Mill,2026-03-01 14:05:20,2,1013.1
-Mill,2026-03-01T14:05:24Z,2,1013.1
-Ridge,2026-03-01T14:05:03Z,-1,990
-Ridge,yesterday,1,990
-Ridge,2026-03-01T14:05:13Z,n/a,990
-Ridge,2026-03-01T14:05:03Z,7,990
-Typo,2026-03-01T14:05:03Z,7,990
-Ridge,2026-03-01T14:05:23Z,99999,990
-"""
 ALLOWED = {"may_round": ["pressure"], "gaps": Gaps.DROP, "missing": ["n/a", "99999"]}  # what RAIN needs
 TWO_GAUGES = "station,kind,latitude,longitude\nOffice,base,60,10\nMill,rain,60.002,10\nRidge,rain,60.004,10\n"
 

@@ -3,7 +3,6 @@
 import csv
 import json
 from dataclasses import replace
-from datetime import UTC, datetime
 
 import pytest
 import shapely
@@ -12,22 +11,14 @@ from meshjoin.deployment import Station
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.lookups import read_lookups
-from meshjoin.scenario.model import Origin, ScenarioError
+from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.polygons import warning_about
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.geometry import lies_within
+from tests.support.surveys import LAKES, box, polygon
 
-LAKES = Origin(54.6, -3.1, datetime(2026, 3, 1, tzinfo=UTC))
 FIJI = replace(LAKES, latitude=-16.8, longitude=179.999)
-
-
-def box(west, south, east, north):
-    return [[west, south], [east, south], [east, north], [west, north], [west, south]]
-
-
-def polygon(*rings):
-    return {"type": "Polygon", "coordinates": rings}
 
 
 def parts(*outlines):

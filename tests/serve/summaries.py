@@ -4,7 +4,7 @@ import numpy as np
 
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.query.boxes import Readings
-from tests.base.results.publishing import published
+from tests.support.publishing import published
 
 PEAKS = """CREATE QUERY peaks AS
 SELECT r.node, max(r.mm) AS peak, avg(r.mm) AS mean, max(r.mm) > 8 AS heavy, list(r.mm ORDER BY r.ts) AS each,

@@ -15,7 +15,7 @@ from playwright.sync_api import expect
 from meshjoin.serve.access import LOOPBACK, reserve_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
-from tests.serve.test_console import browsing
+from tests.support.browser import browsing
 from tests.support.known_issues import known_issue, promised
 from tests.support.served import PATIENCE_S, eventually, live_mesh
 

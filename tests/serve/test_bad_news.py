@@ -14,12 +14,12 @@ from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit, log, log_to
 from meshjoin.store.errors import UncertainCommit, UnreadableStore
 from meshjoin.store.store import Store
-from tests.cli.test_scenario import meshjoin
-from tests.serve.test_console import browsing, press, tile
-from tests.store.test_file import damage
+from tests.support.browser import browsing, press, tile
+from tests.support.commands import meshjoin
 from tests.support.disk import Disk, files_limited_to
 from tests.support.known_issues import known_issue, promised
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
+from tests.support.stores import damage
 
 
 @pytest.fixture

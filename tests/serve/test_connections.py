@@ -4,7 +4,7 @@ import resource
 import shutil
 import socket
 import threading
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import pytest
 from fastapi import HTTPException
@@ -14,34 +14,10 @@ from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
 from meshjoin.serve.cursors import Cursors
 from meshjoin.serve.logs import LOG_NAME
 from tests.support.served import PATIENCE_S, eventually
+from tests.support.sockets import connect, is_closed, request
 
 FILES = 256
 CROWD = FILES // 2
-
-
-def connect(stack, mesh, saying):
-    client = stack.enter_context(socket.socket())
-    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-    client.settimeout(PATIENCE_S)
-    client.connect((mesh.access.host, mesh.access.port))
-    client.sendall(saying.encode())
-    return client
-
-
-def request(path, token):
-    return f"GET /api/v1{path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n"
-
-
-def is_closed(client):
-    """By the server. Whatever it sent first is thrown away."""
-    client.setblocking(False)
-    with suppress(ConnectionResetError):
-        try:
-            while client.recv(1 << 16):
-                pass
-        except BlockingIOError:
-            return False
-    return True
 
 
 @pytest.mark.parametrize(

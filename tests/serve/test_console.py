@@ -1,16 +1,14 @@
 """The console in headless Chromium, against a mesh of real processes."""
 
 import re
-from contextlib import contextmanager
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
-from tests.serve.programs import program
 from tests.serve.summaries import Peaks
-from tests.support.served import PATIENCE_S, WARMUP_S, eventually, flood
+from tests.support.browser import browsing, press, tile
+from tests.support.served import WARMUP_S, eventually, flood
 
-OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 MATCH, MISSING, PATH = (255, 84, 104), (255, 178, 36), (61, 219, 196)
 HAS_PIXEL = """(colour) => {
   const canvas = document.querySelector("canvas");
@@ -19,33 +17,10 @@ HAS_PIXEL = """(colour) => {
 }"""
 
 
-@contextmanager
-def browsing(mesh):
-    """Fails the test on any script error, and on any request to another host."""
-    expect.set_options(timeout=PATIENCE_S * 1000)
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=program("chromium"), args=OFFLINE)
-        page, problems = browser.new_page(viewport={"width": 1500, "height": 950}), []
-        page.set_default_timeout(PATIENCE_S * 1000)
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on("request", lambda request: mesh.access.url in request.url or problems.append(request))
-        yield page
-        browser.close()
-    assert not problems
-
-
 @pytest.fixture
 def page(live):
     with browsing(live) as page:
         yield page
-
-
-def press(page, name):
-    page.get_by_role("button", name=name, exact=True).click()
-
-
-def tile(page, name):
-    return page.get_by_role("status", name=name).locator("b")
 
 
 def map_shows(page, colour):

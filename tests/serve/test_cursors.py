@@ -11,17 +11,14 @@ from meshjoin.serve import cursors
 from meshjoin.serve.cursors import BROKER_NAME, CLIENTS_NAME, Cursors
 from meshjoin.serve.errors import Unreachable
 from tests.support.known_issues import known_issue, promised
-from tests.support.served import PATIENCE_S, WARMUP_S, VirtualMesh, eventually
-
-
-def wipe(mesh):
-    mesh.strike_base("wipe", 10)
-    mesh.advance(240)
-
-
-def assert_each_window_comes_once(client, had):
-    starts_ms = [r.window_start_ms for r in (*had, *client.reports(after=had[-1].report)) if not r.revision]
-    assert starts_ms == list(range(1000 * WARMUP_S, starts_ms[-1] + 1, 30_000))
+from tests.support.served import (
+    PATIENCE_S,
+    WARMUP_S,
+    VirtualMesh,
+    assert_each_window_comes_once,
+    eventually,
+    wipe,
+)
 
 
 @pytest.mark.parametrize("away_s", [0, 180])

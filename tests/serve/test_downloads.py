@@ -15,8 +15,8 @@ import pytest
 from meshjoin.serve.client import Client
 from meshjoin.serve.results import Results
 from meshjoin.serve.turns import PIECE_BYTES, Download
-from tests.serve.test_connections import connect, is_closed, request
 from tests.support.served import eventually
+from tests.support.sockets import connect, is_closed, request
 
 ROWS = 60_000
 NOISE = np.random.default_rng(0).bytes(ROWS * 150).hex()  # more than the kernel buffers, even compressed

@@ -1,14 +1,5 @@
-from prometheus_client.parser import text_string_to_metric_families
-
 from meshjoin.serve import backend
-from tests.support.served import eventually
-
-
-def scrape(mesh):
-    families = text_string_to_metric_families(mesh.http("GET", "/metrics", mesh.access.viewer_token).text)
-    return {
-        (s.name.removeprefix("meshjoin_"), *s.labels.values()): s.value for f in families for s in f.samples
-    }
+from tests.support.served import eventually, scrape
 
 
 def test_counters_agree_with_the_reports_even_after_a_restart(revised, flooded, client):

@@ -27,10 +27,10 @@ from meshjoin.serve.broker import Broker
 from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import LOG_NAME
 from meshjoin.serve.mqtt import Publisher
-from tests.cli.test_scenario import meshjoin
-from tests.emulator.processes.test_driver import pid_of
-from tests.serve.programs import program
+from tests.support.commands import meshjoin
+from tests.support.installed import program
 from tests.support.known_issues import known_issue, promised
+from tests.support.processes import pid_of
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh
 
 

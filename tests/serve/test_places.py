@@ -18,11 +18,17 @@ from meshjoin.serve import cursors
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
-from tests.cli.test_scenario import meshjoin
-from tests.serve.test_console import browsing
-from tests.serve.test_cursors import assert_each_window_comes_once, wipe
+from tests.support.browser import browsing
+from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
-from tests.support.served import PATIENCE_S, WARMUP_S, VirtualMesh, eventually
+from tests.support.served import (
+    PATIENCE_S,
+    WARMUP_S,
+    VirtualMesh,
+    assert_each_window_comes_once,
+    eventually,
+    wipe,
+)
 
 NEVER_CLOSED = "import sys; from meshjoin.serve.client import Client; [*Client(*sys.argv[1:]).reports()]"
 REFUSE_STREAMS = """() => {

@@ -3,8 +3,8 @@
 from meshjoin.base.results.archive import Archive
 from meshjoin.serve.tally import RECENT_WINDOWS, Tally
 from meshjoin.store.store import QueryRecord, Store
-from tests.store.test_store import publish
 from tests.support.mesh import deployment_of
+from tests.support.stores import publish
 
 
 def test_totals_and_newest_windows_reach_back_beyond_the_recent_reports(tmp_path):

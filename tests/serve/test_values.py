@@ -13,8 +13,8 @@ from playwright.sync_api import expect
 
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.questions import Asking
-from tests.cli.test_scenario import meshjoin
-from tests.serve.test_console import browsing
+from tests.support.browser import browsing
+from tests.support.commands import meshjoin
 from tests.support.served import WARMUP_S, VirtualMesh
 
 LONG, HEIGHT = Decimal("12345678901234567.891"), Decimal("123456789012345.678")

@@ -23,8 +23,7 @@ from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.file import StoreWatch
 from meshjoin.store.store import QueryRecord, Report, Store, TableVersion
 from tests.support.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
-
-PAGE_BYTES = 4096
+from tests.support.stores import PAGE_BYTES, damage
 
 
 def require_sound(path):
@@ -191,15 +190,6 @@ def test_damage_to_an_index_alone_is_noticed_when_it_is_searched(tmp_path, table
     damage(path, f"{table}_by_time", AT_MS.to_bytes(3), b"\x02\x34\x56")
     with closing(Store(path, False, 0)) as store, pytest.raises(UnreadableStore, match="is damaged"):
         list(find(store))
-
-
-def damage(path, part, written, read):
-    """In the first page of a table or an index."""
-    with closing(sqlite3.connect(path)) as db:
-        [(page,)] = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [part])
-    whole = path.read_bytes()
-    at = whole.index(written, (page - 1) * PAGE_BYTES, page * PAGE_BYTES)
-    path.write_bytes(whole[:at] + read + whole[at + len(read) :])
 
 
 @pytest.mark.parametrize(

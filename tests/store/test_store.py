@@ -7,21 +7,9 @@ import pytest
 
 from meshjoin.base.results.archive import Archive
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.store import Report, Store
+from meshjoin.store.store import Store
 from tests.support.mesh import deployment_of
-
-WINDOW_MS = 30_000
-
-
-def publish(store, window, at_ms=None, revision=0, missing=(), query="flood", query_id=1):
-    """A report of two rows. Unless told when, it comes the moment that its window ends."""
-    start_ms, end_ms = window * WINDOW_MS, (window + 1) * WINDOW_MS
-    times_ms, causes = (start_ms, end_ms, at_ms or end_ms), ["late"] * len(missing)
-    number, final = store.last_report + 1, not missing
-    report = Report(number, query_id, query, *times_ms, revision, list(missing), causes, 2, 2, 0, 0, final)
-    report = report._replace(follows=store.last_report)
-    store.add_report(report)
-    return report
+from tests.support.stores import WINDOW_MS, publish
 
 
 def test_only_recent_windows_whose_last_word_is_not_final_are_open(tmp_path):

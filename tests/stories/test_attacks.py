@@ -21,7 +21,7 @@ from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
-from tests.node.census import overdrafts
+from tests.support.census import overdrafts
 from tests.support.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
 
 REJECTED, REPEATED = (1, 0), (0, 1)

@@ -6,8 +6,8 @@ import numpy as np
 
 from meshjoin.deployment import Radio
 from meshjoin.net.link import Link
-from tests.stories.test_still_late import late_windows, placed
 from tests.support.known_issues import promised
+from tests.support.lateness import late_windows, placed
 from tests.support.mesh import STORM, query, summary
 
 

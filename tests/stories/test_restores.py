@@ -10,7 +10,7 @@ import pytest
 from meshjoin.scenario.model import Fault
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.verify.violation import Promise
-from tests.base.test_judging import PROBES, RAIN, behind_six_gauges
+from tests.support.admission import PROBES, RAIN, behind_six_gauges
 from tests.support.known_issues import promised
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, line_of
 

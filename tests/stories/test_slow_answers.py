@@ -1,39 +1,17 @@
 """Answers take time, as on a live base, and the mesh goes on meanwhile."""
 
 import time
-from concurrent.futures import Future
 
 import numpy as np
 import pytest
 
 from meshjoin.base import program
 from meshjoin.base.past.questions import Asked
-from meshjoin.base.results.workers import AtOnce, OnThreads
+from meshjoin.base.results.workers import OnThreads
+from tests.support.answering import ByHand
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete
 
 PROBE, OTHER_PROBE = 3, 4
-
-
-class ByHand(AtOnce):
-    """Workers that finish only when the test says so."""
-
-    is_instant = False
-
-    def __init__(self):
-        self.queued = []
-
-    def start(self, lane, work):
-        self.queued.append((lane, work, result := Future()))
-        return result
-
-    def finish(self, but_for_lane=None):
-        for lane, work, result in self.queued:
-            if lane != but_for_lane:
-                result.set_result(work())
-        self.queued = [each for each in self.queued if not each[2].done()]
-
-    def close(self):
-        pass
 
 
 @pytest.fixture

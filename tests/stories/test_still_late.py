@@ -5,22 +5,12 @@ Each story ends with what is promised. When one is mended, its mark goes, and it
 
 import numpy as np
 
-from meshjoin.deployment import Deployment, Radio, Station
+from meshjoin.deployment import Radio
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import Mesh, columns_of, deployment_of, query, summary
+from tests.support.lateness import late_windows, placed
+from tests.support.mesh import columns_of, query, summary
 
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
-
-
-def placed(places, **options):
-    stations = tuple(Station(node, *place, {}) for node, place in enumerate(places))
-    return Mesh(Deployment(deployment_of("base", **options).settings, stations))
-
-
-def late_windows(mesh):
-    firsts = [report for report in mesh.reports() if report.revision == 0]
-    assert firsts
-    return [(report.query, report.window_start) for report in firsts if report.missing]
 
 
 @known_issue("long-window-join-is-late")

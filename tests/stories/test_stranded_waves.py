@@ -3,8 +3,8 @@
 import pytest
 
 from meshjoin.wire.messages import Detour, Packed, Solicit
-from tests.stories.test_still_late import late_windows
 from tests.support.known_issues import promised
+from tests.support.lateness import late_windows
 from tests.support.mesh import columns_of, line_of, summary
 
 WET = summary("wet", "SELECT count(*) AS n FROM rain WHERE mm > 8")

@@ -11,6 +11,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 
 import httpx
+from prometheus_client.parser import text_string_to_metric_families
 
 from meshjoin.cli.run import INTERRUPTED
 from meshjoin.emulator.run_folder import FAILURES_NAME
@@ -178,3 +179,20 @@ def live_mesh(folder, *options):
             process.send_signal(signal.SIGINT)
     assert not (run / FAILURES_NAME).exists(), (run / FAILURES_NAME).read_text()
     assert process.returncode == INTERRUPTED
+
+
+def wipe(mesh):
+    mesh.strike_base("wipe", 10)
+    mesh.advance(240)
+
+
+def assert_each_window_comes_once(client, had):
+    starts_ms = [r.window_start_ms for r in (*had, *client.reports(after=had[-1].report)) if not r.revision]
+    assert starts_ms == list(range(1000 * WARMUP_S, starts_ms[-1] + 1, 30_000))
+
+
+def scrape(mesh):
+    families = text_string_to_metric_families(mesh.http("GET", "/metrics", mesh.access.viewer_token).text)
+    return {
+        (s.name.removeprefix("meshjoin_"), *s.labels.values()): s.value for f in families for s in f.samples
+    }

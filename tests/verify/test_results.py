@@ -23,7 +23,7 @@ from meshjoin.store.store import Store
 from meshjoin.verify.question import understand
 from meshjoin.verify.truth import Truth
 from meshjoin.verify.verdict import verify
-from tests.base.results.publishing import published
+from tests.support.publishing import published
 
 RECIPE = replace(PRESETS["small"], nodes=30, queries=20, stream_share=0.15, warmup_s=300, duration_s=420)
 FIRST_MS, REVISED_MS = 440_000, 460_000

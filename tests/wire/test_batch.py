@@ -18,7 +18,7 @@ from tests.support.basin import (
     logs,
     weather,
 )
-from tests.wire.strategies import damaged, noise
+from tests.support.messages import damaged, noise
 
 MIXES = [("flags",), ("listing",), ("totals", "self_totals"), tuple(SELECTS)]
 

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from meshjoin.wire import band, sets
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unwrap
-from tests.wire.strategies import bands
+from tests.support.messages import bands
 
 PLACES = 200
 sources = st.sets(st.integers(0, PLACES - 1)).map(lambda chosen: sum(1 << source for source in chosen))

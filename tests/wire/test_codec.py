@@ -12,7 +12,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import CLOCK_SKEW_MS
-from tests.wire.strategies import END_MS, MESSAGES, NOW_MS, SHAPE, damaged, messages, noise, notes, patiently
+from tests.support.messages import END_MS, MESSAGES, NOW_MS, SHAPE, damaged, messages, noise, notes, patiently
 
 
 def carried(message, delay_ms=0):

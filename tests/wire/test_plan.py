@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from meshjoin.wire import plan as wire
 from meshjoin.wire.bits import Malformed
 from tests.support.basin import SELECTS, compiled
-from tests.wire.strategies import damaged, nodes, noise, patiently
+from tests.support.messages import damaged, nodes, noise, patiently
 
 
 def tuples_of(items, **sizes):

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from meshjoin.wire import series
 from meshjoin.wire.bits import BitReader, Malformed
-from tests.wire.strategies import ROUND_MS, SHAPE, noise, runs
+from tests.support.messages import ROUND_MS, SHAPE, noise, runs
 
 PERIOD_MS = SHAPE.period_ms
 

@@ -7,7 +7,7 @@ import pytest
 from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.deployment import Deployment, History, Station
 from meshjoin.store.store import Store
-from tests.query.sandbox.basin import BASIN
+from tests.support.catchments import BASIN
 from tests.support.known_issues import known_issue, promised
 
 STATIONS = (

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.base.results.test_answers import Base
+from tests.support.answering import Base
 
 
 def decision_on(condition, tmp_path):

@@ -11,7 +11,7 @@ from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.session import Sandbox
 from meshjoin.store.store import Store
-from tests.query.sandbox.basin import BASIN
+from tests.support.catchments import BASIN
 
 MEDIANS = "SELECT node, median(mm) FROM rain WHERE {} GROUP BY node"
 

@@ -7,9 +7,9 @@ import pytest
 from meshjoin.base.results.publisher import Evidence, Statement
 from meshjoin.deployment import Lookup
 from meshjoin.store.errors import StoreError
-from tests.base.results.publishing import published
-from tests.base.results.test_answers import TOTALS, Base
-from tests.query.sandbox.basin import readings
+from tests.support.answering import TOTALS, Base
+from tests.support.catchments import readings
+from tests.support.publishing import published
 
 WARNINGS = "SELECT node, warning_mm FROM rain JOIN thresholds USING (catchment) WHERE mm > warning_mm"
 LOWER = Lookup(("catchment", "warning_mm"), ((1, Decimal("1.500")), (2, None)))

@@ -2,33 +2,16 @@ import numpy as np
 import pytest
 
 from meshjoin.base.catalog import CatalogApi
-from meshjoin.base.control.controller import Controller, MeshState
-from meshjoin.base.control.runner import Delayed
 from meshjoin.planner import plan as planning
 from meshjoin.planner.compiler import compile_plan, served_by
-from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import peaks, place
-from meshjoin.planner.plan import Effort
 from meshjoin.planner.strategy import Strategy
+from tests.support.control import controller_of, replanned
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, query
 from tests.support.offline import END_MS, Offline
 
 COLUMNS = "relay relay", "rain soil soil"
 GAUGE, PROBES = 3, {4, 5}
-
-
-def controller_of(base):
-    runner = Delayed(base.workload)
-    return Controller(base.workload, base.store, base.catalog, Strategy.AUTO, runner, base.subscriptions)
-
-
-def replanned(base, controller, is_collecting=False):
-    """Early in a round. Returns whether the nodes have a new edition to fetch."""
-    size = len(base.deployment.stations)
-    mesh = MeshState(Mesh.mapped(base.deployment).quality, np.ones(size, bool), np.zeros(size))
-    controller.replan(END_MS + 1_000, END_MS, mesh, Effort.ADJUST)
-    assert not controller.take_up_plan(END_MS + 1_000, END_MS, is_collecting), "planning takes time"
-    return controller.take_up_plan(END_MS + 5_000, END_MS, is_collecting)
 
 
 def running(tmp_path, sql=TOTAL):

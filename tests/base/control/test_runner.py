@@ -12,9 +12,9 @@ import pytest
 from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
 from meshjoin.base.explanation import InAnotherProcess, Study
 from meshjoin.planner.plan import Effort, make_plan
-from tests.planner.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
 from tests.support.mesh import TOTAL
 from tests.support.served import PATIENCE_S, eventually
+from tests.support.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
 
 
 def delay_ms(effort):

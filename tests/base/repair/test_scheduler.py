@@ -16,8 +16,8 @@ from meshjoin.net.ports import Outbox
 from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
 from meshjoin.wire.sets import members
-from tests.base.control.test_controller import controller_of, replanned
 from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, RELAYS, SIZE, WORKLOAD, monitor, needs
+from tests.support.control import controller_of, replanned
 from tests.support.mesh import FLASH_FLOOD
 from tests.support.offline import Offline
 

@@ -1,62 +1,17 @@
 """Listings and summaries of every shape, through the publisher and back out of the archive."""
 
 import tracemalloc
-from dataclasses import replace
 from decimal import Decimal
-from functools import partial
 
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.catalog import Catalog, CatalogApi
 from meshjoin.base.results import answers
-from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.query.answers import pair_listing
-from meshjoin.store.store import Store
-from tests.base.results.publishing import published
-from tests.query.sandbox.basin import BASIN, readings
+from tests.support.answering import EAST, LATE, START_MS, TOTALS, WEST, WEST_AGAIN, Base
 
-START_MS = 120_000
-WEST, WEST_AGAIN, EAST, LATE = (1, 121_000, 90), (1, 131_000, 90), (3, 123_000, 120), (5, 125_000, 90)
 WEST_SOIL, EAST_SOIL = (2, 122_000, 970), (4, 124_000, 990)
-TOTALS = "SELECT catchment, sum(mm) AS mm FROM rain GROUP BY catchment ORDER BY mm"
 FLAGS = "SELECT DISTINCT s.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200) WHERE mm > 8"
-
-
-class Base:
-    """The durable half of a base, with no mesh. It is told what is known of each query's first window."""
-
-    def __init__(self, path, deployment=BASIN):
-        self.path, self.deployment = path, deployment
-        self.archive = Archive(path, deployment)
-        self.restart()
-
-    def restart(self):
-        self.store = Store(self.path, durable=False, now_ms=0)
-        self.catalog = Catalog(self.deployment, self.store)
-        self.api = CatalogApi(self.catalog, lambda query, others: [], enforces_season=True)
-        self.publisher = Publisher(self.store, self.catalog)
-
-    def submit(self, select, name="q", window="TUMBLING (SIZE 30 SECONDS)"):
-        return self.api.submit(0, f"CREATE QUERY {name} AS {select} WINDOW {window}")
-
-    def publish(self, *rows, missing=(), from_partials=False, **more):
-        held, statements = readings(*rows), []
-        for entry in self.catalog.running:
-            causes, previous = dict.fromkeys(missing, "unreachable"), self.archive.newest(entry.record.id)
-            statement = Statement(entry, START_MS, previous, causes, tuple(missing), (), False, held)
-            if from_partials:
-                statement = replace(
-                    statement, readings=readings(), partials=partial(entry.joins[0].partials, held)
-                )
-            statements.append(replace(statement, **more))
-        return published(
-            self.publisher, 160_000, statements, Evidence(readings() if from_partials else held, (), 0)
-        )
-
-    def rows(self, report, **how):
-        return [tuple(row.values()) for row in self.archive.rows(report, **how).to_pylist()]
 
 
 @pytest.fixture

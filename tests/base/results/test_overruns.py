@@ -4,9 +4,8 @@ import pytest
 
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.query.sandbox.process import QueryFailed
-from tests.base.results.test_answers import START_MS, TOTALS, WEST, Base
-from tests.query.sandbox.basin import readings
-from tests.stories.test_slow_answers import ByHand
+from tests.support.answering import START_MS, TOTALS, WEST, Base, ByHand
+from tests.support.catchments import readings
 
 WINDOWS, FAILING = 200, 100
 

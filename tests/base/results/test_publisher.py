@@ -12,8 +12,8 @@ from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.query.boxes import Readings
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import Store
-from tests.base.results.publishing import published
 from tests.support.mesh import FLASH_FLOOD, deployment_of
+from tests.support.publishing import published
 
 DEPLOYMENT = deployment_of("base", "rain soil soil")
 RAIN, SOIL, LATE_SOIL = (1, 241_000, 90), (2, 242_000, 970), (3, 243_000, 970)

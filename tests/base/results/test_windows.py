@@ -13,7 +13,7 @@ from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
-from tests.stories.test_slow_answers import ByHand
+from tests.support.answering import ByHand
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, Offline
 

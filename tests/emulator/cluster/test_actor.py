@@ -9,8 +9,8 @@ from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.cluster.actor import STATE_VARIABLE, HostActor
 from meshjoin.emulator.processes.host import Audit, Saved, Share
 from meshjoin.emulator.processes.worker import Rendezvous
-from tests.emulator.processes.test_driver import eventually
-from tests.emulator.programs import RELAYS
+from tests.support.processes import eventually
+from tests.support.programs import RELAYS
 from tests.support.scenarios import line
 
 MESH = line().deployment

@@ -11,11 +11,10 @@ from meshjoin.emulator.flash import Chip
 from meshjoin.lab.swarm import run_seed
 from meshjoin.node.log import saved_times
 from meshjoin.scenario.read import read_scenario
-from tests.cli.test_scenario import meshjoin
-from tests.cli.test_working_folder import typed_among_strays
 from tests.emulator.cluster.loopback import HEAD, OTHER, SPARE, two_machines
-from tests.lab.test_swarm import QUICK_SEEDS
+from tests.support.commands import meshjoin, typed_among_strays
 from tests.support.scenarios import saved_s, table
+from tests.support.seeds import QUICK_SEEDS
 
 NODES = 12
 ON_OTHER = " ".join(map(str, range(2, NODES + 1, 2)))

@@ -13,11 +13,10 @@ from meshjoin.emulator.cluster.host import RayHost
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import Spoil, Start
 from tests.emulator.cluster.stand_in import StandIn
-from tests.emulator.processes.test_driver import FAST, script
-from tests.emulator.processes.test_run_log import RESUME
-from tests.emulator.programs import RECORD
 from tests.support.disk import files_limited_to
 from tests.support.known_issues import known_issue, promised
+from tests.support.processes import FAST, RESUME, script
+from tests.support.programs import RECORD
 from tests.support.scenarios import fault, line, saved_s, table
 
 TURNS = 20  # more calls than any news takes to get from a machine to the medium

@@ -3,23 +3,20 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from dataclasses import replace
-from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import LOOPBACK, ThisMachine
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
-from tests.emulator.programs import RELAYS, noted
+from tests.support.processes import FAST, eventually, hang, pid_of, script, status_of
+from tests.support.programs import RELAYS, noted
 from tests.support.scenarios import fault, frames, line, saved_s, table
-
-FAST = Options(speed=100, software=RELAYS)
 
 
 @pytest.fixture
@@ -27,49 +24,8 @@ def run(tmp_path):
     return tmp_path / "run"
 
 
-def pid_of(run, node):
-    return int((run / "nodes" / f"{node}.pid").read_text())
-
-
 def planners(run):
     return [int(path.stem) for path in run.glob("*.planner")]
-
-
-def status_of(pid):
-    """The process's state letter and its parent, or None once it is dead."""
-    try:
-        state, parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
-    except (FileNotFoundError, ProcessLookupError):
-        return None
-    return None if state == "Z" else (state, int(parent))
-
-
-def eventually(condition):
-    give_up_s = time.monotonic() + 20
-    while not condition():
-        assert time.monotonic() < give_up_s
-        time.sleep(0.01)
-
-
-def script(live, *steps):
-    """Run, doing each action at its second of mesh time."""
-    for at_s, action in steps:
-        live.world.agenda.at(at_s * 1_000_000, action)
-    live.run()
-
-
-def hang(live, node, patience_s):
-    """Returns what wakes it. Only the hang gets so little patience: a busy machine is slow to start a run."""
-    line, pid = live._devices[node]._line, pid_of(live.world.folder.path, node)
-    assert line.patience_s == patience_s * Options.patience_s  # the run's own is as many times the default
-    usual_s, line.patience_s = line.patience_s, patience_s
-    os.kill(pid, signal.SIGSTOP)
-
-    def wake():
-        line.patience_s = usual_s
-        os.kill(pid, signal.SIGCONT)
-
-    return wake
 
 
 def test_real_processes_save_and_deliver_the_same_readings_as_virtual_time_through_every_fault(tmp_path):
@@ -138,7 +94,7 @@ def test_a_process_that_stays_silent_is_paused_until_it_answers(run):
 
 
 def test_a_slow_base_slows_the_clock_and_not_the_mesh(run):
-    slow = replace(RELAYS, base="tests.emulator.programs:SlowSink")
+    slow = replace(RELAYS, base="tests.support.programs:SlowSink")
     scenario = line(seconds=10, queries=[ScheduledQuery("a", "A", 1_000)])
     LiveRun(scenario, run, replace(FAST, software=slow)).run()
     facts = json.loads((run / "run.json").read_text())
@@ -157,7 +113,7 @@ def test_a_program_that_cannot_run_at_all_fails_the_run(run, node, blamed):
 
 
 def test_a_program_that_raises_is_logged_and_restarted_and_what_it_had_synced_counts_as_saved(run):
-    fragile = replace(RELAYS, node="tests.emulator.programs:FragileRelay")
+    fragile = replace(RELAYS, node="tests.support.programs:FragileRelay")
     LiveRun(line(seconds=50), run, replace(FAST, software=fragile)).run()
     (outage,) = table(run / "outages.csv")
     assert (outage["kind"], outage["nodes"], int(float(outage["start_s"]))) == ("crash", "2", 22)
@@ -176,7 +132,7 @@ def test_a_machine_that_cannot_reach_the_medium_fails_the_start_instead_of_passi
 
 
 def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
-    service = Service("tests.emulator.programs:operator", {"name": "live"})
+    service = Service("tests.support.programs:operator", {"name": "live"})
     scenario = line(seconds=3_000)
     live = LiveRun(scenario, run, replace(FAST, service=service))
 
@@ -199,7 +155,7 @@ def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
 
 
 def test_a_process_that_the_base_has_started_dies_with_it_even_if_it_is_stuck(run):
-    software = replace(RELAYS, base="tests.emulator.programs:SinkWithPlanner")
+    software = replace(RELAYS, base="tests.support.programs:SinkWithPlanner")
     live = LiveRun(
         line(seconds=20, faults=[fault("crash", 5, None, 0)]), run, replace(FAST, software=software)
     )

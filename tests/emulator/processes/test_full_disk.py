@@ -16,9 +16,8 @@ from meshjoin.emulator import run_folder
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.processes.test_driver import FAST, pid_of, script
-from tests.emulator.processes.test_run_log import RESUME, kill, outages
-from tests.emulator.programs import noted
+from tests.support.processes import FAST, RESUME, kill, outages, pid_of, script
+from tests.support.programs import noted
 from tests.support.scenarios import fault, frames, line, saved_s, table
 
 ROOM = resource.getrlimit(resource.RLIMIT_FSIZE)

@@ -11,8 +11,8 @@ from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.processes import host
 from meshjoin.emulator.processes.host import Audit, Kill, LocalHost, Saved, Share, Spoil, Start
 from meshjoin.emulator.processes.worker import Rendezvous
-from tests.emulator.processes.test_driver import eventually, pid_of, status_of
-from tests.emulator.programs import RELAYS
+from tests.support.processes import eventually, pid_of, status_of
+from tests.support.programs import RELAYS
 from tests.support.scenarios import fault, line
 
 MESH = line().deployment

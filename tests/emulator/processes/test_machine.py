@@ -6,8 +6,8 @@ from dataclasses import replace
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import Health, LocalHost, ThisMachine, Trouble
 from meshjoin.scenario.model import ScheduledQuery
-from tests.emulator.processes.test_driver import FAST, pid_of, script
-from tests.emulator.programs import RELAYS
+from tests.support.processes import FAST, pid_of, script
+from tests.support.programs import RELAYS
 from tests.support.scenarios import line, saved_s, table
 
 FOUND_SILENT_AFTER_S = 0.2
@@ -47,7 +47,7 @@ class FreezingMachine(ThisMachine, LocalHost):
 def test_a_node_that_was_in_the_middle_of_an_event_when_its_machine_froze_wakes_with_it(tmp_path):
     """It is still busy as the machine wakes, and the base holds the clock just then."""
     software = replace(
-        RELAYS, node="tests.emulator.programs:SlowRelay", base="tests.emulator.programs:SlowSink"
+        RELAYS, node="tests.support.programs:SlowRelay", base="tests.support.programs:SlowSink"
     )
     machine, scenario = (
         FreezingMachine(tmp_path),

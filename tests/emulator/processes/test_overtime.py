@@ -1,6 +1,6 @@
 from meshjoin.emulator.processes.overtime import finish_ms, note_stuck
 from meshjoin.emulator.virtual import Simulation
-from tests.emulator.programs import RELAYS
+from tests.support.programs import RELAYS
 from tests.support.scenarios import line
 
 

@@ -17,13 +17,13 @@ from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.scenario.model import Fault
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.verify.verdict import verify
-from tests.emulator.processes.test_driver import hang, script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_has_every_window,
     back_up,
     restore,
     with_a_late_query,
 )
+from tests.support.processes import hang, script
 from tests.support.scenarios import fault
 
 ROLLED_BACK = with_a_late_query(replace(fault("rollback", 230, 235, 0), back_ms=60_000))

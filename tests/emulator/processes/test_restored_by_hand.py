@@ -27,8 +27,8 @@ from meshjoin.scenario.read import as_it_happened
 from meshjoin.serve.backend import Backend
 from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.verify.verdict import verify
-from tests.emulator.processes.test_driver import eventually, pid_of, script, status_of
 from tests.stories.test_restores import unnumbered
+from tests.support.processes import eventually, pid_of, script, status_of
 from tests.support.run_folders import copy_of_run
 from tests.support.scenarios import fault, line, table
 

@@ -1,10 +1,8 @@
 """A run is killed at a chosen moment of mesh time, and resumed."""
 
 import json
-import multiprocessing
 import os
 import shutil
-import signal
 from contextlib import closing
 from dataclasses import replace
 
@@ -21,36 +19,15 @@ from meshjoin.emulator.run_folder import key_of
 from meshjoin.scenario.model import Air, ScheduledQuery
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Store
-from tests.emulator.processes.test_driver import FAST, eventually, pid_of, status_of
-from tests.emulator.programs import noted, saved_times
+from tests.support.processes import (
+    FAST,
+    RESUME,
+    eventually,
+    kill,
+    outages,
+)
+from tests.support.programs import noted, saved_times
 from tests.support.scenarios import RAIN, fault, frames, line, saved_s, table
-
-RESUME = replace(FAST, speed=1_000, resume=True)
-
-
-def live_until_killed(scenario, run, at_s, prepare, service):
-    live = LiveRun(scenario, run, replace(FAST, speed=1_000, service=service))
-    prepare(live)
-    live.world.agenda.at(round(at_s * 1e6), os.kill, os.getpid(), signal.SIGKILL)
-    live.run()
-
-
-def nothing(live):
-    pass
-
-
-def kill(scenario, run, at_s, prepare=nothing, service=None):
-    medium = multiprocessing.get_context("spawn").Process(
-        target=live_until_killed, args=[scenario, run, at_s, prepare, service]
-    )
-    medium.start()
-    medium.join()
-    assert medium.exitcode == -signal.SIGKILL
-    eventually(lambda: not any(status_of(pid_of(run, path.stem)) for path in run.glob("nodes/*.pid")))
-
-
-def outages(run):
-    return [tuple(row.values()) for row in table(run / "outages.csv")]
 
 
 def test_the_record_goes_on_from_where_it_was_cut_and_agrees_with_itself(tmp_path):

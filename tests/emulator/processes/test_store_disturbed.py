@@ -15,7 +15,6 @@ from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.remote_base import RemoteBase
 from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.store.store import Store
-from tests.emulator.processes.test_driver import script
 from tests.emulator.processes.test_restored_by_hand import (
     assert_ends_with_every_window,
     assert_has_every_window,
@@ -23,6 +22,7 @@ from tests.emulator.processes.test_restored_by_hand import (
     restore,
     with_a_late_query,
 )
+from tests.support.processes import script
 from tests.support.scenarios import fault
 
 

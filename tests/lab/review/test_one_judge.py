@@ -14,7 +14,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.serve.logs import AUDIT_NAME
 from meshjoin.verify.verdict import verify
-from tests.cli.test_scenario import meshjoin
+from tests.support.commands import meshjoin
 
 
 def operated_until(stop_s, folder, fault=None):

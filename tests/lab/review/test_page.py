@@ -10,7 +10,7 @@ from meshjoin.lab.review.played import as_played
 from meshjoin.lab.review.wiretap import Wiretap, frame_log, kind_of
 from meshjoin.verify.verdict import verify
 from meshjoin.wire.messages import Message
-from tests.cli.test_scenario import meshjoin
+from tests.support.commands import meshjoin
 from tests.support.run_folders import copy_of_run
 
 

@@ -3,7 +3,7 @@ import json
 from meshjoin.lab.review.played import as_played
 from meshjoin.lab.review.wiretap import BatchReader, Role, Wiretap, frame_log
 from meshjoin.wire.messages import Wave
-from tests.cli.test_scenario import meshjoin
+from tests.support.commands import meshjoin
 
 SLEEPER = 3
 

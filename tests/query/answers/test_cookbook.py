@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.base.results.test_answers import Base
-from tests.query.sandbox.basin import STORM
+from tests.support.answering import Base
+from tests.support.catchments import STORM
 
 EXAMPLES = re.findall(r"```sql\n(.*?)```", (Path(__file__).parents[3] / "docs/sql.md").read_text(), re.DOTALL)
 READINGS = [*zip(STORM.station, STORM.ts, STORM.values[:, 0], strict=True), (6, 26_000, 290)]

@@ -12,7 +12,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.process import QueryFailed
 from tests.query.pushdown import basin as awkward
 from tests.query.pushdown.random_sql import RandomSql
-from tests.query.sandbox.basin import BASIN, STORM
+from tests.support.catchments import BASIN, STORM
 
 NEAR = "ST_DWithin(r.pos, s.pos, 200)"
 PEAKS = "SELECT node, catchment, max(mm) AS peak FROM rain GROUP BY ALL"

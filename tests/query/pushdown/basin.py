@@ -18,7 +18,15 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.code import Predicate, Program
 from meshjoin.query.compile import compile_predicate, compile_program, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Flags, Fold, Partials, Query, Totals, partials_columns
+from meshjoin.query.logical import (
+    Block,
+    Flags,
+    Fold,
+    Partials,
+    Query,
+    Totals,
+    partials_columns,
+)
 from meshjoin.query.pushdown.driver import plan_query
 
 TABLES = {
@@ -207,3 +215,14 @@ def check_promise(query: Query, random: Random, in_order: bool = False) -> tuple
         assert given.schema == truth.schema, query.select
         assert rows_of(given, in_order) == rows_of(truth, in_order), query.select
     return truth.num_rows > 0, not wanted.all()
+
+
+def checked(select: str) -> Query:
+    query, random = plan(select), Random(select)
+    for _ in range(6):
+        check_promise(query, random, in_order=" ORDER BY " in select.rpartition(")")[2])
+    return query
+
+
+def sources(block: Block, deployment=DEPLOYMENT) -> list[int]:
+    return [deployment.stations[index].node for index in Join(block, deployment).sources.nonzero()[0]]

@@ -10,9 +10,8 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.logical import Fidelity
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
-from tests.query.pushdown.basin import DEPLOYMENT, plan, random_readings
-from tests.query.pushdown.test_rules import checked
-from tests.query.sandbox.basin import BASIN
+from tests.query.pushdown.basin import DEPLOYMENT, checked, plan, random_readings
+from tests.support.catchments import BASIN
 
 TOTALS = "(SELECT node, name, zone, max(mm) AS peak FROM rain GROUP BY ALL)"
 

@@ -5,8 +5,7 @@ import pytest
 from meshjoin.query.model import TRUE
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import read_select
-from tests.query.pushdown.basin import DEPLOYMENT
-from tests.query.pushdown.test_rules import checked, sources
+from tests.query.pushdown.basin import DEPLOYMENT, checked, sources
 
 BESIDE_RAIN = "SELECT r.node FROM rain r WHERE EXISTS (SELECT 1 FROM soil s WHERE s.node > r.node AND {})"
 

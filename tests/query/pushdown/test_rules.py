@@ -2,7 +2,6 @@
 
 import json
 from dataclasses import replace
-from random import Random
 
 import numpy as np
 import pytest
@@ -12,32 +11,29 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.code import Op
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Block, Flags, Fold, Matches, Query, Term, Totals
+from meshjoin.query.logical import Block, Flags, Fold, Matches, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Measured, Operation
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.session import Sandbox
-from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, check_promise, chosen, needed, plan
+from tests.query.pushdown.basin import (
+    DEPLOYMENT,
+    STATIONS,
+    checked,
+    chosen,
+    needed,
+    plan,
+    sources,
+)
 from tests.support.known_issues import known_issue, promised
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
 PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"
 
 
-def checked(select: str) -> Query:
-    query, random = plan(select), Random(select)
-    for _ in range(6):
-        check_promise(query, random, in_order=" ORDER BY " in select.rpartition(")")[2])
-    return query
-
-
 def sketch(block: Block) -> str:
     """Its tables, with * where one has a filter of its own, and ~ where the pair has one."""
     tables = [table + "*" * (own != TRUE) for table, own in zip(block.tables, block.own, strict=False)]
     return ("~" if block.joint != TRUE else "-").join(tables)
-
-
-def sources(block: Block, deployment=DEPLOYMENT) -> list[int]:
-    return [deployment.stations[index].node for index in Join(block, deployment).sources.nonzero()[0]]
 
 
 @pytest.mark.parametrize(

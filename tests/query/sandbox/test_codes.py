@@ -6,7 +6,7 @@ import pytest
 from meshjoin.deployment import Lookup
 from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
-from tests.query.sandbox.basin import BASIN
+from tests.support.catchments import BASIN
 
 STATIONS = tuple(
     replace(each, static={"station": f"1.{5 * each.node}", "serial": str(each.node), "zone": 1})

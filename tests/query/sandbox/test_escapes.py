@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed, ask
 from meshjoin.query.sandbox.session import Sandbox
-from tests.query.sandbox.basin import BASIN, STORM
+from tests.support.catchments import BASIN, STORM
 
 SANDBOX = Sandbox(BASIN)
 

@@ -1,7 +1,7 @@
 import pytest
 
 from meshjoin.query.model import QueryError
-from tests.query.sandbox.test_session import SANDBOX
+from tests.query.sandbox.sample import SANDBOX
 from tests.support.known_issues import known_issue, promised
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 300)"

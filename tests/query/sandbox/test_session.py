@@ -4,10 +4,8 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.query.model import QueryError
-from meshjoin.query.sandbox.session import Sandbox
-from tests.query.sandbox.basin import BASIN, STORM
-
-SANDBOX = Sandbox(BASIN)
+from tests.query.sandbox.sample import SANDBOX
+from tests.support.catchments import STORM
 
 
 def answer(select: str) -> list[tuple]:

@@ -3,8 +3,7 @@
 import pytest
 
 from meshjoin.serve.errors import ApiError, Refused
-from tests.serve.test_metrics import scrape
-from tests.support.served import WARMUP_S, eventually, flood
+from tests.support.served import WARMUP_S, eventually, flood, scrape
 
 
 def test_a_paused_query_reports_nothing_until_it_is_resumed(flooded, client):

@@ -7,8 +7,8 @@ import json
 import pyarrow.parquet as pq
 import pytest
 
-from tests.cli.test_scenario import meshjoin
 from tests.serve.summaries import Peaks
+from tests.support.commands import meshjoin
 
 
 @pytest.fixture

@@ -3,8 +3,8 @@ import json
 import pytest
 
 from meshjoin.serve.errors import Refused
-from tests.cli.test_scenario import meshjoin
-from tests.query.sandbox.basin import square
+from tests.support.catchments import square
+from tests.support.commands import meshjoin
 
 THRESHOLDS = "catchment,district,warning_mm\n1,North,6.5\n2,,7\n"
 
