@@ -96,6 +96,8 @@ class Settings:
     must_last_season: bool = True
     hardware: Hardware = Hardware()
     radio: Radio = Radio()
+    start_unix_ms: int | None = field(default=None, repr=False)
+    """When `ts` was 0, in milliseconds since 1970 UTC. None if the mesh has no calendar."""
     crowd: int = field(default=0, repr=False)
     """The nodes in earshot of the base, if the mesh is one crowd. `Deployment` works it out from the map."""
 

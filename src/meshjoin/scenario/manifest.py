@@ -170,6 +170,7 @@ def _manifest(file: _File, default_name: str) -> Manifest:
         raise _BadKey(["origin", "start"], f"must be in the years {YEARS[0]} to {YEARS[-1]}")
     if name := repeated_name(["nodes", *file.tables]):
         raise _BadKey(["tables", name], "there is already a table of this name")
+    origin = Origin(**file.origin.known()) if file.origin else None
     settings = Settings(
         name=file.name or default_name,
         tables={name: _table(name, table) for name, table in file.tables.items()},
@@ -181,8 +182,8 @@ def _manifest(file: _File, default_name: str) -> Manifest:
         must_last_season=file.must_last_season,
         hardware=Hardware(**file.node.known()),
         radio=Radio(**file.radio.known()),
+        start_unix_ms=origin.start_unix_ms if origin else None,
     )
-    origin = Origin(**file.origin.known()) if file.origin else None
     return Manifest(
         settings, file.seed, frozenset(file.may_refuse), origin, _air(file.air), frozenset(file.text_columns)
     )

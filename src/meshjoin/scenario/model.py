@@ -97,6 +97,10 @@ class Origin:
     def _metres_per_degree_east(self) -> float:
         return METRES_PER_DEGREE * math.cos(math.radians(self.latitude))
 
+    @property
+    def start_unix_ms(self) -> int:
+        return round(self.start.timestamp() * 1000)
+
     def time_of(self, ts_ms: int) -> datetime:
         return self.start + timedelta(milliseconds=ts_ms)
 

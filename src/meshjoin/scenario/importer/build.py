@@ -46,6 +46,7 @@ def import_scenario(sources: Sources, folder: Path) -> tuple[Scenario, Remarks]:
         warmup_ms=origin.ts_ms_of(first.time) // 60_000 * 60_000,
         duration_ms=(origin.ts_ms_of(last.time) // 60_000 + 1) * 60_000,
         radio=Radio(range_m=sources.range_m),
+        start_unix_ms=origin.start_unix_ms,
     )
     queries = read_queries(sources.queries) if sources.queries else ()
     scenario = Scenario(
