@@ -194,30 +194,39 @@ def begin_checksums(db: sqlite3.Connection) -> None:
     db.executemany("INSERT INTO checksums VALUES (?, 0)", [[part] for part in _parts(db)])
 
 
+def renew_checksums(db: sqlite3.Connection) -> None:
+    """Takes all that the store now holds for the truth. Inside a transaction, and before `keep_checksum`."""
+    db.create_function("row_checksum", -1, lambda *values: _row_checksum(values))
+    *columns, _ = (name for _, name, *_ in db.execute("PRAGMA table_info(reports)"))
+    db.execute(f"UPDATE reports SET checksum = row_checksum({', '.join(columns)})")
+    db.execute("DELETE FROM checksums")
+    for part in _parts(db):
+        db.execute(f"INSERT INTO checksums VALUES (?, ({_sum_of(db, part)}))", [part])
+
+
 def require_whole(db: sqlite3.Connection, *parts: str) -> None:
     """Reads all of each: a table, an index of times, or the questions' records. Inside `damage_explained`."""
     for part in parts:
-        table, term = _summed(db, part)
-        source = f"{table} INDEXED BY {part}" if part in _TIME_INDEXES else table
-        total = f"SELECT coalesce(sum({term.format(row=table)}), 0) FROM {source}"
-        if db.execute(f"SELECT total = ({total}) FROM checksums WHERE part = ?", [part]).fetchall() != [
-            (True,)
-        ]:
+        is_equal = f"SELECT total = ({_sum_of(db, part)}) FROM checksums WHERE part = ?"
+        if db.execute(is_equal, [part]).fetchall() != [(True,)]:
             raise sqlite3.DatabaseError(f"the rows of {part} are not those that were written")
 
 
 def require_whole_pages(db: sqlite3.Connection) -> None:
     """Reads them all. Call it inside `damage_explained`."""
-    [(verdict,)] = db.execute("PRAGMA integrity_check(1)")
-    if verdict != "ok":
-        raise sqlite3.DatabaseError(verdict.splitlines()[-1])
+    require_sound_pages(db)
     require_whole(db, *_parts(db))
 
 
+def require_sound_pages(db: sqlite3.Connection) -> None:
+    """As far as SQLite itself can tell."""
+    [(verdict,)] = db.execute("PRAGMA integrity_check(1)")
+    if verdict != "ok":
+        raise sqlite3.DatabaseError(verdict.splitlines()[-1])
+
+
 def with_checksum(values: Sequence[object]) -> list[object]:
-    """Numbers count by their value alone, as SQLite gives back True and 1.0 as 1."""
-    plain = [float(value) if isinstance(value, int | float) else value for value in values]
-    return [*values, zlib.crc32(marshal.dumps(plain, _PLAIN_MARSHAL))]
+    return [*values, _row_checksum(values)]
 
 
 def without_checksum(row: Sequence[Any]) -> Sequence[Any]:
@@ -239,6 +248,18 @@ def damage_explained(path: Path) -> Iterator[None]:
             f"{path} is damaged ({error}). Move it away with its -wal and -shm, put a backup or nothing in "
             "its place, and resume the run"
         ) from None
+
+
+def _row_checksum(values: Sequence[Any]) -> int:
+    """Numbers count by their value alone, as SQLite gives back True and 1.0 as 1."""
+    plain = [float(value) if isinstance(value, int | float) else value for value in values]
+    return zlib.crc32(marshal.dumps(plain, _PLAIN_MARSHAL))
+
+
+def _sum_of(db: sqlite3.Connection, part: str) -> str:
+    table, term = _summed(db, part)
+    source = f"{table} INDEXED BY {part}" if part in _TIME_INDEXES else table
+    return f"SELECT coalesce(sum({term.format(row=table)}), 0) FROM {source}"
 
 
 def _parts(db: sqlite3.Connection) -> list[str]:

@@ -35,6 +35,7 @@ from meshjoin.store.file import (
     require_whole,
     write_over_failed_commit,
 )
+from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION, migrate
 from meshjoin.store.renumbering import renumber
 from meshjoin.store.tables import (
     CATALOG_VERSION,
@@ -43,7 +44,6 @@ from meshjoin.store.tables import (
     NO_WIPE,
     RECENT_NOTICES,
     SCHEMA,
-    SCHEMA_VERSION,
     WIPE,
     CatalogCopy,
     Notice,
@@ -91,13 +91,16 @@ class Store:
         `on_open` is called before that."""
         try:
             self._db = db = connect(path, isolation_level=None)
-            is_new = not has_schema(db, path)
+            is_new = not has_schema(db, path, OLDEST_VERSION)
             if db.execute("PRAGMA journal_mode").fetchone() != ("wal",):
                 begin_log(db)
             db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
             if is_new:
                 db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};")
                 begin_checksums(db)
+            else:
+                with damage_explained(path):
+                    migrate(db)
             keep_checksum(db)
             if is_new:
                 db.execute("INSERT INTO state VALUES (?, ?)", [MESH, mark_of(key)])

@@ -17,8 +17,9 @@ import numpy as np
 from meshjoin.deployment import Lookup
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.file import require_whole, with_checksum, without_checksum
+from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION
 
-SCHEMA_VERSION = 4
+# Of a new store. Each change to it needs a file in `migrations`, too.
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
@@ -175,8 +176,8 @@ class Notice(NamedTuple):
     text: str
 
 
-def has_schema(db: sqlite3.Connection, path: Path) -> bool:
-    """False for an empty file. Raises UnreadableStore."""
+def has_schema(db: sqlite3.Connection, path: Path, oldest: int = SCHEMA_VERSION) -> bool:
+    """False for an empty file. Raises UnreadableStore if it is older than `oldest`, or too new."""
     sql = "SELECT user_version, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version"
     try:
         version, tables = db.execute(sql).fetchone()
@@ -184,10 +185,15 @@ def has_schema(db: sqlite3.Connection, path: Path) -> bool:
         raise  # says nothing about what the file holds
     except sqlite3.DatabaseError as error:
         raise UnreadableStore(f"{path} is not a store: {error}") from None
-    if tables and version != SCHEMA_VERSION:
+    if tables and not oldest <= version <= SCHEMA_VERSION:
+        advice = "Read it with the meshjoin that wrote it"
+        if version > SCHEMA_VERSION:
+            advice = "A newer meshjoin wrote it: install that, or restore a backup from before the upgrade"
+        elif version >= OLDEST_VERSION:
+            advice = "It is upgraded when its base next starts"
         raise UnreadableStore(
             f"{path} is a store of schema version {version}, and this meshjoin reads only version "
-            f"{SCHEMA_VERSION}. It has not been changed: read it with the meshjoin that wrote it"
+            f"{SCHEMA_VERSION}. {advice}. It has not been changed"
         )
     return bool(tables)
 
