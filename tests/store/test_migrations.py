@@ -10,7 +10,10 @@ from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.store.file import connect, require_whole_pages
 from meshjoin.store.store import Store
 
-REPORT = "INSERT INTO reports VALUES (?, ?, ?, ?, ?, ?, 0, '[7]', '[\"late\"]', 1, 1, 0, 0, 0, '[]', '[]', ?, NULL)"
+REPORT = (
+    "INSERT INTO reports VALUES (?, ?, ?, ?, ?, ?, 0, '[7]', '[\"late\"]', 1, 1, 0, 0, 0, "
+    "'[]', '[]', ?, NULL)"
+)
 
 
 @pytest.fixture
