@@ -40,7 +40,8 @@ class Repair:
         self.roll_call = RollCall(deployment, monitor, max(now_ms, radio.timing.surveyed_ms))
         self.rechecks = Rechecks(len(deployment.stations), now_ms)
         self._scheduler = Scheduler(
-            workload, round_, controller, monitor, batteries, self.downlink, self.flooded, self.rechecks, radio
+            workload, round_, controller, monitor, batteries, self.downlink, self.flooded,
+            self.rechecks, radio,
         )  # fmt: skip
         escalation = self._scheduler.escalation
         self._standings = Standings(deployment, round_, controller, monitor, self.roll_call, escalation)
