@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import Iterable
 from dataclasses import asdict
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -33,11 +34,21 @@ def swarm(
     ] = None,
     keep: Annotated[Path | None, Option(help="A new folder for the one trial's scenario and run.")] = None,
     failures: Annotated[Path, Option(help="Where to save the scenarios of seeds that fail.")] = FAILURES,
+    save: Annotated[Path | None, Option(help="Save every seed's scenario here instead, to --replay.")] = None,
+    compare: Annotated[
+        tuple[Path, Path] | None,
+        Option(exists=True, dir_okay=False, help="Run nothing, and compare two files that --json wrote."),
+    ] = None,
     # Gains the lateness that only large meshes show: at fc189c9, in 9 of 70 trials, against none of 300 small
     # ones. Off, since each takes minutes. Turn it on after any change to the air. See journal/lateness.md.
     full_size: Annotated[
         bool,
         Option("--full-size", help="900 nodes, instead of 8 to 80. This also picks among a folder's trials."),
+    ] = False,
+    # Gains late trials: one in three at 26dd028, against one in twelve of all large ones. Off, as for
+    # --full-size. Turn it on to judge a change to repair. See journal/decisions/measuring-the-wait.md.
+    hard: Annotated[
+        bool, Option("--hard", help="As --full-size, but only the seeds that draw several kinds of trouble.")
     ] = False,
     # Gains the inputs that wrong answers have come from. The gain was not measured. Off, so that each seed
     # keeps its meaning. Turn it on after a change to SQL, rounds or logs. See journal/odd-trials.md.
@@ -52,8 +63,14 @@ def swarm(
     """Draw a map, queries, weather and faults from each seed; simulate; verify. Exits 1 if any fails."""
     from meshjoin.lab import swarm as lab
     from meshjoin.lab.archive import archives_in
+    from meshjoin.lab.draw import hard_seeds
+    from meshjoin.lab.figures import comparison
     from meshjoin.lab.spread import on_cluster, on_local_cores
 
+    if compare:
+        print(comparison(*compare))
+        return
+    full_size |= hard
     archives = [
         each for path in saved or () for each in (archives_in(path, full_size) if path.is_dir() else [path])
     ]
@@ -69,6 +86,8 @@ def swarm(
         raise typer.BadParameter(
             "draws small trials, so it goes with neither --full-size nor --replay", param_hint="--odd"
         )
+    if save and replay:
+        raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint="--save")
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
     if len(replays) == 1:
@@ -76,16 +95,19 @@ def swarm(
     elif replays:
         outcomes, count = mapper(lab.run_saved, replays), len(replays)
     elif seed is not None:
-        outcomes, count = [lab.run_seed(seed, full_size, keep, odd)], 1
+        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save))], 1
     else:
-        outcomes = lab.swarm(range(first, first + count), mapper, full_size, odd)
-    raise typer.Exit(0 if follow(outcomes, count, as_json, failures) else 1)
+        seeds = islice(hard_seeds(first), count) if hard else range(first, first + count)
+        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save))
+    raise typer.Exit(0 if follow(outcomes, count, as_json, save or failures) else 1)
 
 
 def follow(outcomes: Iterable[Outcome], count: int, as_json: bool, failures: Path = FAILURES) -> bool:
     """Shows progress, and saves and shows each failure as it comes. True if every seed passed."""
     from rich.console import Console
     from rich.progress import track
+
+    from meshjoin.lab.figures import Measured, distribution
 
     done = []
     for outcome in track(outcomes, "Swarming", count, console=Console(stderr=True), transient=True):
@@ -106,6 +128,7 @@ def follow(outcomes: Iterable[Outcome], count: int, as_json: bool, failures: Pat
         windows, complete = sum(o.windows for o in done), sum(o.complete_at_first for o in done)
         print(f"{len(done) - len(failed)} of {len(done)} seeds passed.", end=" ")
         print(f"{windows:,} windows, {complete:,} of them complete at their first report.")
+        print(distribution([Measured(o.waits, o.hottest_mw, o.radio_j) for o in done]))
         if failed:
             print("Failed:", *failed, sep="\n  " if done[0].replay else " ")
     return not failed

@@ -41,18 +41,7 @@ def simulate(
     """Run a scenario to its end. `progress` is called now and then with the mesh time in ms.
 
     `facts` go into run.json."""
-    simulation = Simulation(scenario, out, strategy, seed)
-    finish_ms = scenario.deployment.settings.finish_ms
-    try:
-        with _rare_collections():  # between the stretches too, or each would end with a collection
-            while simulation.now_ms < finish_ms:
-                disk.require_room(out)  # or the base would publish late, and the run not be repeatable
-                simulation.run_until(min(simulation.now_ms + PROGRESS_STEP_MS, finish_ms))
-                if progress:
-                    progress(simulation.now_ms)
-    finally:
-        summary = simulation.finish(**facts)
-    return summary
+    return Simulation(scenario, out, strategy, seed).run_to_end(progress, **facts)
 
 
 class Simulation:
@@ -71,6 +60,7 @@ class Simulation:
         self.key = blake2s(f"key/{seed}".encode(), digest_size=16).digest()
         folder.keep_key(self.key)
         self.store_path = folder.store_path
+        self._out, self._finish_ms = out, deployment.settings.finish_ms
         self.world = World(scenario, folder, seed)
         self.nodes: dict[int, Any] = {}
         """The program of each node that has power, the base's included."""
@@ -106,6 +96,18 @@ class Simulation:
                 if or_when and or_when():
                     return True
         return False
+
+    def run_to_end(self, progress: Callable[[int], None] | None = None, **facts: object) -> Summary:
+        try:
+            with _rare_collections():  # between the stretches too, or each would end with a collection
+                while self.now_ms < self._finish_ms:
+                    disk.require_room(self._out)  # or the base would publish late, and no run be repeatable
+                    self.run_until(min(self.now_ms + PROGRESS_STEP_MS, self._finish_ms))
+                    if progress:
+                        progress(self.now_ms)
+        finally:
+            summary = self.finish(**facts)
+        return summary
 
     def inject(self, fault: Fault) -> None:
         self.world.inject(fault)

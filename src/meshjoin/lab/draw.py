@@ -8,7 +8,9 @@ On top of that come surprises, of which no node and no base is told: links and a
 and the data sheet say, failures of many nodes at once, late joiners, and the loss of the base's store.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from itertools import count
 from random import Random
 
 from meshjoin.deployment import Hardware, Radio
@@ -28,6 +30,7 @@ SMALL_RAM_BYTES = 8_192
 SMALL_RAM_QUERIES = 5  # at most, so that admission has no cause to refuse one
 ODD_NODES, ODD_QUERIES = 20, 2  # at most, since an odd trial is longer, and is given more queries
 LONG_ODD_S = 1_800, 3_600
+HARD_LATE_SHARE, HARD_LOSS = 0.1, 0.2
 
 
 @dataclass(frozen=True)
@@ -58,6 +61,17 @@ def draw_trial(seed: int, full_size: bool = False) -> Trial:
     recipe = _with_surprises(_with_shaped_queries(_small(recipe, dice)), surprises, worst_loss=0.3)
     aimed_faults = dice.choice((0, 2, 3, 5, 8))
     return Trial(recipe, strategy, aimed_faults, has_tally=bool(recipe.faults or aimed_faults))
+
+
+def hard_seeds(first: int) -> Iterator[int]:
+    """Those whose full-size trial is most likely to be late, from `first` on."""
+    return (seed for seed in count(first) if _is_hard(draw_trial(seed, full_size=True).recipe))
+
+
+def _is_hard(recipe: Recipe) -> bool:
+    damage = [recipe.patchy, recipe.mass_failures > 0]
+    strains = [recipe.late_share >= HARD_LATE_SHARE, recipe.mast, (recipe.air.loss or 0) > HARD_LOSS]
+    return any(damage) and sum(damage + strains) >= 2
 
 
 def draw_odd_trial(seed: int) -> Trial:

@@ -14,13 +14,14 @@ from pathlib import Path
 from random import Random
 
 from meshjoin.deployment import Hardware
-from meshjoin.emulator.virtual import simulate
+from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial
 from meshjoin.lab.oddities import with_oddities
 from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
+from meshjoin.lab.waits import Stopwatch, Wait
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.model import Scenario
 from meshjoin.scenario.read import read_scenario
@@ -47,6 +48,7 @@ class Outcome:
     """`problems` holds broken promises, or the traceback if the trial itself died.
 
     A drawn trial that has failed comes with its `archive`, unless it died before it had a scenario.
+    `hottest_mw` and `radio_j` are what the busiest radio and all of them spent after the warm-up.
     """
 
     seed: int
@@ -59,6 +61,9 @@ class Outcome:
     archive: bytes | None = field(default=None, repr=False)
     replay: Replay | None = None
     is_odd: bool = False
+    waits: tuple[Wait, ...] = ()
+    hottest_mw: float = 0
+    radio_j: float = 0
 
     @property
     def name(self) -> str:
@@ -84,20 +89,27 @@ def _mildness(problem: str) -> tuple[bool, bool]:
 
 
 def swarm(
-    seeds: Iterable[int], mapper: Mapper = map, full_size: bool = False, is_odd: bool = False
+    seeds: Iterable[int],
+    mapper: Mapper = map,
+    full_size: bool = False,
+    is_odd: bool = False,
+    save: bool = False,
 ) -> Iterable[Outcome]:
-    return mapper(partial(run_seed, full_size=full_size, is_odd=is_odd), seeds)
+    return mapper(partial(run_seed, full_size=full_size, is_odd=is_odd, save=save), seeds)
 
 
-def run_seed(seed: int, full_size: bool = False, keep: Path | None = None, is_odd: bool = False) -> Outcome:
-    """With `keep`, the trial leaves `scenario/` and `run/` in that folder."""
+def run_seed(
+    seed: int, full_size: bool = False, keep: Path | None = None, is_odd: bool = False, save: bool = False
+) -> Outcome:
+    """With `keep`, the trial leaves `scenario/` and `run/` in that folder. With `save`, it comes with its
+    archive even if it passes."""
     trial = draw_odd_trial(seed) if is_odd else draw_trial(seed, full_size)
     notes = Notes(trial.strategy, _summary(trial), full_size)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
         outcome = replace(_judge(seed, notes, prepare, folder / "run"), is_odd=is_odd)
-        if outcome.ok or not (folder / "scenario").is_dir():
+        if (outcome.ok and not save) or not (folder / "scenario").is_dir():
             return outcome
         return replace(outcome, archive=pack(folder / "scenario", notes))
 
@@ -119,18 +131,31 @@ def run_saved(replay: Replay, keep: Path | None = None) -> Outcome:
 
 def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> Outcome:
     """`prepare` writes the scenario, and returns its folder."""
-    began_s, windows, complete_at_first = time.monotonic(), 0, 0
+    began_s, outcome = time.monotonic(), Outcome(seed, notes.full_size, notes.summary, (), 0, 0, 0)
     try:
         scenario = read_scenario(prepare())
-        simulate(scenario, run, notes.strategy, seed)
+        waits = _simulate(scenario, run, notes.strategy, seed)
         verdict = verify(scenario, run)
     except Exception:
-        problems = [traceback.format_exc()]
+        outcome = replace(outcome, problems=(traceback.format_exc(),))
     else:
-        problems = [str(violation) for violation in verdict.violations]
-        windows, complete_at_first = verdict.delivery.windows, verdict.delivery.complete_at_first
-    took_s = time.monotonic() - began_s
-    return Outcome(seed, notes.full_size, notes.summary, tuple(problems), windows, complete_at_first, took_s)
+        outcome = replace(
+            outcome,
+            problems=tuple(str(violation) for violation in verdict.violations),
+            windows=verdict.delivery.windows,
+            complete_at_first=verdict.delivery.complete_at_first,
+            waits=waits,
+            hottest_mw=verdict.energy.hottest_mw,
+            radio_j=verdict.energy.radio_j,
+        )
+    return replace(outcome, took_s=time.monotonic() - began_s)
+
+
+def _simulate(scenario: Scenario, run: Path, strategy: str, seed: int) -> tuple[Wait, ...]:
+    simulation = Simulation(scenario, run, strategy, seed)
+    stopwatch = Stopwatch(scenario, simulation)
+    simulation.run_to_end()
+    return stopwatch.waits(run)
 
 
 def _aiming_dice(seed: int) -> Random:

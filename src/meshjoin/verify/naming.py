@@ -35,6 +35,12 @@ def check_naming(
         named[report.window_start] = missing
 
 
+def unexcused_at_first(nodes: set[int], report: Report, deployment: Deployment, outages: Outages) -> set[int]:
+    """Those that the first report of this window may not name."""
+    from_ms, to_ms = _excusable_span(report, True, deployment.settings.deadline_ms, outages)
+    return _unexcused(nodes, report, from_ms, to_ms, deployment, outages)
+
+
 def _excusable_span(report: Report, first: bool, deadline_ms: int, outages: Outages) -> tuple[int, int]:
     long_window = report.window_end - report.window_start > deadline_ms
     from_ms = report.window_start if long_window else report.window_end

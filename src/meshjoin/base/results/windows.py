@@ -88,6 +88,11 @@ class Windows:
         return len(self._open)
 
     @property
+    def unreported(self) -> Iterator[Window]:
+        """Those that have been opened, and have no report yet."""
+        return chain.from_iterable(self._live.values())
+
+    @property
     def has_backlog(self) -> bool:
         return bool(self._open or self._shelf.spans)
 

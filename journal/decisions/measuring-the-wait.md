@@ -1,0 +1,17 @@
+# Measuring the wait
+
+**The problem.** A large trial passes or fails, and takes minutes. One hard trial in three fails, and which one is mostly luck: a change to
+the link estimator seemed to mend three incidents, and gained nothing on new seeds. So repair was patched seed by seed, with no measure of progress.
+
+**The choice.** `meshjoin swarm` measures each window's wait, which gives some 30 figures for a trial in place of one.
+
+| what counts as lacking | why not, or why |
+|---|---|
+| the delay of the first report | a window that may rightly name a dead source is often held until its deadline, in case that returns |
+| what the base itself calls urgent | a design could gain by believing more sources to be cut off, and the figure would change its meaning with every design |
+| **what the base lacks, less whom the verifier would excuse** | it rests on the faults, and on nothing that the base believes |
+
+The stopwatch looks at the base's open windows twice a second, and changes no frame. So a wait is up to 0.5 s too long. No wait is shorter than
+the time until its window is opened, which is when the wave is in, or after 15 s.
+
+`--compare` draws whole trials for its intervals, because one incident delays several windows in a row.
