@@ -34,7 +34,8 @@ class Column:
     precision: int
     scale: int
     # Gains readings that lack this value. The gain was not measured. Off, since a sum of such a column is
-    # folded in the mesh only under IS NOT NULL. Turn it on for a sensor with gaps. See journal/import.md.
+    # folded in the mesh only under IS NOT NULL. Turn it on for a sensor with gaps. See
+    # journal/decisions/import.md.
     nullable: bool = False
 
 

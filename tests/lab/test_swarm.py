@@ -65,7 +65,8 @@ def test_every_promise_holds_in_a_saved_trial(archive):
 @known_issue("late in large trials")
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
 def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive):
-    """These are open bugs, described in journal/trial*.md. A mended one moves to once_failed/."""
+    """These are open bugs, described in journal/bugs/lateness/trial*.md. A mended one moves to
+    once_failed/."""
     outcome, name = run_saved(Replay(archive)), archive.name.removesuffix(SUFFIX)
     revisions = [p for p in outcome.problems if p.startswith("delayed") and p.endswith("reachable for 600 s")]
     reports = [p for p in outcome.problems if p.startswith("on time") and p.endswith("reachable and whole")]

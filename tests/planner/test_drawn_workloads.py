@@ -1,4 +1,4 @@
-"""What is admitted of a drawn workload keeps every promise. journal/drawn-workloads.md has more."""
+"""What is admitted of a drawn workload keeps every promise. journal/checks/drawn-workloads.md has more."""
 
 from dataclasses import replace
 

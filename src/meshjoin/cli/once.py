@@ -37,7 +37,8 @@ def once(
         float, Option(min=60, max=86_400, help="Seconds of mesh time to go on while nothing new comes.")
     ] = 300,
     # Gains an answer that was refused for energy alone. The gain was not measured for questions. Off, since a
-    # battery may then not last the season. Turn it on when the answer matters more. See journal/past.md.
+    # battery may then not last the season. Turn it on when the answer matters more. See
+    # journal/decisions/past.md.
     override: Annotated[
         bool, Option("--override-energy", help="Ask even if a battery cannot afford it.")
     ] = False,

@@ -33,7 +33,7 @@ Source = Annotated[
 ]
 # Gains a query that was refused for energy alone: 36 of 64 first refusals of drawn workloads would have
 # fitted. Off, since it gives up the promise that batteries last the season. Turn it on when the query matters
-# more than that, or will be dropped soon. See journal/drawn-workloads.md.
+# more than that, or will be dropped soon. See journal/checks/drawn-workloads.md.
 OverrideEnergy = Annotated[
     bool,
     Option("--override-energy", help="Admit one query that a battery cannot afford. It goes on the record."),

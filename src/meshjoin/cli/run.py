@@ -37,15 +37,15 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 ScenarioFolder = Annotated[Path, Argument(help="The scenario folder.")]
 Out = Annotated[Path, Option(help="The run folder to write.")]
 # Gains a baseline or a fixed shape to compare with; the README has the days of `filter-only`. Off, since
-# `auto` chooses for each join by its price. Force one only to measure it. See journal/path-join.md.
+# `auto` chooses for each join by its price. Force one only to measure it. See journal/decisions/path-join.md.
 StrategyOption = Annotated[Strategy, Option(help="Force a join shape or a baseline.")]
 Seed = Annotated[int | None, Option(min=0, help="Seeds the radio's losses.", show_default="the scenario's")]
 # Gains the reuse of a folder, which is nothing to measure. Off, since it deletes the only copy of a run. Turn
-# it on when that run is no longer wanted. See journal/force-deletes-foreign-folder.md.
+# it on when that run is no longer wanted. See journal/bugs/emulator/force-deletes-foreign-folder.md.
 Force = Annotated[bool, Option("--force", help="Replace an earlier run in that folder.")]
 # Gains all that a stopped run had stored and logged. The gain was not measured. Off, so that a new run never
 # carries on from an old one by mistake. Turn it on after a stop, a kill or a power cut. See
-# journal/resume.md.
+# journal/decisions/resume.md.
 Resume = Annotated[
     bool, Option("--resume", help="Carry on with the run in that folder, which was stopped or killed.")
 ]
@@ -54,7 +54,7 @@ Speed = Annotated[
     Option(min=0.01, max=1e6, help="Times real time.", show_default="what suits this machine"),
 ]
 # Gains reports for those who follow a broker. The gain was not measured. Off, since it needs a broker's
-# address. Turn it on to feed another system. See journal/serving.md.
+# address. Turn it on to feed another system. See journal/decisions/serving.md.
 Mqtt = Annotated[
     str | None,
     Option(
@@ -65,7 +65,7 @@ Mqtt = Annotated[
 ]
 # Gains the faults of real machines, and cores for a swarm: 64 seeds took 11 s on 8 machines. One run is no
 # faster: 37.9 times real time on 1, and 39.1 on 8. Off, since it needs Ray. Turn it on to test the loss of
-# machines, or for many seeds. See journal/cluster.md.
+# machines, or for many seeds. See journal/decisions/cluster.md.
 Cluster = Annotated[
     str | None, Option(metavar="HOST:PORT", help="Use the machines of the Ray cluster with this head.")
 ]
@@ -110,13 +110,15 @@ def run(
     resume: Resume = False,
     force: Force = False,
     # Gains access from other machines. The gain was not measured. Off, since the service speaks plain HTTP
-    # and tokens would cross the network. Turn it on behind a proxy with TLS. See journal/serving.md.
+    # and tokens would cross the network. Turn it on behind a proxy with TLS. See
+    # journal/decisions/serving.md.
     host: Annotated[
         str | None, Option(help="Serve the console and the API on this IPv4 address.", show_default=LOOPBACK)
     ] = None,
     port: Annotated[int, Option(min=0, max=65_535, help="On this port.", show_default="any free one")] = 0,
     # Gains a console that outlasts the run. The gain was not measured. Off, since the command then never ends
-    # by itself. Turn it on to look at results by hand, as `make run` does. See journal/first-minutes.md.
+    # by itself. Turn it on to look at results by hand, as `make run` does. See
+    # journal/decisions/first-minutes.md.
     keep_serving: Annotated[
         bool, Option("--keep-serving", help="Go on serving the console after the run, until Ctrl-C.")
     ] = False,

@@ -119,13 +119,13 @@ def import_(
         bool, Option(help=f"These stand for no value: {' '.join(USUAL_MARKERS)}")
     ] = True,
     # Gains the import of a column that does not fit 16 bits. The gain was not measured. Off, since rounding
-    # changes answers. Turn it on for a column whose last places are noise. See journal/import.md.
+    # changes answers. Turn it on for a column whose last places are noise. See journal/decisions/import.md.
     may_round: Annotated[
         list[str] | None, Option("--round", metavar="COLUMN", help="Let this column lose decimal places.")
     ] = None,
     # Gains the import of readings that lack values. The gain was not measured. Off, since either choice
     # changes answers, so it is the user's. Make it when the import stops at such a line. See
-    # journal/import.md.
+    # journal/decisions/import.md.
     gaps: Annotated[Gaps | None, Option(help="What to do with a reading that lacks some values.")] = None,
 ) -> None:
     """Make a scenario from your own stations and readings, and say what could not be used."""

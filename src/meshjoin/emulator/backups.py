@@ -28,7 +28,7 @@ _ALWAYS_MS = -(2**50)  # further back than any rollback goes
 
 class Backups:
     # `durably` gains backups that outlast a power cut, for a sync of each. Neither was measured. Off, since a
-    # simulation is never resumed. `run` turns it on. See journal/run-folder-not-synced.md.
+    # simulation is never resumed. `run` turns it on. See journal/bugs/emulator/run-folder-not-synced.md.
     def __init__(self, store_path: Path, history_ms: int, durably: bool = False) -> None:
         """`history_ms` is as far as any rollback may go. A run that can be resumed must write `durably`."""
         self._store_path, self._history_ms, self._durably = store_path, history_ms, durably

@@ -2,7 +2,7 @@
 
 Each check prices the queries together, placed as the planner would place them, with the sums that the nodes
 and the planner use. An objection names the budget, the node, what is needed and what there is, and a change
-that would fit. The limits below were fitted to runs: see journal/admission.md.
+that would fit. The limits below were fitted to runs: see journal/decisions/admission.md.
 """
 
 import math

@@ -188,7 +188,7 @@ class Sql(_Request):
 class Override(_Request):
     # Gains what was refused for energy alone: 36 of 64 first refusals of drawn workloads would have fitted.
     # Off, since it gives up the promise that batteries last the season. Turn it on when the query matters
-    # more than that, or will be dropped soon. See journal/drawn-workloads.md.
+    # more than that, or will be dropped soon. See journal/checks/drawn-workloads.md.
     override_energy: bool = Field(
         False, description="Admit it even if a battery would not last the season. That goes on the record."
     )

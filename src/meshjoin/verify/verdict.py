@@ -79,7 +79,7 @@ class Verdict:
 
 # `operated` gains a verdict on queries that were changed by hand. The gain was not measured. Off, since a
 # run's own word could then excuse missing windows. Turn it on in a simulation whose queries a test changes.
-# See journal/verifying-any-query.md.
+# See journal/decisions/verifying-any-query.md.
 def verify(
     scenario: Scenario, run: Path, also_faults: Sequence[Fault] = (), threads: int = 1, operated: bool = False
 ) -> Verdict:

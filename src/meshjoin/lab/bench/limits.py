@@ -121,7 +121,7 @@ def _with_hardware(case: Case, **changes: float) -> Case:
 
 
 def jobs(options: Options) -> dict[NearLimit, NearLimit]:
-    """Admission's constants were fitted to other seeds than these: see journal/admission.md."""
+    """Admission's constants were fitted to other seeds than these: see journal/decisions/admission.md."""
     cases = (
         NearLimit(budget, 1_000 * options.seeds[0] + number)
         for budget, count in CASES.items()

@@ -26,7 +26,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.scope import Scopes
 
-# Measured on one core: see journal/answers.md.
+# Measured on one core: see journal/decisions/answers.md.
 KERNEL_PAIRS_PER_S = 30_000_000
 SANDBOX_PAIRS_PER_S = 20_000_000
 SANDBOX_READINGS_PER_S = 1_500_000

@@ -1,7 +1,8 @@
 """Rows of the plainest listing, which only picks columns from matching pairs of readings.
 
 Such queries make nearly all the rows that a base ever publishes, and `Join` finds their matches many
-times faster than DuckDB does: see journal/answers.md. It is safe because the block holds every one of
+times faster than DuckDB does: see journal/decisions/answers.md. It is safe because the block holds every one
+of
 the SELECT's conditions, and no value is computed: each is copied from a reading or from `nodes`.
 
 Until they leave the base, rows are a matrix of integers. A static value is stood for by the first

@@ -55,7 +55,7 @@ class Recipe:
     stream_share: float = 0  # of sensors that belong to a third table, with three columns and its own period
     # These three gain odd maps, on which bugs showed: a mast failed seed 1227. What the others gain was not
     # measured. Off, so that a plain recipe gives a plain mesh. Turn them on to test routing, as the swarm
-    # sometimes does. See journal/swarm.md.
+    # sometimes does. See journal/decisions/swarm.md.
     sparse_ids: bool = False
     patchy: bool = False  # links.csv, with asymmetric links of every quality
     misleading_share: float = 0  # of links that work only one way, or contradict the map
@@ -82,7 +82,7 @@ class Recipe:
     workload: Workload = Workload.FLOOD
     # This and `repeated_rows` gain further kinds of query. The gain was not measured. Off, so that the usual
     # workload stays as it was measured. Turn them on to test flags, or the counting of equal rows. See
-    # journal/path-join.md and journal/swarm.md.
+    # journal/decisions/path-join.md and journal/decisions/swarm.md.
     flag_where: bool = False  # the first query of a flood workload asks only which probes are at risk
     scheduled_share: float = 0  # of queries that come late or are dropped early
     repeated_rows: bool = False  # also ask queries whose results hold the same row many times

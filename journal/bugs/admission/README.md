@@ -1,0 +1,38 @@
+# Bugs: admission and energy
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [awake-followers-are-not-priced](awake-followers-are-not-priced.md) | Probes that one query kept awake sent their readings for another, and admission took them to sleep | None for the scenarios and presets that were priced again. |
+| [burst-energy-is-not-priced](burst-energy-is-not-priced.md) | Gauges that burst whenever it rained emptied a relay within the season | A query with no filter pays for a cluster that bursts all season. |
+| [burst-suspends-admitted-query](burst-suspends-admitted-query.md) | A join was admitted whose rows overflowed in the very burst that the scenario declared | Such a join needs a shorter window. |
+| [burst-times-are-not-priced](burst-times-are-not-priced.md) | A long burst off the sampling grid was admitted, and was late in nearly every window | Less is left for other queries where a table can burst, with no override. |
+| [dead-relay-drains-its-neighbours](dead-relay-drains-its-neighbours.md) | Two mends for lateness had the neighbours of a dead relay try it until they missed the season | When such a relay returns, the district behind it takes one more round trip, as it did before those mends. |
+| [fault-suspends-query](fault-suspends-query.md) | A sleeping probe made a sound summary fail, and that ended the query | None. |
+| [first-spell-is-believed](first-spell-is-believed.md) | On a long line, reports went out with most of their time left, and batches waited at its far end | The first report after a real failure comes about 35 s after its window, not 10 s. |
+| [jitter-fills-the-log](jitter-fills-the-log.md) | A window was admitted that the log could not hold once samples came a little late | The longest window over a table with no burst is halved: 57 hours with the default flash and a sample every 10 s. |
+| [join-priced-at-nothing](join-priced-at-nothing.md) | A join over renamed readings, or over a `UNION` of very many parts, was priced at nothing | They are refused even if their windows are small. |
+| [large-answer-priced-at-nothing](large-answer-priced-at-nothing.md) | Summaries and DISTINCT queries were admitted whose answers could never be reported | Up to one more call of the sandbox for each join when a query is submitted. `HAVING` is not counted, so a query with millions of groups is refused however few it keeps. |
+| [lost-survey-misjudges](lost-survey-misjudges.md) | Admission misjudges once the base and every node have lost the survey | One write of 82 bytes, at the far end of the plan's area, which a plan may overwrite. |
+| [narrow-rows-exhaust-base](narrow-rows-exhaust-base.md) | Fifteen million narrow rows passed for 2 MB, and exhausted the base | A window whose lists hold over a million values in all now fails, with the reason. |
+| [needless-parent-orders](needless-parent-orders.md) | Parent orders that nobody needed took the air of late windows | A whole new tree for 900 nodes takes about three rounds to lay, not one. |
+| [never-judged-on-the-real-links](never-judged-on-the-real-links.md) | The first queries were judged on the map, and never on the links that are really there | An admission in the first two or three minutes is provisional. |
+| [no-history-admits-everything](no-history-admits-everything.md) | With no history, a join that matched all the time was admitted and emptied a battery | With no history, a listing over hundreds of nodes is refused for energy however selective it is. |
+| [orders-outweigh-a-slow-radio](orders-outweigh-a-slow-radio.md) | On a slow radio, orders took several times what the queries did | On a slow radio, wear is evened out later. |
+| [quiet-mesh-hides-spells](quiet-mesh-hides-spells.md) | A query that was submitted to a quiet mesh was priced for calm air, and lasted half the season | After a gale that passes, a mesh that has fallen quiet prices spells for up to an hour. |
+| [replaced-text-left-out-of-admission](replaced-text-left-out-of-admission.md) | A text that had been replaced, and still ran, was left out of later admissions | A query may be refused until a replaced text has ended. |
+| [replacement-beside-its-old-text](replacement-beside-its-old-text.md) | A replacement was admitted that did not fit the air beside the text that it replaced | A query that takes over half the air, replaced by one that shares none of its readings, must be dropped first, and loses two minutes of windows. |
+| [rows-through-a-subquery](rows-through-a-subquery.md) | Millions of rows were admitted if they came through a subquery that joins or groups | Such a statement is refused where its flat form is. |
+| [second-cluster-overflows](second-cluster-overflows.md) | A listing was admitted whose rows overflowed when two clusters burst at once | A listing of under eight columns whose burst makes over two million rows may need a shorter window. |
+| [silent-rounds-are-charged](silent-rounds-are-charged.md) | A mesh that spoke only twice an hour spent 200 times its price on orders | None. |
+| [small-ram-energy-is-not-priced](small-ram-energy-is-not-priced.md) | Nodes with little RAM spent several times their price, and died within the season | The rule is coarse. |
+| [spells-feed-on-their-own-news](spells-feed-on-their-own-news.md) | In air that loses over half of all frames in spells, a mesh that runs no query is empty in three weeks | None. |
+| [spells-pass-for-a-fault](spells-pass-for-a-fault.md) | In air that fails in spells, a query runs on that would now be refused | The base cannot tell how long spells are, or whether they will last. |
+| [spent-battery-is-ignored](spent-battery-is-ignored.md) | A query was admitted as if every battery were full | The same text may be admitted one day and refused the next. |
+| [summaries-drain-a-battery](summaries-drain-a-battery.md) | Summaries in long windows were admitted, and emptied a battery long before the season ended | On 900 nodes, one such summary is admitted and a second is refused. |
+| [survey-fault-refuses-query](survey-fault-refuses-query.md) | A fault that passed during the survey cost a query that had been confirmed | A few links that are really weak, and a loss of up to some 40%, no longer refuse a confirmed query; `meshjoin status` warns. |
+| [table-change-overloads-the-air](table-change-overloads-the-air.md) | A new lookup table was admitted although its readers' old texts did not fit beside the new ones | Such a table is refused until some of its readers are dropped. |
+| [three-table-join-refused](three-table-join-refused.md) | Large seeds 2047 and 2082 refuse a join of three tables, and that is no bug | Such a join on 900 nodes needs a shorter window. `meshjoin swarm` still fails those two seeds, whose scenarios allow no refusal. |
+| [three-table-union-is-refused](three-table-union-is-refused.md) | A plain `UNION` of three tables was refused as one "of so many parts" | A text with nine to fifteen reads, of which pricing leaves a union unsplit, is priced without that union's rows. |
+| [uneven-sampling-drains-a-battery](uneven-sampling-drains-a-battery.md) | Sensors that sample a little off the grid emptied a battery within the season | Readings cost three times what they did at admission, also for sensors that keep perfect time. |
+| [uneven-sampling-overloads-the-air](uneven-sampling-overloads-the-air.md) | Sensors that sample a little off the grid overloaded the air, and made every query late | A storm's round is priced at about twice the time that it was. |
+| [union-is-priced-by-one-side](union-is-priced-by-one-side.md) | A join over a `UNION` was priced by one side, or not at all | Sides that share the same readings between them by value are each priced as the fullest, so near the limit such a union is refused where its flat form fits. |

@@ -1,0 +1,50 @@
+# Bugs: answers
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [bad-window-ends-query](bad-window-ends-query.md) | One window's division by zero ended a query for good | Reports gain `failure`, queries lose `suspended`, and the store's schema is version 3, so an older store is refused, and left as it is. |
+| [chained-aggregate-fails](chained-aggregate-fails.md) | The checks on a query overlooked the column before the dot of a chained call | None. |
+| [corrupt-answer-crashes-base](corrupt-answer-crashes-base.md) | One query's corrupt answer took the base down | One more pass over each answer, inside the sandbox. |
+| [corrupt-record-wrong-total](corrupt-record-wrong-total.md) | A damaged record in a log passed for a pause, so a total lacked its reading and was not provisional | A source with a damaged record is excluded from the summaries of that window. |
+| [crash-takes-back-a-word](crash-takes-back-a-word.md) | A restore by hand turns a complete window into an incomplete one for good | One more write and sync of flash for each round or answer in which a source speaks: a third more at the usual rates, spread over the ring. |
+| [deep-expression-crashes-base](deep-expression-crashes-base.md) | A chain of 400 casts passed planning, and then killed the base | A query that is nested more deeply is refused. |
+| [distinct-collate-duplicates](distinct-collate-duplicates.md) | A `DISTINCT` listing published two spellings of one value | Those queries are refused, with what to write instead. |
+| [equated-interval-fails-every-window](equated-interval-fails-every-window.md) | `<> INTERVAL 10 SECONDS` beside a timestamp that is called `ts` failed in every window | Planning such a query binds it once or twice more. |
+| [evidence-vouches-for-another-plan](evidence-vouches-for-another-plan.md) | After an upgrade, evidence for a text's old plan vouched for its new one | The keys in stored evidence are longer. |
+| [excluded-node-in-hopping-total](excluded-node-in-hopping-total.md) | No fast test noticed when an excluded node was left in a hopping total | None. |
+| [frozen-sandbox](frozen-sandbox.md) | A stopped sandbox delayed a query's reports without end | A short-lived thread for each request to the sandbox. |
+| [group-by-all-without-a-key](group-by-all-without-a-key.md) | `GROUP BY ALL` with no column and no aggregate gave one row for each source | Its matching readings come to the base. |
+| [impossible-cast-fails-every-window](impossible-cast-fails-every-window.md) | `ts = INTERVAL '1 minute 30 seconds'` was admitted, and failed in every window | A new text is bound once more. |
+| [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
+| [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
+| [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | A summary of several rounds never lists a dead sensor in `no_reading` | None. |
+| [lost-write-at-the-oldest-record](lost-write-at-the-oldest-record.md) | A write that the flash confirmed and did not keep can make overwritten readings pass for a pause | The format of the flash changes, but not the size of a record. |
+| [name-with-two-meanings](name-with-two-meanings.md) | A name that DuckDB binds to something else was pushed down, and complete windows were wrong | Such conditions are left to the base. |
+| [nan-constant-crashes-the-base](nan-constant-crashes-the-base.md) | A NaN constant crashed the check of casts | None. |
+| [nearest-join-false-rows](nearest-join-false-rows.md) | A `NEAREST` join was taken for a listing, so the second nearest probe was published for good | None. |
+| [new-text-overtakes-the-old](new-text-overtakes-the-old.md) | After a change of a table or a text, a query's windows came out of order | A new text's first reports may wait, up to the deadline of the old one's last window, or for its slow answers. |
+| [old-edition-unreadable](old-edition-unreadable.md) | A base that restarted while a new query plan was spreading threw away the far mesh's batches | One more value in the store, of 32 KB at most, and five plans to load at a start. |
+| [order-after-parentheses-counts-partials](order-after-parentheses-counts-partials.md) | An `ORDER BY` after a SELECT in parentheses was run over partial totals | Its matching readings come to the base. |
+| [parser-hangs-base](parser-hangs-base.md) | A malformed query of 500 bytes hung the base for days | Such texts are refused. |
+| [partner-overwrites-what-waits](partner-overwrites-what-waits.md) | A reachable probe overwrote the readings that an absent gauge would have matched | The partners of a source that stays away answer a request every hour, and send the readings that pass their own predicates. |
+| [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. |
+| [percentile-is-a-listing](percentile-is-a-listing.md) | A percentile written with `WITHIN GROUP` was taken for a listing, and published a false row for good | A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be. |
+| [pivot-after-cross-join](pivot-after-cross-join.md) | A `WHERE` was pushed beneath an `UNPIVOT`, and a complete window had a wrong count | Such a query ships all its readings. |
+| [question-calls-hole-late](question-calls-hole-late.md) | A question about a span with a reboot waited out its patience, and called the hole `late` | None. |
+| [question-reuses-an-old-table](question-reuses-an-old-table.md) | A question that was asked after a table had changed was answered from the old table | A retry that crosses a change of any table makes a second question. |
+| [replayed-wave](replayed-wave.md) | A lost wave that was replayed four rounds later was taken for the present round | With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s. |
+| [rewritten-queries-differ](rewritten-queries-differ.md) | Three kinds of query got other rows from the mesh than from DuckDB | The queries that are no longer pushed down send their readings instead of totals. |
+| [rows-after-a-restart](rows-after-a-restart.md) | `query watch --rows` died when the base restarted | `rows` and `answer` take two minutes to give up on a base that has gone. |
+| [sealed-frame-crashes-base](sealed-frame-crashes-base.md) | One frame under the right key, with a huge number in it, raised an exception in the base | None. |
+| [star-gives-a-name](star-gives-a-name.md) | A name that a star's `RENAME` gave was taken for another, and complete windows were wrong | Such a subquery's conditions on the outer table are left to the base. |
+| [star-like-hides-provisional](star-like-hides-provisional.md) | After an item that stands for several columns, a total that lacked a gauge was not provisional | More rows of such queries are provisional while a source is missing. |
+| [static-join-names-strangers](static-join-names-strangers.md) | A join on a condition that no node can test named nodes that are no source | Planning such a query lists its pairs of stations, and the plan gains up to two columns. |
+| [table-change-misses-replaced-text](table-change-misses-replaced-text.md) | A change of a lookup table did not reach a replaced text that was still reporting | Such a successor is judged again even if it does not read the table, and its refusal refuses the table. |
+| [table-poisons-queries](table-poisons-queries.md) | A table with a nameless column was confirmed, and then broke every new query and killed the base | Such tables are refused. |
+| [tie-changes-firm-row](tie-changes-firm-row.md) | A tie in `arg_max` was broken another way when an unrelated gauge returned, so a row that was not provisional changed | More rows are provisional while a source is missing: all those of `stddev`, of `arg_max` over a join, and the like. |
+| [ties-under-a-join](ties-under-a-join.md) | Under a join, the strategy decided which rows `LIMIT` and `DISTINCT ON` kept | Such queries need a longer `ORDER BY`. |
+| [unreadable-polygon-suspends-query](unreadable-polygon-suspends-query.md) | A table of polygons that no query could read was confirmed | A file with measures (XYZM) must be exported without them. |
+| [wave-between-rounds](wave-between-rounds.md) | A relay closed a round that its plan does not have, and its parent took that for a true round | A few full waves, from a relay that has missed a change of plan. |
+| [wave-of-another-plan-after-reboot](wave-of-another-plan-after-reboot.md) | A child that had rebooted remembered no change of plan, and its wave was read under the old one | Five full waves after each reboot, with the default deadline. |
+| [wave-of-another-plan](wave-of-another-plan.md) | A relay that missed a change of the round's length read its child's wave under the old plan, and a wrong total was called complete | No byte of the format changes. |
+| [wave-replayed-into-a-new-plan](wave-replayed-into-a-new-plan.md) | A lost wave of the old plan was replayed, and read as a round of the new one | See [wave-of-another-plan](wave-of-another-plan.md). |

@@ -1,0 +1,48 @@
+# Bugs: the API, the console, MQTT and the commands
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [added-rows-pass-for-the-window](added-rows-pass-for-the-window.md) | A file of a revision's added rows passed for its whole window | `window_status` has two more values, and is now also in Parquet's metadata and at the head of GeoJSON. |
+| [broker-drops-a-long-queue](broker-drops-a-long-queue.md) | A consumer that was set up as the guide said lost reports after 12 minutes away | A queue with no limit grows for a consumer that never returns. |
+| [broker-hangs-up-on-a-large-report](broker-hangs-up-on-a-large-report.md) | A broker's refusal of a large report was logged only as a disconnection | A link that breaks twice during one report is logged in the same way. |
+| [broker-refuses-reports](broker-refuses-reports.md) | Reports that the MQTT broker refused were counted as delivered | A broker that speaks only 3.1.1 gets nothing: the log says so, and the backlog grows. |
+| [change-after-the-end](change-after-the-end.md) | A text that was still being planned as the run ended was confirmed, though the folder was written | None. |
+| [cli-tracebacks](cli-tracebacks.md) | Bad input to a command gave a traceback, and the exit code of a refusal | A file of SQL that is not UTF-8 is refused, where its text used to be changed in silence. |
+| [columns-known-by-name](columns-known-by-name.md) | Times and places of rows were guessed from the names of columns | A `node` or `ts` that comes out of `COLUMNS(...)`, a PIVOT, a recursive query or a subquery's arithmetic no longer gets a place or a time. |
+| [console-forgets-revised-windows](console-forgets-revised-windows.md) | After a rollback, the console showed no data over windows that were complete | None. |
+| [console-hangs-on-details](console-hangs-on-details.md) | The console stayed green while the base was frozen | The details may follow a second later. |
+| [console-old-no-matches](console-old-no-matches.md) | The console showed a dropped text's "No matches" for the query that took its name | After a replacement or a new table, a dry query shows "No data yet" until its first new window. |
+| [console-reloads-on-401](console-reloads-on-401.md) | Whoever took a stopped run's port could make an open console load a sign-in page | After a resumption the operator must open the address, or reload. |
+| [console-tabs-use-up-connections](console-tabs-use-up-connections.md) | Six tabs of the console used up the browser's connections | A fifth request each second, and a report shows up to a second later. |
+| [ctrl-c-cancels-anothers-question](ctrl-c-cancels-anothers-question.md) | Ctrl-C on `query once` cancelled the same question of another operator | Each of the two counts against the eight that may wait, and is priced in full, though the second fetches only what the first lacked. |
+| [cwd-on-import-path](cwd-on-import-path.md) | A Python file in the working folder was run by processes that hold the key and the tokens | None. |
+| [download-over-http-1-0](download-over-http-1-0.md) | Over HTTP/1.0, a download that was cut short passed for the whole window | Over HTTP/1.0 a download takes twice the processor time, and its first byte waits for the count. |
+| [dropped-text-in-the-api](dropped-text-in-the-api.md) | The API showed a dropped text's window for the query that took its name | A resumed query has no newest window, and no `window_` metrics, until it reports again. |
+| [exit-code-blames-the-input](exit-code-blames-the-input.md) | A command's exit code said "bad input" for a full disk, and for a file that had been half carried out | The Python client raises `Refused` for 507, where it raised its parent `ApiError`. |
+| [filtered-stream-hides-lost-reports](filtered-stream-hides-lost-reports.md) | A client of one query could not tell that reports had been lost, and got rows twice | One more field in each report, and in the store. |
+| [frame-counters-reset](frame-counters-reset.md) | Two counters of the metrics fell to zero when the base restarted | They are up to a round old, and a crash leaves that round's frames uncounted. |
+| [frozen-explainer](frozen-explainer.md) | A stopped planning process hung every plan, and then the whole API | A look at `/proc` five times a second, while a plan is being made. |
+| [idle-connections](idle-connections.md) | Silent connections with no token locked the API | Under the usual limit of 1,024 files, 256 viewers and 128 operators can be connected at once. |
+| [leave-is-dropped](leave-is-dropped.md) | A busy base dropped a viewer's request to leave | None. |
+| [many-viewers-keep-the-broker-away](many-viewers-keep-the-broker-away.md) | Beside a thousand viewers, the base could not reconnect to its broker | It leans on how the library's loop is written, and holds for any use of the library in the base's process. |
+| [mqtt-backlog-dropped](mqtt-backlog-dropped.md) | Reports that still waited for the MQTT broker at a run's end were never sent | A run whose broker is away ends 30 s later. |
+| [mqtt-guide-takes-lost-reports](mqtt-guide-takes-lost-reports.md) | A consumer that followed the guide took lost reports after those that replaced them | None. |
+| [place-lapses-at-once](place-lapses-at-once.md) | A client's place lapsed as soon as it was taken | Each request for reports goes through the places once. |
+| [port-can-be-taken](port-can-be-taken.md) | While the base was down, any user could listen on its port and read the operator's token | A console must be signed in again after `--resume`. `api.json` and `GET /identity` have gained temporary tokens. |
+| [proxy-answers-for-the-base](proxy-answers-for-the-base.md) | Behind a proxy, a restart of the base ended every watch, and an admitted query was printed as refused | A command that gets a 500 exits 3, and not 2. |
+| [proxy-holds-the-stream](proxy-holds-the-stream.md) | Behind nginx a watcher got no report, and said that the base was down | None. |
+| [reader-before-its-query](reader-before-its-query.md) | A client that came before its query did not count as a reader | `clients.cursor` may hold names that no query ever takes. |
+| [repeated-change-answered-otherwise](repeated-change-answered-otherwise.md) | A change that was sent again, because its answer was lost, could be answered falsely | Loading the same table again no longer makes a new version. |
+| [replacement-in-other-case-silences-stream](replacement-in-other-case-silences-stream.md) | Replacing `wet` by `Wet` silenced its stream | A name cannot be used again in another case, even after a drop. |
+| [scheduled-query-takes-a-paused-name](scheduled-query-takes-a-paused-name.md) | A scheduled submission took the name of a paused query | Such a submission through the API now leaves a refused record in the history too, as most refusals do. |
+| [service-logs-on-a-bad-disk](service-logs-on-a-bad-disk.md) | A torn line spoils the next audit record, and a full disk floods the terminal | None. |
+| [stalled-downloads](stalled-downloads.md) | Downloads that nobody read filled the base's memory | A fifth download waits for its turn. |
+| [state-folder-open-to-other-users](state-folder-open-to-other-users.md) | Another user of a cluster's machine could make the nodes write into any file of Ray's user | Users who share a machine each need their own `MESHJOIN_STATE`. |
+| [stopping-service-answers-500](stopping-service-answers-500.md) | A request under way as the service stopped got a 500 with no reason | None. |
+| [submission-over-a-paused-query](submission-over-a-paused-query.md) | A submission overwrote the text of a paused query | None. |
+| [suspended-watch-gives-up](suspended-watch-gives-up.md) | A watcher that was suspended gave up on waking, without trying again | It gives up one try later. |
+| [token-in-a-path-is-logged](token-in-a-path-is-logged.md) | A token in a request's path or body was written to the logs | None. |
+| [values-changed-in-delivery](values-changed-in-delivery.md) | Some values did not leave the base as DuckDB gave them | The Python client gives a `Decimal` where a float would be wrong. |
+| [viewer-releases-a-place](viewer-releases-a-place.md) | A viewer could release the place of a client with the operator's token | In `clients.cursor`, a viewer's name begins with `viewer:`. |
+| [watch-hung-up-on-its-reports](watch-hung-up-on-its-reports.md) | A lagging watcher missed a run's last reports | A watcher has two connections for up to a second, and holds the cursor back for that much longer. |
+| [watch-spoke-for-every-query](watch-spoke-for-every-query.md) | `query watch NAME` set a cursor for every query | None. |

@@ -1,0 +1,60 @@
+# Bugs: lateness and repair
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [asked-again-while-queued](asked-again-while-queued.md) | Sources whose answers were only queued were asked again, and the copies made the next windows late | When hundreds are asked, one that is really lost is repeated later than before. |
+| [backlog-starves](backlog-starves.md) | After a wipe, the backlog waited out a roll call of three minutes in idle air | The later hellos share the air with old readings. |
+| [base-cut-off-from-the-start](base-cut-off-from-the-start.md) | A base that has never heard anyone ends no question, and calls its sources late | None. |
+| [chance-failure-called-unreachable](chance-failure-called-unreachable.md) | One link that failed by chance had a whole district called unreachable | A source that was away for under about three seconds, and then misses its deadline, is called `late`. |
+| [dead-sensor-starves-questions](dead-sensor-starves-questions.md) | One sensor that was dead from the start kept every question waiting for ever | In air that is always full, a question takes one turn of the backlog in a minute. |
+| [dead-source-lengthens-floods](dead-source-lengthens-floods.md) | One dead source made a whole district send the same readings again and again | If such a source lives after all, it needs a routed request or a later flood for its older readings. |
+| [dense-mesh-never-settles](dense-mesh-never-settles.md) | Where a hundred nodes all heard each other, the roll was called every 4.6 s for ever | If two calls in a row are lost in busy air, the third comes 4.6 s later than it did. |
+| [first-answer-after-a-restart-is-late](first-answer-after-a-restart-is-late.md) | A query's first report after a restart of the base came just past its deadline | In a live run, such a window waits for its sources for 49 s, where it was 58 s. |
+| [gone-source-of-dropped-query](gone-source-of-dropped-query.md) | A gauge whose query was dropped while it slept came back unnoticed | None beyond that. |
+| [hellos-are-given-full-frames](hellos-are-given-full-frames.md) | On a slow radio with long frames, a mesh of 60 had no tree when its first windows fell due | None. |
+| [hourly-source-written-off](hourly-source-written-off.md) | A gauge that speaks once an hour was written off, and never asked again | A source that is dead for good, and still named, costs one probe in 200 s from the next change of the plan on, as a dormant one always did. |
+| [last-chance-waits-its-turn](last-chance-waits-its-turn.md) | A window had no last chance while an earlier one waited for two dead sources | The first window shares its last seconds with the next. |
+| [late-wave-is-lost](late-wave-is-lost.md) | A load that the air could carry made window after window late, with no fault | Late waves are acknowledged. |
+| [long-absence-caught-up-slowly](long-absence-caught-up-slowly.md) | A source that came back after 14 hours was still named ten minutes later | Eight bytes of the base's memory for each node and each five minutes of open windows. |
+| [long-roll-call-starves-requests](long-roll-call-starves-requests.md) | A roll call that lasted for minutes kept all requests to a trickle | A survey that runs while windows fall due takes longer. |
+| [long-window-join-is-late](long-window-join-is-late.md) | Probes that slept through a long window could not be fetched by its deadline, which is only partly mended | The followers of such a join speak in every round, which admission prices. |
+| [long-window-never-finished](long-window-never-finished.md) | The base asked for the same span for ever, and always got the same newest readings | In such a span, readings that could not have matched are fetched too. |
+| [lost-parent-order](lost-parent-order.md) | Lost parent orders left the base with a wrong picture of the tree, and closed loops | Protocol: a new fact, a shorter code for a parent, and a reply for each dispatch of parents. |
+| [lost-total-is-fetched-raw](lost-total-is-fetched-raw.md) | When the totals of a long window are lost, every reading of it is fetched | None. |
+| [many-reboots-never-answered](many-reboots-never-answered.md) | An answer with a fact for each of many reboots outgrew a packet, and was dropped at every try | A span with many holes takes more requests. |
+| [new-query-moves-long-totals](new-query-moves-long-totals.md) | A new query made an hourly total late, with no fault | Beside such a listing, each source sends its totals once more. |
+| [noisy-backlog-never-answered](noisy-backlog-never-answered.md) | A piece of an answer was cut by its number of values, so noisy readings fitted no small queue or packet | Such a backlog takes more requests, and each piece pays for a span and a first value. |
+| [orders-waste-harsh-air](orders-waste-harsh-air.md) | In air with spells, evening out wear cost more than it saved | In harsh air, wear is evened out later. |
+| [outage-inflates-the-usual-delay](outage-inflates-the-usual-delay.md) | After an outage, sources were left unasked as slow until 18 s before the deadline | None that was seen. |
+| [overruns-pile-up](overruns-pile-up.md) | A query that overran in every window would have exhausted the base | A few windows at the end of a long run of overruns get their answer only in a revision. |
+| [poll-and-enrol-for-ever](poll-and-enrol-for-ever.md) | A parent and its child polled and answered each other for as long as a round lasts | None. |
+| [question-never-gets-old-readings](question-never-gets-old-readings.md) | A question about the past kept getting the same newest readings, and called the source late | In such a span, readings that could not have matched are fetched too. |
+| [reachable-called-unreachable](reachable-called-unreachable.md) | Sources whose answers stood in a queue were called unreachable | One ping for each node on the edge of a silent area. |
+| [reachable-sources-named-late](reachable-sources-named-late.md) | Over many hops, losses in spells made one window in ten late | Where links have spells, the reports of the first minute after a real failure come at their deadline, and hold up later ones until then. |
+| [requests-hold-up-the-wave-they-ask-for](requests-hold-up-the-wave-they-ask-for.md) | The base asked 330 sources in the very step in which it flooded for their batches | If the batches are really lost, most of their sources are asked about 7 s later. |
+| [requests-wander-in-harsh-air](requests-wander-in-harsh-air.md) | In harsh air, requests went the long way round | In harsh air a dispatch branches more, and so takes more frames. |
+| [restarted-base-asks-for-its-wave](restarted-base-asks-for-its-wave.md) | A base that came back just before a round ended asked every source for the wave that was setting out | If the first wave after a silence is really lost, a crowd is asked after 20 s, and not at once. |
+| [returns-after-the-horizon](returns-after-the-horizon.md) | A gauge that came back after days without power was never joined | While a source stays away beyond the horizon, the store prunes no evidence: with 900 nodes and 40 queries, 3 MB a day on `tarrow` and 7 on `front`. |
+| [roll-call-condemns-the-living](roll-call-condemns-the-living.md) | A roll call ended while its answers were queued, and suspected hundreds of living nodes | Protocol: a new fact, and one more bit in a roll call. |
+| [scheduled-query-holds-the-loop](scheduled-query-holds-the-loop.md) | A very large join in a scenario's own queries held the base's loop while it is admitted | Such a query may be admitted up to 60 s of mesh time after it is given, which is half of its time for installing. |
+| [second-trip-for-the-latest-round](second-trip-for-the-latest-round.md) | A source without the plan was always asked for one round too little | One more round's readings in such an answer, which a later batch may repeat. |
+| [short-deadline-never-revised](short-deadline-never-revised.md) | Under a deadline of a few seconds, incomplete windows were never revised | None. |
+| [source-behind-relay-forgotten](source-behind-relay-forgotten.md) | A dormant source behind a relay that had come back was not fetched for 994 s | One probe in 200 s for each such node, for as long as a window waits. |
+| [stranded-batches](stranded-batches.md) | A batch that found no way was dropped, and its hundreds of sources had to be asked one by one | Up to a quarter of a node's queue. |
+| [summaries-pile-up-on-the-hour](summaries-pile-up-on-the-hour.md) | Half-hourly summaries fall due together and make other windows late | On 900 nodes a second summary for each probe is about at the limit of the air, however long its window. |
+| [summaries-wait-after-a-failure](summaries-wait-after-a-failure.md) | In a round of summaries, the base waited for a wave that a failed relay had lost | After any failure in such a round, sources whose summaries are still on their way may be asked as well. |
+| [three-mends-for-the-last-seconds](three-mends-for-the-last-seconds.md) | Three mends for a window's last seconds cure single incidents, and make a lasting overload worse | None. |
+| [trial-120](trial-120.md) | Trial 120: the base took its air for jammed, and began to ask 357 sources too late |  |
+| [trial-12055](trial-12055.md) | Trial 12055: a wave is lost just after the base starts, and the base takes its own absence for a jam | None. |
+| [trial-209](trial-209.md) | Trial 209: a district that was cut off was asked again and again, and 19 living sources not at all | Dormant sources whose answers to the call are only queued are asked last. |
+| [trial-246379](trial-246379.md) | Trial 246379: a relay died with a district's round, and the base waited behind it for 10 s |  |
+| [trial-31333](trial-31333.md) | Trial 31333: one answer met spells on a long chain, and was a second late | None. |
+| [trial-412](trial-412.md) | Trial 412: a flood that asked nothing kept back the one that would have asked | No flood is added, but this one is longer, and its answers have no flow control. |
+| [trial-6071](trial-6071.md) | The base took idle air for jammed, asked nobody for 40 s, and named reachable sources | In a real jam with pauses between its batches, the base now asks in those pauses. |
+| [trial-641](trial-641.md) | Trial 641: a roll call gave no verdict on a district that was really cut off |  |
+| [trial-952036-odd](trial-952036-odd.md) | Odd trial 952036: a district came back by a link that it did not know, and did not speak up | None. |
+| [two-blocks-ask-a-hole-for-ever](two-blocks-ask-a-hole-for-ever.md) | A question with two blocks asked a source with a hole until its patience ran out, and called it `late` | It sends all its readings of the span. |
+| [wave-too-long-to-send](wave-too-long-to-send.md) | A relay joined batches until its wave was too long to send | A relay packs a large batch once for each child. |
+| [wide-table-never-answered](wide-table-never-answered.md) | A table of more than 32 columns was admitted, though its bands and series could not be decoded | A sensor can measure 32 columns at most. |
+| [written-off-follower](written-off-follower.md) | A probe that returned in silence was named in first reports for up to 200 s | Such a source, if it is dead for good, costs one probe (about 17 mJ at three hops) in every round whose window needs it, and that window's report waits for the probe. |
+| [written-off-returns-late](written-off-returns-late.md) | A source that had been away for over 22 minutes was named by the first report after its return | While a source is GONE, reports that name it come 10 s after their window, not 1 s. |

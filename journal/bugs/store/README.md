@@ -1,0 +1,52 @@
+# Bugs: the store
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [backup-brings-back-discarded-reports](backup-brings-back-discarded-reports.md) | A backup brought back reports that clients had been told to discard, and they never got them again | Those reports are sent again, even if no client had yet heard of the loss. |
+| [backup-of-another-run-is-accepted](backup-of-another-run-is-accepted.md) | The backup of another run was accepted, and confirmed changes were lost in silence | One row of the store. |
+| [backups-grow-while-syncs-fail](backups-grow-while-syncs-fail.md) | While the store's syncs failed, its backups grew by a whole copy each second | One page is summed for each commit. |
+| [base-never-returns-after-a-restore](base-never-returns-after-a-restore.md) | A restore after which the base never returned lost confirmed changes | None. |
+| [change-seen-before-it-is-safe](change-seen-before-it-is-safe.md) | A reader could see a change that a loss of the store then took back | Each change first reads the latest hundred questions. |
+| [copy-in-a-checkpoint](copy-in-a-checkpoint.md) | A run finished on a store that a `cp` had spoilt | The store is read once more at the end. |
+| [copy-of-a-run-shares-its-mark](copy-of-a-run-shares-its-mark.md) | The store of a copy of the run passed for the run's own | One row of the store, and a new kind of entry in `resume.log`. `run.json` gains `resumed_ms`. |
+| [damage-found-by-a-request](damage-found-by-a-request.md) | A request found the store damaged, and the run went on and exited with 0 | Each such request restarts the base, and the tenth failure ends the run. |
+| [damaged-index-hides-latest](damaged-index-hides-latest.md) | One flipped bit in an index made the latest reports, and a window's revisions, wrong | As for any damage that a request finds, each `/latest` that meets it gets 500 and restarts the base. |
+| [damaged-index-hides-rows](damaged-index-hides-rows.md) | Damage to an index, a query or a lookup table went unnoticed until the next resumption | A restart, and a question about the past, read a whole index: 0.1 s for a season's half a million chunks. |
+| [damaged-index-repeats-windows](damaged-index-repeats-windows.md) | One flipped bit in an index of the reports had windows reported twice, or hid them from a query's stream | Each report writes one more row, and reads one for each query that has ever reported. |
+| [damaged-row-hides-an-old-window](damaged-row-hides-an-old-window.md) | Damage to a report's number or start hid an open window, and a damaged index misled a wipe | None that could be measured: with three days of 40 queries, a restart searches for 1.8 s and the shelf for 0.2 s, as before. |
+| [damaged-store-traceback](damaged-store-traceback.md) | A damaged page of the store gave a traceback | `--resume` reads the whole store once before it starts. |
+| [deleted-backups](deleted-backups.md) | Deleting the store's backups ended the run, or made a rollback empty the store | A rollback soon after such a deletion takes less than its `back_s`, which `outages.csv` does not show. |
+| [disk-fills-as-base-starts](disk-fills-as-base-starts.md) | A disk that fills while the base starts counts as a failure of its program | None. |
+| [failed-read-fails-the-watch](failed-read-fails-the-watch.md) | A read that the disk failed counted as a failure of the base's program | A copy over the store goes unnoticed for as long as its first page cannot be read. |
+| [failed-sync-takes-effect](failed-sync-takes-effect.md) | A change that got 507 took effect after a kill | One more page is written after such an error. |
+| [full-store-forgets-confirmed-change](full-store-forgets-confirmed-change.md) | A base that came back to a full disk denied a confirmed query | The API and the console stay away while a store that has lost changes has no room for them. |
+| [hot-journal-blocks-resume](hot-journal-blocks-resume.md) | A kill as the base first opened its store left a run that could not be resumed | None. |
+| [kill-after-renumbering](kill-after-renumbering.md) | A kill in the midst of a restore made clients lack reports for good | One more synced entry for each restore. |
+| [late-refusal-lost-with-the-store](late-refusal-lost-with-the-store.md) | A query that the base had refused after the survey ran again after a restore | The emulator reads one more row in each second that has a commit. |
+| [linked-store](linked-store.md) | A store that was a link had no working backups, and no check of its log | The store cannot lie on another disk than its run folder. |
+| [log-goes-as-it-is-checked](log-goes-as-it-is-checked.md) | Resuming could fail if a reader closed the store at that very moment | None. |
+| [lost-commits-pass-for-a-restore](lost-commits-pass-for-a-restore.md) | A base that lost its own commits in a crash would have passed the verifier | None. |
+| [lost-store-takes-back-complete-windows](lost-store-takes-back-complete-windows.md) | After a loss of the store, a complete window can come again as incomplete | None. |
+| [mark-ignored-after-a-pause](mark-ignored-after-a-pause.md) | A source that is asked just after a pause takes back what it had vouched for | None in writes. |
+| [questions-lost-with-the-store](questions-lost-with-the-store.md) | Questions about the past, and their answers, were lost with the store | A lost answer is paid for twice, and [may come back incomplete](lost-store-takes-back-complete-windows.md). |
+| [reader-of-a-restored-store](reader-of-a-restored-store.md) | A reader of a restored store made the base fail as the run resumed | A reader that never ends keeps the base from starting, as a full disk does. |
+| [readings-wait-unsaved](readings-wait-unsaved.md) | Readings that had reached the base were only in its memory until the next report | One more commit in such a round, if it brought anything. |
+| [refused-text-runs-after-lost-store](refused-text-runs-after-lost-store.md) | After a loss of the store, a text that had been refused ran in place of the confirmed one | Each change writes one more row. |
+| [repeated-change-lost-on-a-full-disk](repeated-change-lost-on-a-full-disk.md) | A change that waited for room on the disk was lost if the base crashed | None. |
+| [restore-at-the-end-loses-changes](restore-at-the-end-loses-changes.md) | A backup that was restored at the end of a run lost confirmed changes and reports for good | Such a run is longer than its scenario, by ten minutes of mesh time or more. |
+| [restore-reports-window-complete-twice](restore-reports-window-complete-twice.md) | After a restore by hand, complete windows were reported again by the backup's texts and tables | A change is confirmed one poll later, up to 25 ms. `resume.log` has a new kind of entry, and holds each lookup table that was loaded. |
+| [restore-through-sqlite](restore-through-sqlite.md) | A backup that SQLite itself restored into the running store was never noticed | One read of the store's first page for each event of the base, and for each commit. |
+| [restored-backup-meets-stale-log](restored-backup-meets-stale-log.md) | A backup that was restored after a kill met the old store's log, and was spoilt | Each commit writes one more page. |
+| [resume-wipes-the-restored-backup](resume-wipes-the-restored-backup.md) | `--resume` deleted the backup that had just been restored | One more sync of `resume.log` for each loss of the store. `run.json` gains `restored_ms`. |
+| [rollback-after-a-kill-in-mid-commit](rollback-after-a-kill-in-mid-commit.md) | A rollback of the base lost far more than was asked, if the base had once been killed in the middle of a commit | The emulator reads the last piece again once a second, and makes a full copy of the store after such a kill. |
+| [rollback-brings-back-the-replaced-store](rollback-brings-back-the-replaced-store.md) | A rollback after a restore by hand brought back the store that had been replaced | One copy of the store at a restore. |
+| [run-ends-with-its-store-behind](run-ends-with-its-store-behind.md) | A run finished while its store was behind, and what it lacked was lost for good | A run with such trouble in its last ten minutes is longer. |
+| [slow-client-loses-windows](slow-client-loses-windows.md) | A wipe took windows from a client that was behind another and had no stream open | Two parameters, one endpoint, and two more parts in `clients.cursor`. |
+| [store-deleted-while-running](store-deleted-while-running.md) | A store that is deleted under the running base takes the whole run with it | Two `stat` calls for each event of the base. |
+| [store-swapped-as-the-base-starts](store-swapped-as-the-base-starts.md) | A store that was replaced while the base was starting was never made good | Each start reads the write-ahead log twice more. |
+| [subscriber-loses-rows-in-a-wipe](subscriber-loses-rows-in-a-wipe.md) | A wipe takes the rows of reports that the broker holds for a subscriber | One more request for each report, or for each batch of them. |
+| [whole-copy-uses-numbers-again](whole-copy-uses-numbers-again.md) | After a whole copy of a stopped run was put back, report numbers and ids were used again | After `--resume`, numbers and ids have 16 digits. |
+| [wipe-takes-unread-reports](wipe-takes-unread-reports.md) | A wipe of the base took reports that nobody had read, and ended the revisions of incomplete windows | The windows are fetched twice, as far back as the logs reach. |
+| [wipe-trusts-what-was-sent](wipe-trusts-what-was-sent.md) | A wipe still took windows from a client that was cut off, frozen, slower than another, or yet to read | A watching client makes up to one request a second, and a quiet stream carries a comment every second, not every five. `clients.cursor` has a new form; an old one counts as 0. `run.json` may have `outlived_wipe`. |
+| [wiped-base-never-reports-owed-windows](wiped-base-never-reports-owed-windows.md) | The windows from a wipe of the base until two minutes after it reached nobody | The skipped windows are fetched from the logs, which takes air. |
+| [write-over-is-not-synced](write-over-is-not-synced.md) | After a failed sync, a power cut brought back a refused change, or spoilt the store | One more sync after such an error. |

@@ -1,0 +1,27 @@
+# Bugs: the checkers and the tests
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [checker-excused-repeats](checker-excused-repeats.md) | The independent check excused windows that a wipe brought twice | A record with a wipe of the base, such as the campaign's third, shows breaches whenever a reader was behind: [that issue is open](../store/wipe-trusts-what-was-sent.md). |
+| [copy-races-the-collector](copy-races-the-collector.md) | A test that copied a run's folder failed now and then | None. |
+| [outside-checker-false-alarm](outside-checker-false-alarm.md) | The outside checker found broken promises in an honest record | None. |
+| [outside-checker-takes-an-error-for-a-drop](outside-checker-takes-an-error-for-a-drop.md) | The outside checker took a server's error for "no such query" | None. |
+| [outside-doctor-needs-a-quick-client](outside-doctor-needs-a-quick-client.md) | The outside test failed whenever the client that downloads rows was slow | None. |
+| [overflow-story-leant-on-luck](overflow-story-leant-on-luck.md) | The story of a sum that overflows its path depended on which wave came first | None. |
+| [swarm-hides-a-wrong-answer](swarm-hides-a-wrong-answer.md) | The swarm's line for a trial could hide a wrong answer behind lateness | None. |
+| [tests-that-race](tests-that-race.md) | Some tests raced with the machine's speed, or with each other | None. |
+| [tests-without-limits](tests-without-limits.md) | A test could hang for ever, and an expected failure excused anything | None. |
+| [verify-blames-a-deleted-store](verify-blames-a-deleted-store.md) | After the store was deleted by hand, `meshjoin verify` called the windows that were reported again late | The emulator reads one row of the store in each second that has a commit. |
+| [verify-blames-a-full-store](verify-blames-a-full-store.md) | `meshjoin verify` calls reports late that waited for a full store | The verifier takes the base's word for those spans, and says so. |
+| [verify-blames-a-null](verify-blames-a-null.md) | `meshjoin verify` called a column of bare `NULL`s false | None. |
+| [verify-blames-a-radio-between-outages](verify-blames-a-radio-between-outages.md) | `verify` said that a frame came from a radio that was off | None. |
+| [verify-blames-a-taken-name](verify-blames-a-taken-name.md) | `meshjoin verify` blamed the refusal of a scheduled query whose name an operator held | None. |
+| [verify-blames-a-tie](verify-blames-a-tie.md) | `meshjoin verify` called a right answer false when `arg_max` had a tie | The verifier sorts each window of a summary, and runs one with a tie again. |
+| [verify-blames-an-early-start](verify-blames-an-early-start.md) | The verifier called true rows false, if an operator started a scheduled query early | None. |
+| [verify-blames-static-query](verify-blames-static-query.md) | `verify` called a run inexact if a query read no sensor table | None. |
+| [verify-blames-text-columns](verify-blames-text-columns.md) | The verifier called right rows false, if a column was JSON, a list of times or a whole row | None. |
+| [verify-blames-wipe-after-replacement](verify-blames-wipe-after-replacement.md) | `meshjoin verify` and the base disagreed on what a replaced text owes after a wipe | None. |
+| [verify-excuses-a-drain](verify-excuses-a-drain.md) | One wipe of the base made `meshjoin verify` excuse a season that was broken | None. |
+| [verify-excuses-any-lost-commits](verify-excuses-any-lost-commits.md) | In a real run `meshjoin verify` excused a base that lost its own commits | A store that is deleted by hand under a running base is still made good, but the verdict then names that one violation, since a base could have done the same to itself. |
+| [verify-passes-a-failed-program](verify-passes-a-failed-program.md) | `verify` and `report` passed a run in which a program had raised an exception | `verify` and `report` print one more line. |
+| [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | In such a run the rate may rest on as little as 90 s. |

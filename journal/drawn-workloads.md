@@ -1,52 +1,0 @@
-# Of 260 drawn workloads, four that were admitted broke a promise
-
-**How it showed.** `tests/planner/drawn.py` draws one to five queries with no faults: listings, flags, summaries over
-joins, weak filters, windows of 10 s to an hour, uneven samples, bursts, 8 or 32 KB, with history or without. Runs last
-six minutes, or for one whole window. An independent checker counted the days. Where a query was refused, the run was
-repeated with the first such query forced in. The second batch is of fresh seeds, after the first's mend.
-
-| | first batch | second batch |
-|---|---|---|
-| seeds: ordinary, 900 nodes, small batteries and slow radios | 1-96, 901-904, 1000-1059 | 101-160, 905-910, 1100-1133 |
-| workloads (queries) | 160 (502) | 100 (309) |
-| admitted whole | 117 | 79 |
-| with a refusal (queries refused) | 43 (97) | 21 (39) |
-| whose first refused query would have fitted | 24 | 12 |
-| of those, with no history | 13 | 5 |
-| windows | 23,606 | 15,475 |
-| admitted, and broke a promise | 1 | 3 |
-
-All but two of the first refusals were for energy, which an operator can override. Of the 36 that would have fitted, half
-had under 240 days. No window failed. Nothing was refused for air time first.
-
-**Found by.** An independent check.
-
-**Cause.**
-
-| seed | what broke | why |
-|---|---|---|
-| 904 | lasted 164 days | tuples outgrew relays of 8 KB: see [small-ram-energy-is-not-priced](small-ram-energy-is-not-priced.md) |
-| 909 | lasted 111 days | see [awake-followers-are-not-priced](awake-followers-are-not-priced.md) |
-| 1120 | lasted 178 days | no bug: six minutes are too few to average over. Over 36 it lasts 215 |
-| 1125 | 2 of 1,636 windows were complete only after 66 s | at 5 kbit/s a wave outlasted its round. This was lateness of the protocol. At `42876b1` all are complete within 23 s |
-
-**Fix.** 904 and 909 are now refused. Both were among only ten meshes of 900 nodes, so that is where more is likely to be
-found. Six more of those followed the last mend (911-916): two were refused and would have fitted, with no history. One,
-915, counted 162 days over six minutes with twice the season's mean of wet gauges, and 309 over fifteen.
-
-**Counted again** at `42876b1`, after the mends for lateness had made the protocol dearer, with fresh seeds: 201-256, 1201-1240 and, with 900 nodes and windows of up to five minutes, 921-926.
-Seeds 927-933, of 900 nodes too, followed with [the mend for polls](poll-and-enrol-for-ever.md). The days are `meshjoin verify`'s.
-
-| workloads (queries) | admitted whole | with a refusal (queries refused) | whose first refused query would have fitted | windows | admitted, and broke a promise |
-|---|---|---|---|---|---|
-| 109 (329) | 77 | 32 (61) | 12, of which 4 had no history | 20,397 | 0 |
-
-The shortest life was 194 days, and the longest wait for a window 23 s. Six first refusals were for the base's memory, and cannot be forced in. The rest were for energy, and ten of the twelve
-that would have fitted had under 250 days. Of the 13 large meshes, nine had a refusal and four of those ran nothing. No price was changed.
-
-Thirty more followed at `497d29a`: 257-266 and 1241-1260. Of those, 14 had a refusal, and 8 of these would have fitted. All 3,138 windows were complete within 15 s, but two that were admitted fell short of the season, as they do at `42876b1`.
-Both are at 5 kbit/s. 1259 counts 139 days over six minutes in which a front arrives, and 195 over an hour. 1253 counts 140, and 122 over an hour: [its orders cost too much](orders-outweigh-a-slow-radio.md).
-
-**Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
-
-**Cost.** None.

@@ -1,27 +1,0 @@
-# After a loss of the store, a complete window can come again as incomplete
-
-**How it showed.** In an independent check, windows that a client had seen `complete` were reported again after a rollback, incomplete and with fewer rows.
-
-**Found by.** An independent check.
-
-**Cause.** The base has one disk. A rollback takes a report together with the readings behind it, and the window is owed again within a deadline of the return, from the nodes' logs.
-
-**Fix.** None is possible with one disk. Take a window that was complete, whose source has lost its log and whose report the rollback has taken. Its readings are then in no flash and not in the
-store, and no frame that is still to come depends on them. So the base cannot tell this run from one in which the source measured something else, and must do the same in both. It has three choices:
-
-- It reports the window as complete. The rows are then wrong in one of the two runs.
-- It leaves the window out. The store and the run folder then lack an owed window for good, and so does every client that had not yet read it. That loses the rows of the sources that *did* survive, to spare other clients a repeat.
-- It reports what survives, and names the source. That is what it does.
-
-Only a second copy tells the two runs apart. Putting one back from the emulator would be a disk that no fault can strike, and word that the base never got over the air.
-A source that is merely away is named for the same reason, and the window is complete again when it returns. A client that holds a `complete` report should keep it: its rows are true.
-
-A source that has only crashed, even just after the window, [can vouch for it again](crash-takes-back-a-word.md).
-
-A wipe has the same effect on [the windows that it brings back](wipe-trusts-what-was-sent.md) for a reader that is behind, if another already holds them.
-
-**Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it`, expected to fail
-
-**Cost.** None.
-
-**Independent check.** The verdict stands. To keep the promise the base would have to be handed reports, and so readings and who was down, without hearing a frame.
