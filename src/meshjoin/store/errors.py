@@ -9,9 +9,13 @@ class UnreadableStore(Exception):
     """The file is not a store of this version."""
 
 
+class DamagedStore(UnreadableStore):
+    """It does not hold what was written to it."""
+
+
 class UncertainCommit(StoreError):
     """The disk has failed in mid-commit. The store goes on without it, but recovery may not."""
 
 
 class StoreInUse(StoreError):
-    """Another program is reading a restored store, which the base must have to itself for a moment."""
+    """Another base is running on it."""

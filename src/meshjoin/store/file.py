@@ -1,7 +1,7 @@
-"""Whether the files of a store can be trusted, found out without changing them.
+"""Whether the files of a store, or of its commit log, can be trusted, found out without changing them.
 
 SQLite applies whatever write-ahead log lies beside a file, even that of the store which a backup has
-replaced, and so destroys both. Each commit therefore raises a count in the file's first page. A log belongs
+replaced, and so destroys both. Each commit therefore raises a count in the file's first page. A -wal belongs
 to a file whose count is among its own, or comes just before them.
 
 SQLite notices only damage that breaks its own structure. So the store keeps the sum of the rows' checksums
@@ -25,17 +25,13 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from meshjoin import disk
-from meshjoin.store.errors import StoreInUse, UnreadableStore
-
-logger = logging.getLogger(__name__)
-T = TypeVar("T")
+from meshjoin.store.errors import DamagedStore
 
 LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame ends a commit, and salt
-_FIRST_PAGE = struct.Struct(">18xB49xi")  # the format, and the application id, which holds the count
-READERS_TURN_S = 1.0  # while the base waits for a lock, no new reader gets one. So they take turns
-_WITH_A_LOG = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
-_OFF_TO_WRITE_OVER = "synchronous", "wal_autocheckpoint"
+_FIRST_PAGE = struct.Struct(">18xBB48xi")  # two formats, and the application id, which holds the count
+_WITH_A_WAL = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
+_OF_DAMAGE = "SQLITE_ERROR", "SQLITE_IOERR_READ", "SQLITE_IOERR_SHORT_READ", "SQLITE_IOERR_CORRUPTFS"
 _PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
 _QUESTION_RECORDS = "question_records"  # without their answers
 _TIME_INDEXES = "readings_by_time", "evidence_by_time", "recalled_by_time"
@@ -55,91 +51,45 @@ def count_commit(db: sqlite3.Connection) -> int:
     return commits
 
 
-def write_over_failed_commit(db: sqlite3.Connection, path: Path) -> bool:
-    """It may lie whole in the log, and recovery would then carry it out. Returns whether that is ruled out.
+def write_over_failed_commit(db: sqlite3.Connection, path: Path, *statements: str) -> bool:
+    """It may lie whole in the -wal, and recovery would then carry it out. Returns whether that is ruled out.
 
-    SQLite would give up at a sync that fails, so it makes none, and the log is synced afterwards. Nor may it
-    make a checkpoint meanwhile: the log would then begin afresh, with its pages not yet on the disk."""
-    settings = {name: db.execute(f"PRAGMA {name}").fetchone()[0] for name in _OFF_TO_WRITE_OVER}
+    SQLite would give up at a sync that fails, so it makes none, and the -wal is synced afterwards."""
+    [(synchronous,)] = db.execute("PRAGMA synchronous")
     try:
-        for name in settings:
-            db.execute(f"PRAGMA {name} = 0")
+        db.execute("PRAGMA synchronous = OFF")
         with db:
             db.execute("BEGIN IMMEDIATE")
+            for sql in statements:
+                db.execute(sql)
             count_commit(db)
         disk.sync(Path(f"{path}-wal"))  # SQLite holds no lock on this file
-    except (sqlite3.OperationalError, OSError):
+    except (sqlite3.DatabaseError, OSError):
         return False
     finally:
-        for name, value in settings.items():
-            db.execute(f"PRAGMA {name} = {value}")
+        db.execute(f"PRAGMA synchronous = {synchronous}")
     return True
 
 
-def require_own_log(path: Path) -> None:
-    """Raises UnreadableStore. This process must not have the store open, or it would lose its locks."""
-    if path.is_symlink():  # SQLite would keep the log beside the target, where nothing here looks for it
-        raise UnreadableStore(
-            f"{path} is a link. Put the store itself in its place, with its -wal and -shm if it has any, "
-            "and resume the run. To use another disk, move the whole run folder. Nothing has been changed"
-        )
-    log_path, counts = Path(f"{path}-wal"), []
-    with suppress(FileNotFoundError):  # a reader that closes the store may remove it at any moment
-        counts = list(_counts_in(log_path))
-    if not counts:
-        return
-    if not path.exists():
-        raise UnreadableStore(
-            f"{log_path} has the latest commits of a store that is gone. Keep it with that store, or "
-            "delete it. Nothing has been changed"
-        )
-    with path.open("rb") as file:
-        head = file.read(_FIRST_PAGE.size)
-    if len(head) == _FIRST_PAGE.size:
-        file_format, count = _FIRST_PAGE.unpack(head)
-        if file_format != _WITH_A_LOG or not min(counts) - 1 <= count <= max(counts):
-            raise UnreadableStore(
-                f"{log_path} belongs to another store than {path.name}, and would spoil it. If that is a "
-                f"backup, move {log_path.name} and {path.name}-shm away too. Nothing has been changed"
-            )
+def require_own_wal(path: Path) -> None:
+    """Raises DatabaseError. This process must not have the file open, or it would lose its locks."""
+    counts = []
+    with suppress(FileNotFoundError):  # a reader that closes the file may remove it at any moment
+        counts = list(_counts_in(Path(f"{path}-wal")))
+    if counts and not path.exists():
+        raise sqlite3.DatabaseError("only its -wal is left")
+    if counts and len(head := _head_of(path)) == _FIRST_PAGE.size:
+        _, file_format, count = _FIRST_PAGE.unpack(head)
+        if file_format != _WITH_A_WAL or not min(counts) - 1 <= count <= max(counts):
+            raise sqlite3.DatabaseError("its -wal belongs to another store")
 
 
-class StoreWatch:
-    """Notices that a store or its log has been deleted, replaced or written over since the last look."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._handle: int | None = None  # kept, as closing one drops all this process's locks on the file
-        self._inodes: set[tuple[str, int]] = set()
-        self._count = -1
-
-    def is_disturbed(self) -> bool:
-        """A disk that fails a read has shown nothing, and is the store's own trouble to report."""
-        with suppress(OSError):
-            return self._has_changed()
-        return False
-
-    def _has_changed(self) -> bool:
-        inodes, count = set(), -1
-        with suppress(FileNotFoundError):
-            for path in (str(self._path), f"{self._path}-wal"):
-                inodes.add((path, os.stat(path).st_ino))
-                if self._handle is None:
-                    self._handle = os.open(path, os.O_RDONLY)
-        if self._handle is not None:
-            head = os.pread(self._handle, _FIRST_PAGE.size, 0).ljust(_FIRST_PAGE.size, b"\0")
-            file_format, commits = _FIRST_PAGE.unpack(head)
-            count = commits if file_format == _WITH_A_LOG else -1
-        if count < self._count or not self._inodes <= inodes:
-            return True
-        self._inodes, self._count = inodes, count
-        return False
-
-    def forget(self) -> None:
-        """This process must not have the store open."""
-        if self._handle is not None:
-            os.close(self._handle)
-        self._handle, self._inodes, self._count = None, set(), -1
+def is_in_wal_mode(path: Path) -> bool:
+    """Likewise."""
+    to_write, to_read, _ = _FIRST_PAGE.unpack(_head_of(path).ljust(_FIRST_PAGE.size, b"\0"))
+    if to_write != to_read or to_read not in (1, _WITH_A_WAL):
+        raise sqlite3.DatabaseError("file is not a database")
+    return to_read == _WITH_A_WAL
 
 
 def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
@@ -148,32 +98,22 @@ def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
     return db
 
 
-def begin_log(db: sqlite3.Connection) -> None:
-    """For a new store, or a copy by VACUUM INTO. Raises StoreInUse, and has then closed the connection."""
-    [(usual_ms,)] = db.execute("PRAGMA busy_timeout")
-    if db.execute("PRAGMA page_count").fetchone()[0]:
-        db.execute(f"PRAGMA busy_timeout = {READERS_TURN_S * 1000:.0f}")
-    try:
-        db.execute("PRAGMA journal_mode = MEMORY")  # or a kill leaves a file that no reader can undo
-        db.execute("PRAGMA journal_mode = WAL")
-    except sqlite3.OperationalError as error:
-        if error.sqlite_errorname != "SQLITE_BUSY":
-            raise
-        db.close()
-        raise StoreInUse("another program is using the base's store") from error
-    db.execute(f"PRAGMA busy_timeout = {usual_ms}")
+def connect_to_read(path: Path) -> sqlite3.Connection:
+    """It never makes the file, nor changes it by closing. All its files are open once this returns."""
+    return _opened(path, "ro")
 
 
-def once_not_in_use(open_store: Callable[[], T]) -> T:
-    """Each try begins afresh, since yet another file may have been put in the store's place."""
-    try:
-        return open_store()
-    except StoreInUse:
-        logger.warning("Another program is reading the restored store. The base waits until it has done.")
-    while True:
-        time.sleep(READERS_TURN_S)
-        with suppress(StoreInUse):
-            return open_store()
+def connect_to_write(path: Path, durable: bool) -> sqlite3.Connection:
+    """For one thread at a time. It makes no checkpoint unless it is told to."""
+    db = _opened(path, "rw", check_same_thread=False)
+    db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
+    db.execute("PRAGMA wal_autocheckpoint = 0")
+    return db
+
+
+def size_of(db: sqlite3.Connection) -> int:
+    """In bytes."""
+    return db.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()[0]
 
 
 def keep_checksum(db: sqlite3.Connection) -> None:
@@ -184,7 +124,7 @@ def keep_checksum(db: sqlite3.Connection) -> None:
         added, removed = f"+ {term.format(row='new')}", f"- {term.format(row='old')}"
         for event, change in ("INSERT", added), ("DELETE", removed), ("UPDATE", added + removed):
             db.execute(
-                f"CREATE TEMP TRIGGER {part}_{event} AFTER {event} ON {table} "
+                f"CREATE TEMP TRIGGER IF NOT EXISTS {part}_{event} AFTER {event} ON {table} "
                 f"BEGIN UPDATE checksums SET total = total {change} WHERE part = '{part}'; END"
             )
 
@@ -236,18 +176,38 @@ def without_checksum(row: Sequence[Any]) -> Sequence[Any]:
     return row[:-1]
 
 
+def is_damage(error: BaseException) -> bool:
+    """Whether a damaged file could have caused it, as against a disk that is full, or refuses writes."""
+    if isinstance(error, sqlite3.OperationalError):
+        return getattr(error, "sqlite_errorname", "SQLITE_ERROR") in _OF_DAMAGE
+    kinds = sqlite3.DatabaseError, sqlite3.IntegrityError, sqlite3.DataError, zlib.error, DamagedStore
+    return type(error) in kinds
+
+
 @contextmanager
 def damage_explained(path: Path) -> Iterator[None]:
     try:
         yield
     except (sqlite3.DatabaseError, zlib.error) as error:
-        is_garbled = str(error).startswith("Could not decode")  # text that is no longer UTF-8
-        if type(error) not in (sqlite3.DatabaseError, zlib.error) and not is_garbled:  # such as a full disk
+        if not is_damage(error):
             raise
-        raise UnreadableStore(
-            f"{path} is damaged ({error}). Move it away with its -wal and -shm, put a backup or nothing in "
-            "its place, and resume the run"
-        ) from None
+        raise DamagedStore(
+            f"{path} is damaged ({error}). Resume the run, which rebuilds it if the other copy is whole"
+        ) from error
+
+
+def _opened(path: Path, mode: str, **options: Any) -> sqlite3.Connection:
+    db = connect(f"{path.absolute().as_uri()}?mode={mode}", uri=True, isolation_level=None, **options)
+    try:
+        db.execute("SELECT 1 FROM sqlite_master LIMIT 1").fetchall()
+    except UnicodeDecodeError:  # of SQLite's own complaint, which quotes the schema
+        raise sqlite3.DatabaseError("malformed database schema") from None
+    return db
+
+
+def _head_of(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return file.read(_FIRST_PAGE.size)
 
 
 def _row_checksum(values: Sequence[Any]) -> int:
@@ -263,7 +223,8 @@ def _sum_of(db: sqlite3.Connection, part: str) -> str:
 
 
 def _parts(db: sqlite3.Connection) -> list[str]:
-    summed = "type = 'table' AND name != 'checksums' AND name NOT GLOB 'sqlite_*'"  # ANALYZE adds such tables
+    """The log's entries have their digests instead, and ANALYZE adds tables of SQLite's own."""
+    summed = "type = 'table' AND name NOT IN ('checksums', 'commits') AND name NOT GLOB 'sqlite_*'"
     tables = [table for (table,) in db.execute(f"SELECT name FROM sqlite_master WHERE {summed}")]
     return [*tables, *_TIME_INDEXES, _QUESTION_RECORDS]
 
@@ -287,4 +248,4 @@ def _counts_in(log_path: Path) -> Iterator[int]:
         while len(frame := log.read(FRAME_HEADER.size + page_bytes)) >= FRAME_HEADER.size + _FIRST_PAGE.size:
             page, _, frame_salt = FRAME_HEADER.unpack_from(frame)
             if page == 1 and frame_salt == salt:
-                yield _FIRST_PAGE.unpack_from(frame, FRAME_HEADER.size)[1]
+                yield _FIRST_PAGE.unpack_from(frame, FRAME_HEADER.size)[2]

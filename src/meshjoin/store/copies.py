@@ -1,0 +1,379 @@
+"""The store and its commit log while a base runs: each commit goes to both, and either rebuilds the other.
+
+A transaction runs on the store, and its statements are noted. They go to the log as one entry, and only then
+does the store commit. So the log is never behind, and what has been confirmed is in both.
+
+A copy is lost when its `Watch` says so, or when reading it finds damage. It is rebuilt there and then, by
+whichever thread noticed, and the statement or the read is done again. Its caller notices only the pause.
+"""
+
+import logging
+import sqlite3
+import threading
+import weakref
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from itertools import islice
+from pathlib import Path
+from shutil import disk_usage
+from typing import TypeVar
+
+from meshjoin.store import paths
+from meshjoin.store.entries import Entry, Statement, pack, position_of, put_position
+from meshjoin.store.errors import DamagedStore, StoreError, UncertainCommit
+from meshjoin.store.file import (
+    connect_to_read,
+    connect_to_write,
+    damage_explained,
+    is_damage,
+    keep_checksum,
+    require_whole_pages,
+    size_of,
+    write_over_failed_commit,
+)
+from meshjoin.store.log import SqliteLog
+from meshjoin.store.rebuilding import Draft
+from meshjoin.store.recovery import QUICKLY_READ_BYTES, create, disk_errors_explained, recover
+from meshjoin.store.scrubber import start_scrubber
+from meshjoin.store.watch import Watch
+
+CHECKPOINT_COMMITS, CHECKPOINT_BYTES = 128, 4 << 20  # by us, so that `Watch` knows when the file is written
+SPARE_BYTES = 256 << 10  # enough to retract an entry that the store then has no room for
+AFTER_THE_LAST_FRAME = "SQLITE_IOERR_FSYNC", "SQLITE_IOERR_SHMSIZE", "SQLITE_IOERR_SHMMAP"  # a commit can fail so
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+class _File:
+    """One copy, open. A new one takes its place after a rebuild."""
+
+    def __init__(self, path: Path, durable: bool) -> None:
+        self.path, self.db = path, connect_to_write(path, durable)
+        self.watch, self.size_bytes = Watch(path), size_of(self.db)
+        self.damage: str | None = None
+        self.is_in_doubt = False  # a commit that has failed may be on the disk all the same
+
+    @property
+    def trouble(self) -> str | None:
+        if self.watch.is_disturbed():
+            self.damage = "was deleted, replaced or written to"
+        return self.damage
+
+    def condemn(self, error: Exception) -> None:
+        """Raises the error, unless it shows that this copy is lost."""
+        if not (self.trouble or is_damage(error)):
+            raise error
+        self.damage = self.damage or f"was damaged ({error.__cause__ or error})"
+
+    def checkpoint(self) -> None:
+        if not self.trouble:
+            self.watch.begin_writing(self.watch.file)
+            with suppress(sqlite3.DatabaseError):  # nothing is lost, and the next commit finds the same
+                self.db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+                self.size_bytes = size_of(self.db)
+            self.watch.end_writing(self.watch.file)
+
+
+class Copies:
+    _open: "weakref.WeakValueDictionary[Path, Copies]" = weakref.WeakValueDictionary()
+
+    def __init__(self, path: Path, key: bytes, durable: bool) -> None:
+        """Raises UnreadableStore or StoreError. Unless it is `durable`, it syncs nothing and has no thread."""
+        if earlier := Copies.of(path):  # a process has one base at a time
+            earlier.close()
+        self._durable, self._lock = durable, threading.RLock()
+        self.replacing = threading.RLock()
+        """Hold it while connecting, or the connection could get one store's file and the next one's -wal."""
+        with disk_errors_explained("opened"):
+            self._writers_lock = paths.WritersLock(path)
+        try:
+            self.news = recover(path, key, durable, QUICKLY_READ_BYTES if durable else 0)
+            """What has been rebuilt, for the operator."""
+            if not path.exists():
+                create(path, key, durable)
+            with damage_explained(path), disk_errors_explained("opened"):
+                self._open_store(path)
+                self._open_log(paths.log_of(path))
+                self.position = position_of(self._store.db)
+        except BaseException:
+            self._writers_lock.close()
+            raise
+        self.failure: str | None = None
+        """Why the latest commit failed, if it did."""
+        self._statements: list[Statement] | None = None  # of the transaction, while there is one
+        self._changes = self._unchecked_commits = self._unchecked_bytes = 0
+        self._closed = threading.Event()
+        Copies._open[path.absolute()] = self
+        if durable:
+            start_scrubber(self, self._closed)
+
+    @classmethod
+    def of(cls, path: Path) -> "Copies | None":
+        """If this process writes that store."""
+        copies = cls._open.get(path.absolute())
+        return None if copies is None or copies._closed.is_set() else copies
+
+    @property
+    def db(self) -> sqlite3.Connection:
+        """To read the store with, inside `read`."""
+        return self._store.db
+
+    @property
+    def in_transaction(self) -> bool:
+        return self._statements is not None
+
+    def close(self) -> None:
+        with self._lock:
+            if not self._closed.is_set():
+                with suppress(StoreError, DamagedStore):
+                    self.mend()
+                self._closed.set()
+                self._store.db.close()
+                self._log_file.db.close()
+                self._writers_lock.close()
+
+    @property
+    def generation(self) -> object:
+        """Another after each rebuild of the store."""
+        return self._store.watch
+
+    # Reading
+
+    def read(self, read: Callable[[], T]) -> T:
+        """For any thread, on a connection of its own. What a lost store says is never returned."""
+        store = self._store
+        try:
+            result = read()
+            if not store.trouble and store is self._store:
+                return result
+        except Exception as error:
+            if store is self._store:
+                store.condemn(error)
+        self._mend_store()
+        with damage_explained(store.path):
+            return read()
+
+    def read_here(self, read: Callable[[], T]) -> T:
+        """On `db`. A file that is only deleted or displaced can still be read there, so it needs no room."""
+        with self._lock:
+            try:
+                return self.read(read)
+            except StoreError:
+                with damage_explained(self._store.path):
+                    return read()
+
+    def stream(self, rows: Callable[[sqlite3.Connection], Iterator[T]]) -> Iterator[T]:
+        """As `read_here`, for more than memory holds. After a rebuild it goes on from the same row."""
+        given, db, source = 0, None, iter(())
+
+        def next_rows() -> list[T]:
+            nonlocal db, source
+            before, db = db, None
+            if before is not self.db:
+                source = islice(rows(self.db), given, None)
+            page, db = list(islice(source, 16)), self.db
+            return page
+
+        while page := self.read_here(next_rows):
+            given += len(page)
+            yield from page
+
+    # Writing
+
+    @contextmanager
+    def transaction(self, now_ms: int) -> Iterator[None]:
+        """Commits to both copies, or raises StoreError and changes neither."""
+        with self._lock:
+            try:
+                with disk_errors_explained("written"):
+                    self.mend()
+                    with self._writing():
+                        self._rule_out_failed_commits()
+                        self._statements = []
+                        self._again_once_mended(self._begin)
+                        yield
+                        self._commit(now_ms)
+            except StoreError as error:
+                self.failure = str(error)
+                raise
+            self.failure = None
+            if self._unchecked_commits >= CHECKPOINT_COMMITS or self._unchecked_bytes >= CHECKPOINT_BYTES:
+                self._unchecked_commits = self._unchecked_bytes = 0
+                self._store.checkpoint()
+                self._log_file.checkpoint()
+
+    def write(self, sql: str, parameters: Sequence[object]) -> None:
+        """Inside a transaction. Replayed on the same rows, it must do the same."""
+        assert self._statements is not None and self._changes == self.db.total_changes, "it bypassed the log"
+        self._again_once_mended(lambda: self.db.execute(sql, parameters))
+        if self.db.total_changes != self._changes:
+            self._statements.append((sql, list(parameters)))
+        self._changes = self.db.total_changes
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        for file in self._store, self._log_file:
+            file.watch.begin_writing(file.watch.wal)
+        try:
+            yield
+        finally:
+            self._statements = None
+            with suppress(sqlite3.DatabaseError):
+                self.db.rollback()
+            for file in self._store, self._log_file:
+                file.watch.end_writing(file.watch.wal)
+
+    def _begin(self) -> None:
+        """Or again, with what the transaction had done before a rebuild."""
+        if not self.db.in_transaction:
+            self.db.execute("BEGIN IMMEDIATE")
+            for statement in self._statements or ():
+                self.db.execute(*statement)
+            self._changes = self.db.total_changes
+
+    def _again_once_mended(self, do: Callable[[], object]) -> None:
+        try:
+            do()
+        except Exception as error:
+            self._store.condemn(error)
+            self.mend()
+            with damage_explained(self._store.path):
+                do()
+
+    def _commit(self, now_ms: int) -> None:
+        assert self._changes == self.db.total_changes, "a write bypassed the log"
+        if not self._statements:
+            return
+        entry = Entry.after(self.position, now_ms, pack(self._statements))
+        if self._durable and disk_usage(self._store.path.parent).free < SPARE_BYTES + 3 * len(entry.data):
+            raise StoreError("the base's store cannot be written: its disk is full")
+        try:
+            self._append(entry)
+            self._apply(entry)
+        except (sqlite3.OperationalError, OSError) as error:
+            with suppress(sqlite3.DatabaseError):
+                self.db.rollback()
+            self._log_file.is_in_doubt |= self._log.head != self.position
+            try:
+                self._rule_out_failed_commits()
+            except StoreError:
+                raise UncertainCommit(f"the base's store cannot be written: {error}") from error
+            raise
+        self._unchecked_commits += 1
+        self._unchecked_bytes += len(entry.data)
+
+    def _append(self, entry: Entry) -> None:
+        for is_last_try in False, True:
+            try:
+                return self._log.append(entry)
+            except sqlite3.Error as error:
+                self._log_file.is_in_doubt = getattr(error, "sqlite_errorname", "") in AFTER_THE_LAST_FRAME
+                with damage_explained(self._log_file.path):
+                    if is_last_try:
+                        raise
+                self._log_file.condemn(error)
+                self.mend()
+
+    def _apply(self, entry: Entry) -> None:
+        try:
+            with self.db:
+                put_position(self.db, entry.position)
+        except sqlite3.Error as error:
+            self._store.is_in_doubt = getattr(error, "sqlite_errorname", "") in AFTER_THE_LAST_FRAME
+            self._store.condemn(error)  # the log has it, and so will the store that is rebuilt from that
+        self.position, self._statements = entry.position, None
+
+    def _rule_out_failed_commits(self) -> None:
+        """Until that is done nothing more is written, so at most one commit is ever in doubt."""
+        store, log_file = self._store, self._log_file
+        store.is_in_doubt = store.is_in_doubt and not write_over_failed_commit(store.db, store.path)
+        log_file.is_in_doubt = log_file.is_in_doubt and not self._log.retract(self.position)
+        if store.is_in_doubt or log_file.is_in_doubt:
+            raise StoreError("the base's store cannot be written: its disk is full, or fails")
+
+    # Mending
+
+    def mend(self) -> None:
+        """Rebuilds whichever copy is lost. Raises StoreError for lack of room, and DamagedStore if both are.
+
+        Even one that is lost may serve, if it is read whole: a deleted file lives on while it is open."""
+        if not (self._store.trouble or self._log_file.trouble):
+            return
+        with self._lock, disk_errors_explained("rebuilt"):
+            if self._closed.is_set():
+                return
+            with suppress(sqlite3.DatabaseError):
+                self.db.rollback()
+            try:
+                if self._store.trouble:
+                    try:
+                        self._rebuild_store()
+                    except Exception as error:
+                        self._log_file.condemn(error)
+                with damage_explained(self._store.path):
+                    if self._log_file.trouble:
+                        self._rebuild_log()
+                    if self._store.trouble:
+                        self._rebuild_store()
+            finally:
+                if self.in_transaction:
+                    for file in self._store, self._log_file:
+                        file.watch.begin_writing(file.watch.wal)
+                    self._begin()
+
+    def scrub(self) -> None:
+        """Reads both copies whole, and mends what it finds. For any thread, and it holds up no commit."""
+        for file in self._store, self._log_file:
+            try:
+                with self.replacing:
+                    db = connect_to_read(file.path)
+                with closing(db):
+                    db.execute("BEGIN")
+                    position_of(db) if file is self._store else SqliteLog(db, file.path)
+                    require_whole_pages(db)
+            except Exception as error:
+                if file in (self._store, self._log_file):
+                    with disk_errors_explained("read"):
+                        file.condemn(error)
+        self.mend()
+
+    def _mend_store(self) -> None:
+        """A reader can do without the log."""
+        try:
+            self.mend()
+        except StoreError:
+            if self._store.trouble:
+                raise
+
+    def _rebuild_store(self) -> None:
+        old = self._store
+        draft = Draft(old.path, old.size_bytes, self._durable).of_store(self._log)
+        with self.replacing:
+            draft.put_in_place()
+            self._open_store(old.path)
+        self._note(f"{old.path} {old.damage}, and has been rebuilt from its commit log")
+
+    def _rebuild_log(self) -> None:
+        old, store = self._log_file, self._store
+        paths.claim_log(store.path)
+        path = paths.log_of(store.path)
+        draft = Draft(path, store.size_bytes, self._durable).of_log(store.db, self.position)
+        with self.replacing:
+            draft.put_in_place()
+            self._open_log(path)
+        self._note(f"{old.path} {old.damage}, and has been rebuilt from the store")
+
+    def _open_store(self, path: Path) -> None:
+        """The old connection goes with its last cursor. SQLite then leaves the files alone, as it has moved."""
+        store = _File(path, self._durable)
+        keep_checksum(store.db)
+        self._store = store
+
+    def _open_log(self, path: Path) -> None:
+        file = _File(path, self._durable)
+        self._log, self._log_file = SqliteLog(file.db, path), file
+
+    def _note(self, text: str) -> None:
+        logger.warning("%s.", text)
+        self.news.append(text)

@@ -1,0 +1,104 @@
+"""What the commit log holds: for each transaction, the statements that made it, chained by hash.
+
+An entry's digest covers the digest before it. So two copies at one position have had the same history, and
+an entry that has been altered, dropped or moved does not fit. The store notes its position inside each commit.
+"""
+
+import json
+import sqlite3
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from hashlib import blake2b
+from typing import Any, NamedTuple
+
+from meshjoin.store.file import count_commit, require_whole
+from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS
+from meshjoin.store.tables import state_of
+
+POSITION = "position"  # a key of the state
+
+Statement = tuple[str, Sequence[object]]
+
+
+class Position(NamedTuple):
+    """Later ones are greater. The time comes first, since a rollback of every copy sets the number back."""
+
+    at_ms: int
+    number: int
+    digest: str
+
+
+class Entry(NamedTuple):
+    position: Position
+    data: bytes
+
+    @classmethod
+    def after(cls, last: Position, now_ms: int, data: bytes) -> "Entry":
+        at_ms, number = max(last.at_ms, int(now_ms)), last.number + 1
+        digest = blake2b(f"{last.digest} {at_ms} {number}\n".encode() + data, digest_size=16).hexdigest()
+        return cls(Position(at_ms, number, digest), data)
+
+    def follows(self, last: Position) -> bool:
+        is_well_formed = isinstance(self.position.at_ms, int) and isinstance(self.data, bytes)
+        return is_well_formed and self == Entry.after(last, self.position.at_ms, self.data)
+
+
+def pack(statements: Sequence[Statement]) -> bytes:
+    """A line of JSON, and then the blobs. In the JSON, a blob is `{"blob": its length}`."""
+    blobs: list[bytes] = []
+
+    def set_aside(blob: Any) -> dict[str, int]:
+        blobs.append(bytes(memoryview(blob)))
+        return {"blob": len(blobs[-1])}
+
+    line = json.dumps(statements, separators=(",", ":"), default=set_aside)
+    return b"".join([line.encode(), b"\n", *blobs])
+
+
+def unpack(data: bytes) -> Iterator[Statement]:
+    end = data.index(b"\n") + 1
+
+    def take(blob: dict[str, int]) -> bytes:
+        nonlocal end
+        end += blob["blob"]
+        return data[end - blob["blob"] : end]
+
+    yield from json.loads(data[:end], object_hook=take)
+
+
+def replay(db: sqlite3.Connection, entries: Iterable[Entry]) -> None:
+    """Inside a transaction, on a connection that keeps the checksums."""
+    for entry in entries:
+        for statement in unpack(entry.data):
+            db.execute(*statement)
+        put_position(db, entry.position)
+
+
+def put_position(db: sqlite3.Connection, position: Position) -> None:
+    noted = json.dumps([position, version_of(db), _schema_checksum(db)])
+    db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", [POSITION, noted])
+    count_commit(db)
+
+
+def position_of(db: sqlite3.Connection) -> Position:
+    """Of the tables in that file. Raises what `file.is_damage` knows."""
+    if version_of(db) >= FIRST_WITH_CHECKSUMS:
+        require_whole(db, "state", "clock")
+    if not (noted := state_of(db, POSITION)):  # it has never had a log
+        [(written_ms,)] = db.execute("SELECT coalesce(max(written_ms), 0) FROM clock")
+        return Position(written_ms, 0, "")
+    position, version, schema_checksum = noted
+    if version > version_of(db) or (version == version_of(db) and schema_checksum != _schema_checksum(db)):
+        raise sqlite3.DatabaseError("its schema is not the one that was written")
+    return Position(*position)
+
+
+def version_of(db: sqlite3.Connection) -> int:
+    return db.execute("PRAGMA user_version").fetchone()[0]
+
+
+def _schema_checksum(db: sqlite3.Connection) -> int:
+    """SQLite would not notice that damage has changed the name or the type of a column."""
+    ours = "type = 'table' AND name != 'commits' AND name NOT GLOB 'sqlite_*'"
+    made = db.execute(f"SELECT CAST(sql AS BLOB) FROM sqlite_master WHERE {ours} ORDER BY name")
+    return zlib.crc32(b"".join(sql or b"" for (sql,) in made))

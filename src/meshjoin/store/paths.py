@@ -1,0 +1,108 @@
+"""Where the two copies lie, and who may write them.
+
+The log is `base.commits`, beside `base.sqlite`. To put it on a second disk, a link takes its place, so whatever
+can find the store can find its log. A link beside the log points back, lest a copy of the folder share it.
+"""
+
+import fcntl
+import os
+import weakref
+from pathlib import Path
+
+from meshjoin import disk
+from meshjoin.store.errors import StoreInUse, UnreadableStore
+
+ENDINGS = "", "-wal", "-shm"  # of the files that make up one database
+REPLACED = ".replaced"
+
+
+def log_of(store_path: Path) -> Path:
+    """The file itself, wherever that is."""
+    return _link_of(store_path).resolve()
+
+
+def place_log(store_path: Path, log_path: Path) -> None:
+    """From now on the log is that file. No base may be running, and the store must not be behind the log."""
+    link, log_path = _link_of(store_path), log_path.resolve()
+    if log_path == log_of(store_path):
+        return
+    if log_path.is_dir() or not log_path.parent.is_dir():
+        raise OSError(f"the commit log must be a file in a folder that exists, and {log_path} is not")
+    _require_unshared(store_path, log_path)
+    remove_log(store_path)
+    link.unlink(missing_ok=True)
+    link.symlink_to(log_path)
+    disk.sync(link.parent)
+
+
+def claim_log(store_path: Path) -> None:
+    """Raises UnreadableStore if the log is that of another folder."""
+    if not _link_of(store_path).is_symlink():
+        return
+    _require_unshared(store_path, log_path := log_of(store_path))
+    if _owner_of(log_path).resolve() != store_path.resolve():
+        log_path.parent.mkdir(exist_ok=True)
+        _owner_of(log_path).unlink(missing_ok=True)
+        _owner_of(log_path).symlink_to(store_path.resolve())
+
+
+def remove_log(store_path: Path) -> None:
+    """Unless it is another folder's. A link to it stays."""
+    if not _other_owner(store_path, log_path := log_of(store_path)):
+        remove(log_path)
+        _owner_of(log_path).unlink(missing_ok=True)
+
+
+def remove(path: Path) -> None:
+    """The database first: a kill must not leave it without its latest commits, to pass for whole."""
+    for ending in ENDINGS:
+        Path(f"{path}{ending}").unlink(missing_ok=True)
+
+
+def set_aside(path: Path) -> None:
+    """In the place of the last that was."""
+    if not path.exists():
+        return
+    remove(aside := Path(f"{path}{REPLACED}"))
+    for ending in ENDINGS[:2]:
+        if (part := Path(f"{path}{ending}")).exists():
+            part.replace(f"{aside}{ending}")
+
+
+class WritersLock:
+    """Two writers would each take the other's commits for damage. The kernel releases it with the process."""
+
+    def __init__(self, store_path: Path) -> None:
+        descriptor = os.open(f"{store_path}.lock", os.O_RDONLY | os.O_CREAT, 0o666)
+        self._close = weakref.finalize(self, os.close, descriptor)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self.close()
+            raise StoreInUse(f"another base is running on {store_path}") from None
+
+    def close(self) -> None:
+        self._close()
+
+
+def _link_of(store_path: Path) -> Path:
+    return store_path.with_suffix(".commits")
+
+
+def _owner_of(log_path: Path) -> Path:
+    return Path(f"{log_path}.owner")
+
+
+def _other_owner(store_path: Path, log_path: Path) -> Path | None:
+    """One that has been moved or lost no longer counts."""
+    other = _owner_of(log_path).resolve()
+    is_other = _owner_of(log_path).is_symlink() and other != store_path.resolve()
+    return other if is_other and log_of(other) == log_path else None
+
+
+def _require_unshared(store_path: Path, log_path: Path) -> None:
+    if other := _other_owner(store_path, log_path):
+        raise UnreadableStore(
+            f"{log_path} is the commit log of {other}. Give {store_path} one of its own with --commit-log, "
+            f"or delete the link {_link_of(store_path)}. Nothing has been changed"
+        )

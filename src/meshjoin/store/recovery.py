@@ -1,0 +1,213 @@
+"""Brings the store and its log into step, while no base has them open.
+
+The later of the two is the truth, unless it is damaged. The other is replayed up to it, or else rebuilt from
+it. What a rebuild displaces is set aside, since it may be somebody's only backup. If both are missing there
+is nothing to do, and if both are old nothing here can tell: that is the loss of every copy.
+"""
+
+import logging
+import sqlite3
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from meshjoin.store import paths
+from meshjoin.store.entries import Position, position_of, replay, version_of
+from meshjoin.store.errors import DamagedStore, StoreError, UnreadableStore
+from meshjoin.store.file import (
+    begin_checksums,
+    connect,
+    connect_to_read,
+    is_damage,
+    is_in_wal_mode,
+    keep_checksum,
+    require_own_wal,
+    require_whole_pages,
+    size_of,
+)
+from meshjoin.store.log import SqliteLog
+from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, SCHEMA_VERSION, migrate
+from meshjoin.store.rebuilding import Draft
+from meshjoin.store.tables import MESH, SCHEMA, has_schema, mark_of, state_of
+
+QUICKLY_READ_BYTES = 16 << 20  # a start reads all of a copy up to this size. A larger one is read later
+ANY_SIZE = 2**62
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Copy:
+    """As it was found."""
+
+    path: Path
+    db: sqlite3.Connection | None = None
+    position: Position | None = None  # None if it is missing or damaged
+    version: int = 0
+    mesh: bytes | None = None
+    is_in_wal_mode: bool = False  # a copy by VACUUM INTO is not
+    log: SqliteLog | None = None
+    damage: Exception | None = None
+
+    @property
+    def rank(self) -> tuple[int, int, bool]:
+        at_ms, number, _ = self.position or (-1, 0, "")
+        return at_ms, number, self.version == SCHEMA_VERSION
+
+    @property
+    def trouble(self) -> str:
+        if self.damage:
+            return f"damaged ({self.damage})"
+        return "an old copy" if self.position else "missing"
+
+    def condemn(self, error: Exception) -> None:
+        if not is_damage(error):
+            raise error
+        self.position, self.damage = None, error
+
+
+def recover(path: Path, key: bytes = b"", durable: bool = True, read_up_to_bytes: int = 0) -> list[str]:
+    """Leaves both copies sound, in step and of the present version, or both missing. Says what it rebuilt.
+
+    Hold the `WritersLock`. Raises UnreadableStore, or StoreError for a disk that is full or fails."""
+    if path.is_symlink():
+        raise UnreadableStore(
+            f"{path} is a link. Put the store itself in its place, with its -wal and -shm if it has any, "
+            "and resume the run. To use another disk, move the whole run folder. Nothing has been changed"
+        )
+    with disk_errors_explained("opened"):
+        paths.claim_log(path)
+        news: list[str] = []
+        for _ in range(8):  # each step leaves less to do, unless the disk garbles what it is given
+            with ExitStack() as stack:
+                store = _examine(stack, path, read_up_to_bytes, is_log=False)
+                log = _examine(stack, paths.log_of(path), read_up_to_bytes, is_log=True)
+                _require_one_mesh(store, log, key)
+                if _take_a_step(store, log, durable, news):
+                    for text in news:
+                        logger.warning("%s.", text)
+                    return news
+    raise StoreError(f"{path} and its commit log do not stay as they are written")
+
+
+def create(path: Path, key: bytes, durable: bool) -> None:
+    """An empty store and its log, where `recover` has found neither."""
+    with disk_errors_explained("opened"), closing(connect(":memory:", isolation_level=None)) as db:
+        db.executescript(f"{SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};")
+        begin_checksums(db)
+        keep_checksum(db)
+        db.execute("INSERT INTO state VALUES (?, ?)", [MESH, mark_of(key)])
+        Draft(log_path := paths.log_of(path), 0, durable).of_log(db, position_of(db)).put_in_place()
+        with closing(connect_to_read(log_path)) as log:
+            Draft(path, 0, durable).of_store(SqliteLog(log, log_path)).put_in_place()
+
+
+@contextmanager
+def disk_errors_explained(done: str) -> Iterator[None]:
+    try:
+        yield
+    except (sqlite3.OperationalError, OSError) as error:
+        raise StoreError(f"the base's store cannot be {done}: {error}") from error
+
+
+def _examine(stack: ExitStack, path: Path, read_up_to_bytes: int, is_log: bool) -> _Copy:
+    copy = _Copy(path)
+    try:
+        require_own_wal(path)
+        if not (path.exists() and path.stat().st_size):
+            return copy
+        copy.is_in_wal_mode = is_in_wal_mode(path)
+        copy.db = db = stack.enter_context(closing(connect_to_read(path)))
+        if not db.execute("SELECT 1 FROM sqlite_master").fetchall():
+            return copy
+        copy.version = version_of(db)
+        copy.log = SqliteLog(db, path) if is_log else None
+        position, copy.mesh = copy.log.head if copy.log else position_of(db), state_of(db, MESH)
+        if FIRST_WITH_CHECKSUMS <= copy.version <= SCHEMA_VERSION and size_of(db) <= read_up_to_bytes:
+            require_whole_pages(db)
+        copy.position = position
+    except Exception as error:
+        copy.condemn(error)
+    return copy
+
+
+def _require_one_mesh(store: _Copy, log: _Copy, key: bytes) -> None:
+    own = mark_of(key) if key else log.position and log.mesh
+    for copy, what in (store, "store"), (log, "commit log"):
+        if own and copy.position and copy.mesh not in (own, None):
+            raise UnreadableStore(
+                f"{copy.path} is the {what} of another run, or mesh.key is not this run's. Move it away, "
+                "and resume the run. Nothing has been changed"
+            )
+
+
+def _take_a_step(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> bool:
+    """Returns whether none was needed. A copy that proves damaged gives way to the other."""
+    is_in_step = (store.position, store.version) == (log.position, log.version)
+    while store.position or log.position:
+        is_store_ahead = store.rank > log.rank or (is_in_step and store.is_in_wal_mode)
+        try:
+            if not is_store_ahead:
+                _mend_store(store, log, durable, news)
+            elif store.version != SCHEMA_VERSION:
+                _migrate(store)
+            elif is_in_step and log.is_in_wal_mode:
+                return True
+            else:
+                _mend_log(store, log, durable, news)
+            return False
+        except Exception as error:
+            (store if is_store_ahead else log).condemn(error)
+            is_in_step = False
+    if store.db and store.version not in range(OLDEST_VERSION, SCHEMA_VERSION + 1):
+        has_schema(store.db, store.path, OLDEST_VERSION)  # which says so
+    if store.damage or log.damage:
+        raise DamagedStore(
+            f"{store.path} is {store.trouble}, and its commit log {log.path} is {log.trouble}. Move both away "
+            "with their -wal and -shm, put a backup or nothing in the store's place, and resume the run"
+        )
+    paths.remove(store.path)
+    return True
+
+
+def _mend_store(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> None:
+    assert log.log and log.db
+    has_schema(log.db, log.path, OLDEST_VERSION)
+    entries = log.log.read(store.position) if store.position and store.version == log.version else None
+    if entries and store.is_in_wal_mode:  # as after a kill between the two writes
+        try:
+            with closing(connect(store.path, isolation_level=None)) as db, db:
+                keep_checksum(db)
+                db.execute("BEGIN IMMEDIATE")
+                replay(db, entries)
+            if len(entries) > 1:
+                news.append(f"{store.path} was an old copy, and has been brought up to date from its commit log")
+            return
+        except Exception as error:
+            store.condemn(error)
+    draft = Draft(store.path, size_of(log.db), durable).of_store(log.log)
+    if store.position != log.position:
+        paths.set_aside(store.path)
+        news.append(f"{store.path} was {store.trouble}, and has been rebuilt from its commit log")
+    draft.put_in_place()
+
+
+def _mend_log(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> None:
+    assert store.db and store.position
+    draft = Draft(log.path, size_of(store.db), durable).of_log(store.db, store.position)
+    if log.position != store.position and (log.position or log.damage or store.position.number):
+        paths.set_aside(log.path)
+        news.append(f"{log.path} was {log.trouble}, and has been rebuilt from the store")
+    draft.put_in_place()
+
+
+def _migrate(store: _Copy) -> None:
+    """The log is then of another version, and is made anew."""
+    assert store.db
+    has_schema(store.db, store.path, OLDEST_VERSION)
+    with closing(connect(store.path, isolation_level=None)) as db:
+        try:
+            migrate(db)
+        except sqlite3.OperationalError as error:  # of the step, or of the disk: not of the store
+            raise StoreError(f"the base's store cannot be upgraded: {error}") from error

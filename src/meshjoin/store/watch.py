@@ -1,0 +1,50 @@
+"""Notices that a database has been deleted, replaced or written to by anything but this process.
+
+It takes three calls of `stat`, and opens nothing: to close a handle would drop SQLite's locks on the file.
+It cannot see a write that coincides with one of our own, nor a disk that changes bytes by itself.
+Those are found by the checksums.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+Stamp = tuple[int, ...]  # inode, size and the time of the last write; or only the first; or nothing if missing
+
+
+class Watch:
+    def __init__(self, path: Path) -> None:
+        """While this process has it open."""
+        self.file, self.wal, index = str(path), f"{path}-wal", f"{path}-shm"
+        self._stamps: dict[str, Stamp] = {name: _stamp(name)[:1] for name in (self.file, self.wal, index)}
+        self.end_writing(self.file)
+        self.end_writing(self.wal)
+
+    def is_disturbed(self) -> bool:
+        """For any thread. A disk that fails to answer has shown nothing, and is SQLite's trouble to report."""
+        with suppress(OSError):
+            for name in self._stamps:
+                before, now, after = self._stamps[name], _stamp(name), self._stamps[name]
+                if before is after and now[: len(after) or 1] != after:
+                    return True
+        return False
+
+    def begin_writing(self, name: str) -> None:
+        self._stamps[name] = self._stamps[name][:1]
+
+    def end_writing(self, name: str) -> None:
+        """The file's time is set back by a tick, or a write within the same tick would not show."""
+        with suppress(OSError):
+            status = os.stat(name)
+            if (status.st_ino,) == self._stamps[name]:
+                with suppress(PermissionError):
+                    os.utime(name, ns=(status.st_atime_ns, status.st_mtime_ns - 1))
+                self._stamps[name] = (status.st_ino, *_stamp(name)[1:])
+
+
+def _stamp(name: str) -> Stamp:
+    try:
+        status = os.stat(name)
+    except FileNotFoundError:
+        return ()
+    return status.st_ino, status.st_size, status.st_mtime_ns
