@@ -59,7 +59,7 @@ def test_stations_get_metres_from_the_base_and_keep_their_names(tmp_path):
 def test_readings_keep_their_real_times_and_fall_after_the_warm_up(tmp_path):
     scenario, _ = imported(tmp_path, **ALLOWED)
     ts, settings = scenario.readings[1].ts.tolist(), scenario.deployment.settings
-    assert scenario.origin.start == datetime(2026, 3, 1, 13, tzinfo=UTC)
+    assert scenario.origin.start == datetime(2026, 3, 1, tzinfo=UTC)
     assert scenario.origin.time_of(ts[1]) == datetime(2026, 3, 1, 14, 5, 10, tzinfo=UTC)
     assert settings.warmup_ms <= ts[0] < ts[-1] < settings.duration_ms
 

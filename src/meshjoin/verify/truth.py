@@ -44,6 +44,19 @@ _SPATIAL = """
     CREATE MACRO st_within(a, geometry) AS lies_within(a.x, a.y, geometry);
     CREATE MACRO st_contains(geometry, a) AS lies_within(a.x, a.y, geometry)"""
 
+# docs/sql.md, "Dates and times". Each type takes its own way through text, to the type of DuckDB's answer.
+_CALENDAR = """
+    CREATE MACRO unix_ms(ms) AS CASE WHEN ms < 1e12 THEN ms + ({start_ms}) ELSE ms END;
+    CREATE MACRO epoch_ms(x) AS cast_to_type(
+        CASE WHEN typeof(system.main.epoch_ms(x)) = 'TIMESTAMP'
+                THEN make_timestamp_ms(unix_ms(x::TEXT::BIGINT))::TEXT
+            WHEN typeof(x) = 'DATE' OR typeof(x) LIKE 'TIMESTAMP%'
+                THEN (system.main.epoch_ms(x)::TEXT::BIGINT - ({start_ms}))::TEXT
+            ELSE system.main.epoch_ms(x)::TEXT END,
+        system.main.epoch_ms(x));
+    CREATE MACRO to_timestamp(s) AS system.main.to_timestamp(s)
+        + to_milliseconds(CASE WHEN s::DOUBLE < 1e9 THEN {start_ms} ELSE 0 END)"""
+
 
 @dataclass(frozen=True, eq=False)
 class Meaning:
@@ -84,6 +97,8 @@ class Truth:
         self.db.execute("SET enable_external_access = false; SET enable_progress_bar = false")
         self.db.create_function("lies_within", lies_within)
         self.db.execute(_SPATIAL)
+        if (start_ms := deployment.settings.start_unix_ms) is not None:
+            self.db.execute(_CALENDAR.format(start_ms=start_ms))
         self._tables = deployment.settings.tables
         nodes = _nodes(deployment)
         self._static = {name.lower() for name in nodes.column_names}

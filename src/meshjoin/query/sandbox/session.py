@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import count
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -47,6 +48,7 @@ class Prepared:
 class Sandbox:
     def __init__(self, deployment: Deployment) -> None:
         self.nodes = nodes = nodes_table(deployment)
+        self._start_unix_ms = deployment.settings.start_unix_ms
         self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
         self._static = {fold_case(name): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
         self._static[NODES_TABLE] = nodes
@@ -69,7 +71,7 @@ class Sandbox:
             query = parse(select)
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
             check_ordering(query, self._columns)
-            empty = ask("run", select, self._tables(tables, self.no_readings, more))
+            empty = self._ask("run", select, self._tables(tables, self.no_readings, more))
             if empty.num_columns > MOST_COLUMNS:
                 raise Refusal({}, f"an answer may have at most {MOST_COLUMNS:,} columns")
         except Refusal as refusal:
@@ -103,7 +105,7 @@ class Sandbox:
         limit_s: float = TIME_LIMIT_S,
     ) -> pa.Table:
         """The answer over one window's readings. Raises QueryFailed."""
-        answer = ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s=limit_s)
+        answer = self._ask("run", prepared.select, self._tables(prepared.tables, readings, more), limit_s)
         return answer.rename_columns(prepared.schema.names)
 
     def columns_of(self, tables: Iterable[str]) -> dict[str, list[tuple[str, str | None]]]:
@@ -120,7 +122,7 @@ class Sandbox:
             check_collations(listing.tree)
             if pa.string() in listing.schema.types:
                 select = f"SELECT typeof(any_value(COLUMNS(*))) FROM (\n{listing.select}\n)"
-                types = ask("run", select, self._tables(listing.tables, self.no_readings, None))
+                types = self._ask("run", select, self._tables(listing.tables, self.no_readings, None))
                 check_types(listing.schema, [column[0].as_py() for column in types.columns])
         except Refusal as refusal:
             raise _placed(listing.select, statement, refusal.offset_bytes, refusal.problem) from None
@@ -138,7 +140,7 @@ class Sandbox:
     def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """Earlier versions admitted those too. A plan that is too large to read is let through."""
         try:
-            plan = ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
+            plan = self._ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
             if len(plan) <= LARGEST_TREE_BYTES:
                 check_possible(_read_plan(plan))
         except Refusal as refusal:
@@ -153,7 +155,7 @@ class Sandbox:
         codes = pointed_codes(self._static.get(name, self.nodes) for name in sorted(tables))
         try:
             if any(codes.values()):
-                check_casts(prepared.tree, _read_plan(ask("bind", prepared.select, tables)), codes)
+                check_casts(prepared.tree, _read_plan(self._ask("bind", prepared.select, tables)), codes)
         except Refusal as refusal:
             raise _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
@@ -168,6 +170,9 @@ class Sandbox:
             names = {name for name, column in static.items() if _identifies(column) and not column.null_count}
             columns = Columns(self._sensors.keys(), static.keys(), {"node", *names})
         return is_steady(prepared.tree, columns)
+
+    def _ask(self, verb: str, select: str, tables: dict[str, pa.Table], limit_s: float = TIME_LIMIT_S) -> Any:
+        return ask(verb, select, tables, self._start_unix_ms, limit_s=limit_s)
 
     def _tables(
         self, names: Iterable[str], readings: Readings, more: Mapping[str, pa.Table] | None

@@ -4,7 +4,7 @@ DuckDB's own limits do not hold for work inside a single expression: `range(5000
 12 s under limits of 200 MB and 2 s. So the kernel sets the limits, and it is this process that dies of
 a query, never the base. Time is processor time, so a machine that is busy or frozen fails no query.
 
-Nothing is kept between requests: each brings the tables that it reads.
+Nothing is kept between requests: each brings the tables that it reads, and its mesh's calendar.
 """
 
 import json
@@ -21,6 +21,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from meshjoin.query.sandbox.calendar import calendar_macros
 from meshjoin.query.sandbox.polygons import Polygons
 
 PROCESS_BYTES = 1 << 30
@@ -62,24 +63,25 @@ class Engine:
         )
         self._polygons = Polygons(self._db)
         self._db.execute(SETUP)
+        self._start_unix_ms: int | None = None
 
     def parse(self, select: str) -> str:
         sql = "SELECT json_serialize_sql(?, skip_null := true, skip_empty := true)"
         [(tree,)] = self._db.execute(sql, [select]).fetchall()
         return str(tree)
 
-    def bind(self, select: str, tables: dict[str, pa.Table]) -> str:
+    def bind(self, select: str, tables: dict[str, pa.Table], start_unix_ms: int | None = None) -> str:
         """The plan, which shows the casts that DuckDB adds."""
         sql = "SELECT json_serialize_plan(?, skip_null := true, skip_empty := true)"
-        with self._reading(tables):
+        with self._reading(tables, start_unix_ms):
             [(plan,)] = self._db.execute(sql, [select]).fetchall()
         return str(plan)
 
-    def run(self, select: str, tables: dict[str, pa.Table]) -> pa.Table:
+    def run(self, select: str, tables: dict[str, pa.Table], start_unix_ms: int | None = None) -> pa.Table:
         db = self._db
         if [statement.type for statement in db.extract_statements(select)] != [duckdb.StatementType.SELECT]:
             raise duckdb.PermissionException("a query must be a single SELECT")
-        with self._reading(tables):
+        with self._reading(tables, start_unix_ms):
             answer = self._answer(select)
         try:
             answer.validate(full=True)
@@ -94,8 +96,11 @@ class Engine:
         return answer
 
     @contextmanager
-    def _reading(self, tables: dict[str, pa.Table]) -> Iterator[None]:
+    def _reading(self, tables: dict[str, pa.Table], start_unix_ms: int | None) -> Iterator[None]:
         db = self._db
+        if start_unix_ms != self._start_unix_ms:
+            db.execute(calendar_macros(start_unix_ms))
+            self._start_unix_ms = start_unix_ms
         try:
             self._polygons.offer(tables.values())
             for name, table in tables.items():

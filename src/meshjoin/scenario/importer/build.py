@@ -15,7 +15,7 @@ from meshjoin.scenario.importer.stations import as_stations, usable_stations
 from meshjoin.scenario.model import LARGEST_SETTING, Origin, Scenario
 from meshjoin.scenario.read import read_queries
 
-ALIGNMENT = timedelta(hours=1)  # windows count from the start, so this makes them fall on the clock's minutes
+ALIGNMENT = timedelta(days=1)  # windows count from the start, so this makes them fall on the UTC clock
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
