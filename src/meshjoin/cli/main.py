@@ -6,9 +6,11 @@ Exit codes: 0 all is well, 1 a check failed or the base refused, 2 bad input, 3 
 """
 
 import sys
+from typing import Annotated
 
 import typer
 
+from meshjoin import __version__
 from meshjoin.cli import (
     bench,
     explain,
@@ -56,8 +58,18 @@ app.command()(soak.soak)
 app.command()(bench.bench)
 
 
+def _print_version(is_asked: bool) -> None:
+    if is_asked:
+        print(f"meshjoin {__version__}")
+        raise typer.Exit
+
+
 @app.callback()
-def meshjoin() -> None:
+def meshjoin(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
     """Continuous SQL joins inside a mesh of battery-powered sensor nodes."""
 
 

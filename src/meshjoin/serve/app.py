@@ -2,7 +2,6 @@
 check are open; everything else needs a token, and every failure has the same body, with a reason.
 """
 
-from importlib.metadata import version
 from mimetypes import guess_type
 from pathlib import Path
 from typing import Any
@@ -13,6 +12,7 @@ from fastapi.responses import PlainTextResponse
 from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
+from meshjoin import __version__
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
@@ -38,7 +38,7 @@ ANY_PROBLEM = NO_TOKEN | problems(
 def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
     app = FastAPI(
         title="meshjoin",
-        version=version("meshjoin"),
+        version=__version__,
         summary="Continuous joins inside a mesh of sensor nodes.",
         docs_url=None,  # those pages fetch their scripts from the internet
         redoc_url=None,
