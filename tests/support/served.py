@@ -3,9 +3,7 @@
 import signal
 import subprocess
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -15,14 +13,13 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from meshjoin.cli.run import INTERRUPTED
 from meshjoin.emulator.run_folder import FAILURES_NAME
-from meshjoin.emulator.virtual import Simulation
+from meshjoin.lab.served import ServedSimulation
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe, Weather
 from meshjoin.scenario.model import Fault, Origin, ScheduledQuery
 from meshjoin.scenario.write import write_scenario
-from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
+from meshjoin.serve.access import ACCESS_NAME, Access
 from meshjoin.serve.client import Client
-from meshjoin.serve.service import serve
 
 PATIENCE_S = 120  # only a failing test waits this long
 WARMUP_S = 180
@@ -74,34 +71,14 @@ class Served:
         return False
 
 
-class VirtualMesh(Served):
-    """The service's host. Time passes only when a test says so, on one thread that is the base's loop."""
-
+class VirtualMesh(Served, ServedSimulation):
     def __init__(self, folder, broker=None, change=lambda scenario: scenario, strategy="auto"):
-        self.folder, self._broker = folder, broker
-        self._loop = ThreadPoolExecutor(1)
-        scenario = change(dry_basin(folder))
-        self._simulation = self._loop.submit(Simulation, scenario, folder, strategy).result()
-        self.deployment, self.store_path = scenario.deployment, self._simulation.store_path
-        self.calls = 0
-        self._port = reserve_port(LOOPBACK, 0)
-        self.access = Access.new(*self._port.getsockname())
-        self.advance(1)
-        self.start_service()
-
-    @property
-    def now_ms(self):
-        return self._simulation.now_ms
+        self.folder, self.calls = folder, 0
+        super().__init__(change(dry_basin(folder)), folder, strategy, broker)
 
     def call(self, function):
         self.calls += 1
-        return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
-
-    def look(self, function):
-        return self.call(function)
-
-    def advance(self, seconds):
-        self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
+        return super().call(function)
 
     def rain(self):
         self._simulation.world.storm(0, 0, 1e6, 10**9, {"rain": {0: 250}, "soil": {0: 990}})
@@ -126,24 +103,6 @@ class VirtualMesh(Served):
         """Enough of an emulator for the console."""
         motes = self._simulation.world.motes
         return [], self.call(lambda *_: {n: mote.device.usage().peak_ram_bytes for n, mote in motes.items()})
-
-    def start_service(self):
-        self._stop = threading.Event()
-        self._service = threading.Thread(
-            target=serve, args=[self, self.access, ORIGIN, self._broker, self._stop]
-        )
-        self._service.start()
-        eventually(self.is_up)
-
-    def stop_service(self):
-        self._stop.set()
-        self._service.join()
-
-    def close(self):
-        self.stop_service()
-        self._loop.submit(self._simulation.finish).result()
-        self._loop.shutdown()
-        self._port.close()
 
 
 class LiveMesh(Served):

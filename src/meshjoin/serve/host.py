@@ -35,7 +35,9 @@ class Emulator(Protocol):
 class Host(Protocol):
     deployment: Deployment
     store_path: Path
-    now_ms: int
+
+    @property
+    def now_ms(self) -> int: ...
 
     @property
     def emulator(self) -> Emulator: ...
