@@ -13,8 +13,8 @@ import pyarrow.parquet as pq
 import pytest
 from playwright.sync_api import expect
 
-from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import clear
+from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.access import Access
 from tests.support.browser import browsing, tile
 from tests.support.commands import meshjoin

@@ -3,9 +3,9 @@ from pathlib import Path
 
 import pytest
 
-from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.run_folder import RunFolder, clear
 from meshjoin.emulator.virtual import Simulation
+from meshjoin.folder_lock import FolderLock
 from meshjoin.lab.review.played import scenario_folder
 from meshjoin.scenario.model import ScenarioError
 from tests.support.known_issues import promised

@@ -44,7 +44,7 @@ def dump_of(path):
 
 def add_step(monkeypatch, folder, sql):
     (step := folder / "step.sql").write_text(sql)
-    monkeypatch.setattr(migrations, "STEPS", [*migrations.STEPS, step])
+    monkeypatch.setattr(migrations, "STEPS", migrations.STEPS | {migrations.SCHEMA_VERSION + 1: step})
     monkeypatch.setattr(migrations, "SCHEMA_VERSION", migrations.SCHEMA_VERSION + 1)
 
 

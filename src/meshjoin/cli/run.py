@@ -191,8 +191,8 @@ def run(
 def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
     """Of a run that has finished, so that its base no longer can. True if no report is left."""
     from meshjoin.base.results.archive import Archive
-    from meshjoin.emulator.folder_lock import FolderLock
     from meshjoin.emulator.run_folder import STORE_NAME, facts_of
+    from meshjoin.folder_lock import FolderLock
     from meshjoin.scenario.fingerprint import require_scenario
     from meshjoin.serve.logs import log_to
     from meshjoin.serve.mqtt import Publisher

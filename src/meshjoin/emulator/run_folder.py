@@ -26,8 +26,8 @@ from meshjoin import disk
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
-from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.found import Found
+from meshjoin.folder_lock import FolderLock
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace

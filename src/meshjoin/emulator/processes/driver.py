@@ -22,7 +22,6 @@ from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
 from meshjoin.emulator.flash import last_change_ms
-from meshjoin.emulator.folder_lock import FolderLock
 from meshjoin.emulator.losses import ends_of
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
@@ -50,6 +49,7 @@ from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
 from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, key_of, stopped_run
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
+from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Fault, Scenario
 

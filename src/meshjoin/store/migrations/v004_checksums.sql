@@ -29,3 +29,9 @@ DROP TABLE old_recalled;
 CREATE INDEX recalled_by_time ON recalled (last_ms, first_ms);
 
 CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
+UPDATE answers SET data = with_crc32(data);
+UPDATE questions SET answer = with_crc32(answer);
+
+-- The catalog has a version, which rises with each change. One that holds anything is past 0.
+INSERT INTO state SELECT 'catalog version', '1'
+    WHERE EXISTS (SELECT 1 FROM queries UNION ALL SELECT 1 FROM lookups UNION ALL SELECT 1 FROM questions);
