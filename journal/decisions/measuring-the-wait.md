@@ -9,7 +9,8 @@ the link estimator seemed to mend three incidents, and gained nothing on new see
 |---|---|
 | the delay of the first report | a window that may rightly name a dead source is often held until its deadline, in case that returns |
 | what the base itself calls urgent | a design could gain by believing more sources to be cut off, and the figure would change its meaning with every design |
-| **what the base lacks, less whom the verifier would excuse** | it rests on the faults, and on nothing that the base believes |
+| the sources that the base would ask, less whom the verifier would excuse | tried first. A pair may wait on the living partner of a dead source, although a report may name the dead one |
+| **the unsettled pairs of which the verifier would excuse neither source** | it rests on the faults, and on nothing that the base believes |
 
 The stopwatch looks at the base's open windows twice a second, and changes no frame. So a wait is up to 0.5 s too long. No wait is shorter than
 the time until its window is opened, which is when the wave is in, or after 15 s.
