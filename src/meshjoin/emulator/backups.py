@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from meshjoin import disk
+from meshjoin.store import paths
 from meshjoin.store.file import FRAME_HEADER, LOG_HEADER, damage_explained
 
 BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
@@ -133,7 +134,9 @@ class Backups:
             self._path(ms, "log").unlink(missing_ok=True)
 
     def _remove_store(self) -> None:
+        """Every copy. The store that is put back is given a new commit log when it is next opened."""
         self._identity = None
+        paths.remove_log(self._store_path)
         for ending in ("-wal", "-shm", ""):
             Path(f"{self._store_path}{ending}").unlink(missing_ok=True)
 

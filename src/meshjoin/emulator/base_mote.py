@@ -7,7 +7,7 @@ starts, it is first given what its store lacks of that copy, however that was lo
 
 import sqlite3
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import AbstractContextManager, closing, suppress
 from functools import partial
 from itertools import dropwhile
 from typing import Any
@@ -16,7 +16,7 @@ from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import BACK_UP_EVERY_MS, Backups
 from meshjoin.emulator.energy import Batteries
-from meshjoin.emulator.losses import Losses, Progress, ends_of, key_of
+from meshjoin.emulator.losses import Losses, ends_of, key_of
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
@@ -24,7 +24,7 @@ from meshjoin.emulator.readers import unsettled
 from meshjoin.emulator.run_folder import RunFolder
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.serve.cursors import Cursors
-from meshjoin.store.file import StoreWatch, once_not_in_use, require_own_log
+from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import NUMBERS_PER_MS, CatalogCopy, Store
 
 IN_TRANSIT_MS = (
@@ -51,15 +51,11 @@ class BaseMote(Mote):
         self.planned_losses = {key_of(fault) for fault in scenario.faults if station.node in fault.nodes}
         self.number_now: Callable[[], int] = lambda: 0
         """In a resumed run, the clock that the base takes its numbers from."""
-        self.judged: Progress = (0, 0)
-        """Of the store, when it was last looked at for a restore."""
         self._note_outage = note_outage
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
         self._backups = Backups(folder.store_path, scenario.longest_back_ms, durably=folder.can_be_resumed)
         self._deployment = scenario.deployment
-        self._watch = StoreWatch(folder.store_path)
-        self._is_starting = False  # from a boot until the next backup
         self._last_report = 0  # that the store has been seen to hold
 
     def start(self, device: Device) -> None:
@@ -73,10 +69,10 @@ class BaseMote(Mote):
             self._give_orders()
 
     def note_changes(self) -> CatalogCopy:
-        """Returns what the store holds, but for tables that were known. On a full disk
-        it may not open even for reading. It then counts as empty, which at worst repeats something."""
+        """Returns what the store holds, but for tables that were known. One that cannot be read counts
+        as empty, which at worst repeats something."""
         stored = CatalogCopy()
-        with suppress(sqlite3.OperationalError):
+        with self._unless_unreadable():
             stored = self._own_archive().catalog(self.confirmed.tables_version)
             self._note_progress()
         self.confirmed.note(stored)
@@ -84,25 +80,17 @@ class BaseMote(Mote):
         self.orders = list(dropwhile(lambda order: order.is_done(records), self.orders))
         return stored
 
-    def is_store_disturbed(self) -> bool:
-        """By hand, in a live run. Nothing may open it then until the base has died and its log is checked."""
-        return self._folder.can_be_resumed and self._watch.is_disturbed()
-
-    def accept_store(self) -> None:
-        """As it is now, while the base is not writing. Raises UnreadableStore if its log is another's."""
-        if self.is_store_disturbed():
-            require_own_log(self._folder.store_path)
-        self._watch.forget()
+    def recover(self, is_thorough: bool = False) -> None:
+        """While the base is down, and before its store is believed: one copy may have been lost."""
+        folder = self._folder
+        folder.insist(folder.archive().recover, b"", folder.can_be_resumed, is_thorough)
 
     def note_restore(self, at_ms: int) -> None:
-        """While the base is down. If its store is not as it was left, that is recorded as a rollback.
+        """While the base is down. If neither copy is as it was left, that is recorded as a rollback.
 
         What it took is logged first, and all else in one later entry. Until then any step may recur."""
-        if self._folder.can_be_resumed:
-            require_own_log(self._folder.store_path)
-        self._watch.forget()
         archive, losses = self._folder.insist(self._own_archive), self.losses
-        self.judged = found = self._folder.insist(archive.progress)
+        found = self._folder.insist(archive.progress)
         if not losses.is_restore(found):
             return
         self._publish_again()
@@ -127,6 +115,7 @@ class BaseMote(Mote):
     def _spoil(self, fault: Fault) -> None:
         """Only once, though a run resumes inside the fault: by then a backup may be in the store's place.
         So it is logged first. If a kill cuts it short, a store that is left counts as restored by hand."""
+        self.recover(is_thorough=self._folder.can_be_resumed)
         if not self.losses.has_struck(fault):
             self.note_restore(self._agenda.now_ms - 2)
             self.note_changes()
@@ -144,7 +133,6 @@ class BaseMote(Mote):
             back_ms = self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
             if back_ms < fault.back_ms:
                 self.losses.shortened_ms.append((fault.start_ms, back_ms))
-        self._watch.forget()
         self.losses.disowned.append(self._folder.insist(self._numbers_lost))
         self.losses.seen = self._folder.insist(self._folder.archive().progress)
         self._folder.write_ahead()
@@ -172,8 +160,12 @@ class BaseMote(Mote):
         """While the base is down."""
         folder = self._folder
         arguments = folder.store_path, folder.can_be_resumed, 0, folder.kept_key(), self._given_out
-        with closing(once_not_in_use(lambda: Store(*arguments))) as store:
+        with closing(Store(*arguments)) as store:
             write(store)
+
+    def _unless_unreadable(self) -> AbstractContextManager[None]:
+        """On a full disk it may not open even for reading. And a running base may be about to rebuild it."""
+        return suppress(sqlite3.OperationalError, *[UnreadableStore] * self.powered)
 
     def _ask_the_readers(self, by_ms: int) -> None:
         """As the store is wiped."""
@@ -196,10 +188,10 @@ class BaseMote(Mote):
             self._last_report, losses.reported_ms = last, losses.seen[0]
 
     def _boot(self) -> None:
+        self.recover()
         self.note_restore(self._agenda.now_ms - 2)  # so that it is over
         lacking = self.confirmed.lacking_in(self.note_changes())
         self._ungiven = list(self.orders)
-        self._is_starting = True
         super()._boot()
         if lacking:
             self.device.call("restore", self._agenda.now_ms, *lacking)
@@ -214,14 +206,9 @@ class BaseMote(Mote):
             self.device.call(order.action, self._agenda.now_ms, *order.arguments)
 
     def _back_up(self) -> None:
-        is_at_rest = not self.powered or self.device.come_to_rest()
-        if is_at_rest and (self._is_starting or not self.powered):  # SQLite itself may remove the log then
-            self._is_starting = False
-            if self.is_store_disturbed():
-                self.accept_store()
-        if is_at_rest and not self.is_store_disturbed():
-            if self._folder.insist(self._backups.update, self._agenda.now_ms):
-                with suppress(sqlite3.OperationalError):
+        if not self.powered or self.device.come_to_rest():
+            with suppress(sqlite3.OperationalError, UnreadableStore, FileNotFoundError):  # until it is rebuilt
+                if self._folder.insist(self._backups.update, self._agenda.now_ms):
                     self._note_progress()
             if self.running and (self.orders or self.losses.seen[1] > self.confirmed.version):
                 self.note_changes()

@@ -197,7 +197,6 @@ class Copies:
             except StoreError as error:
                 self.failure = str(error)
                 raise
-            self.failure = None
             if self._unchecked_commits >= CHECKPOINT_COMMITS or self._unchecked_bytes >= CHECKPOINT_BYTES:
                 self._unchecked_commits = self._unchecked_bytes = 0
                 self._store.checkpoint()
@@ -260,6 +259,7 @@ class Copies:
             except StoreError:
                 raise UncertainCommit(f"the base's store cannot be written: {error}") from error
             raise
+        self.failure = None
         self._unchecked_commits += 1
         self._unchecked_bytes += len(entry.data)
 

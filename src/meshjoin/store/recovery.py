@@ -91,6 +91,13 @@ def recover(path: Path, key: bytes = b"", durable: bool = True, read_up_to_bytes
     raise StoreError(f"{path} and its commit log do not stay as they are written")
 
 
+def recover_stopped(path: Path, key: bytes, durable: bool, is_thorough: bool) -> None:
+    """For whoever reads a store on which no base runs. Raises as `recover` does, and StoreInUse."""
+    read_up_to_bytes = ANY_SIZE if is_thorough else QUICKLY_READ_BYTES if durable else 0
+    with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
+        recover(path, key, durable, read_up_to_bytes)
+
+
 def create(path: Path, key: bytes, durable: bool) -> None:
     """An empty store and its log, where `recover` has found neither."""
     with disk_errors_explained("opened"), closing(connect(":memory:", isolation_level=None)) as db:

@@ -4,9 +4,6 @@ It is a fresh interpreter, not a fork, because it needs the heavy libraries that
 carry. It is started anew after every crash, on the same store, and so is its service.
 """
 
-import logging
-import os
-import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,15 +13,10 @@ from typing import Any
 from meshjoin import disk
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
-from meshjoin.emulator.losses import Progress
 from meshjoin.emulator.processes.children import attach
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
-from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.file import StoreWatch, once_not_in_use, require_own_log
-
-log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -47,7 +39,6 @@ class BaseProcess:
         self._setup = setup
         self._handle = BaseHandle(setup.deployment, setup.store_path, setup.scenario_folder)
         self._unstarted = setup.service
-        self._watch: StoreWatch | None = None  # while the store is open
 
     def respond(self, method: str, now_ms: int, *args: Any) -> Answer:
         """The result of a poll is the service's requests to the emulator. That of a timer is whether the
@@ -56,58 +47,35 @@ class BaseProcess:
             self._handle.deployment = self._setup.deployment.lasting_until(*args)
         self._handle.now_ms = now_ms
         result: object = None
-        self._die_if_the_store_is_gone(now_ms)
         if method == "boot":
-            self._boot(now_ms, *args)
+            self._boot(now_ms)
         elif method == "poll":
             self._start_service()
             self._handle.run_calls(self._base)
             result = self._handle.emulator.take_requests()
         elif method == "resolve":
             self._handle.emulator.resolve(*args)
+        elif method == "scrub":
+            self._base.store.scrub()
         elif method == "close":
             self._base.close()
-            self._watch = None
         elif method != "prolong":
             deliver(self._base, method, now_ms, args)
             result = self._base.is_stuck
         return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], result)
 
-    def _boot(self, now_ms: int, judged: Progress) -> None:
-        """Only on the store that the emulator has judged: it has been told what that one lacks."""
+    def _boot(self, now_ms: int) -> None:
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
         arguments = setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed
 
-        archive = resolve_name(firmware.software.archive)(setup.store_path, setup.deployment)
-
-        def watch() -> None:
-            self._watch = StoreWatch(setup.store_path)
-            self._watch.is_disturbed()  # its first look
-            if archive.progress() != tuple(judged):
-                _die(now_ms)
-
         def start() -> Any:
             disk.prove_room(setup.store_path.parent)
-            try:
-                require_own_log(setup.store_path)
-            except UnreadableStore:
-                _die(now_ms)  # the emulator finds the same, and says so
-            given_out = setup.numbers.now() if setup.numbers else 0
-            return make(*arguments, given_out=given_out, leg=setup.leg, on_open=watch)
+            return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0, leg=setup.leg)
 
-        self._base = disk.once_there_is_room(
-            lambda: once_not_in_use(start), lambda _: time.sleep(disk.RETRY_EVERY_S)
-        )
-        self._die_if_the_store_is_gone(now_ms)
+        self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
         if now_ms == 0:
             self._start_service()
-
-    def _die_if_the_store_is_gone(self, now_ms: int) -> None:
-        """SQLite would go on committing to a file that nobody else can find. To the emulator this is a crash,
-        after which it makes good the loss. Each confirmation takes an event, so none gets past."""
-        if self._watch and (self._watch.is_disturbed() or self._base.is_store_rewritten):
-            _die(now_ms)
 
     def _start_service(self) -> None:
         """After a restart it waits for the first poll, which follows the changes that the store has lost,
@@ -115,11 +83,6 @@ class BaseProcess:
         if self._unstarted and self._base.catalog_version is not None:
             self._handle.start(self._unstarted)
             self._unstarted = None
-
-
-def _die(now_ms: int) -> None:
-    log.warning("At %.0f s, the base's store was replaced or deleted. The base restarts.", now_ms / 1000)
-    os.kill(os.getpid(), signal.SIGKILL)
 
 
 if __name__ == "__main__":
