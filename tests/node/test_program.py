@@ -29,8 +29,9 @@ def running(ram_bytes=32_768):
 
 def tell(air, src, data, random):
     link = Transport(src, air.settings, KEY, Outbox(), Memory(32_768), random)
-    for frame in link.send_once(air.now_ms, random.choice([VICTIM, VICTIM, BROADCAST]), data[:1_800]):
-        air.programs[VICTIM].on_frame(air.now_ms, frame._replace(wants_ack=len(data) % 2 == 0))
+    dst = random.choice([VICTIM, VICTIM, BROADCAST])
+    for frame in link._frames(air.now_ms, dst, data[:1_800], wants_ack=len(data) % 2 == 0):
+        air.programs[VICTIM].on_frame(air.now_ms, frame)
 
 
 @settings(patiently, max_examples=40)

@@ -70,3 +70,9 @@ def test_changes_are_audited_and_no_log_holds_a_token(mesh, client):
     assert not any(
         token in str(audit + log) for token in (mesh.access.operator_token, mesh.access.viewer_token)
     )
+
+
+def test_a_client_cannot_choose_the_address_that_is_written_down(mesh):
+    claims = {"X-Forwarded-For": "203.0.113.9", "Forwarded": "for=203.0.113.9"}
+    assert mesh.http("POST", "/api/v1/queries/flood/pause", headers=claims).is_success
+    assert {line["client"] for line in lines(mesh.folder / AUDIT_NAME)} == {"127.0.0.1"}

@@ -1,5 +1,5 @@
 from meshjoin.serve import backend
-from tests.support.served import eventually, scrape
+from tests.support.served import WARMUP_S, eventually, scrape
 
 
 def test_counters_agree_with_the_reports_even_after_a_restart(revised, flooded, client):
@@ -46,3 +46,15 @@ def test_the_counts_of_frames_outlive_the_base(flooded):
     before = scrape(flooded)[("repeated_frames_total",)]
     flooded.strike_base("crash", for_s=1)
     assert scrape(flooded)[("repeated_frames_total",)] >= before > 0
+
+
+def test_a_match_between_two_scrapes_raises_a_counter_that_the_first_of_them_showed(mesh, client):
+    """The rain is over by the second scrape, and its window was the query's first with a row."""
+    before = scrape(mesh)
+    mesh.advance(WARMUP_S + 30)
+    mesh.rain(for_s=40)
+    mesh.advance(160)
+    after, rows = scrape(mesh), sum(report.rows for report in client.reports())
+    assert after["window_rows", "flood"] == 0
+    assert after["rows_total", "flood"] - before["rows_total", "flood"] == rows > 0
+    assert {key for key in after if key[0] == "reports_total"} <= before.keys()

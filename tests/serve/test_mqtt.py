@@ -10,6 +10,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from itertools import islice
@@ -31,7 +32,7 @@ from tests.support.commands import meshjoin
 from tests.support.installed import program
 from tests.support.known_issues import known_issue, promised
 from tests.support.processes import pid_of
-from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape
 
 
 class Mosquitto:
@@ -66,6 +67,9 @@ class Mosquitto:
     def let_write(self, topics):
         self._access_list.write_text(f"topic read #\ntopic readwrite {topics}\n")
         self._process.send_signal(signal.SIGHUP)
+
+    def signal(self, number):
+        self._process.send_signal(number)
 
     def stop(self):
         self._process.terminate()
@@ -340,3 +344,28 @@ def test_a_base_with_over_a_thousand_connections_open_still_reaches_its_broker(t
         undo.enter_context(ThreadPoolExecutor(1)).submit(publisher.run, stop)
         undo.callback(stop.set)
         eventually(lambda: not publisher.backlog)
+
+
+def test_a_broker_that_cannot_be_reached_is_logged_with_the_cause(tmp_path):
+    with socket.socket() as deaf:
+        deaf.bind((LOOPBACK, 0))
+        broker = Broker.parse(f"mqtt://{LOOPBACK}:{deaf.getsockname()[1]}")
+        with closing(VirtualMesh(tmp_path, broker)) as mesh:
+            eventually(lambda: "mqtt unreachable" in (mesh.folder / LOG_NAME).read_text())
+            assert "Connection refused" in (mesh.folder / LOG_NAME).read_text()
+
+
+def test_a_frozen_broker_ceases_to_count_as_connected_within_the_deadline(tmp_path):
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}"))) as mesh,
+    ):
+        eventually(lambda: scrape(mesh)[("mqtt_connected",)])
+        broker.signal(signal.SIGSTOP)
+        frozen_s = time.monotonic()
+        try:
+            eventually(lambda: not scrape(mesh)[("mqtt_connected",)])
+            assert time.monotonic() - frozen_s < 60
+        finally:
+            broker.signal(signal.SIGCONT)
+        eventually(lambda: scrape(mesh)[("mqtt_connected",)])

@@ -113,10 +113,9 @@ class Insider:
     def say(self, src, dst, data):
         simulation = self.mesh.simulation
         simulation.run_until(simulation.now_ms + 1)
-        link = Transport(src, self.settings, simulation.key, outbox := Outbox(), Memory(32_768), self.random)
-        link.send_once(simulation.now_ms, dst, data)
-        for frame in outbox:
-            simulation.inject_frame(dst, frame._replace(wants_ack=len(data) % 2 == 0))
+        link = Transport(src, self.settings, simulation.key, Outbox(), Memory(32_768), self.random)
+        for frame in link._frames(simulation.now_ms, dst, data, wants_ack=len(data) % 2 == 0):
+            simulation.inject_frame(dst, frame)
 
     def nonsense(self):
         random, now_ms = self.random, self.mesh.simulation.now_ms

@@ -80,8 +80,10 @@ class VirtualMesh(Served, ServedSimulation):
         self.calls += 1
         return super().call(function)
 
-    def rain(self):
-        self._simulation.world.storm(0, 0, 1e6, 10**9, {"rain": {0: 250}, "soil": {0: 990}})
+    def rain(self, for_s=10**6):
+        self._simulation.world.storm(
+            0, 0, 1e6, self.now_ms + 1000 * for_s, {"rain": {0: 250}, "soil": {0: 990}}
+        )
 
     def cut_off(self, node, for_s):
         self._simulation.inject(Fault(self.now_ms, self.now_ms + for_s * 1000, "partition", (node,)))

@@ -9,7 +9,7 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, Frame
-from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, WINDOW_FRAMES, Seal
+from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, GUESSES_AT_ONCE, WINDOW_FRAMES, Seal
 from tests.support.basin import SETTINGS
 
 KEY, SECRET, NOW_MS = bytes(range(16)), b"nine millimetres", 500_000
@@ -47,15 +47,27 @@ def test_no_bit_can_be_changed_and_no_byte_cut_off():
         sealed(dst=3),
         sealed(dst=3)._replace(dst=2),
         frame._replace(dst=BROADCAST),
+        frame._replace(wants_ack=False),
+        sender().close(NOW_MS, 2, SECRET, False)._replace(wants_ack=True),
     ]
     forgeries += [frame._replace(src=frame.src ^ 1 << bit) for bit in range(17)]
     forgeries += [frame._replace(counter=frame.counter ^ 1 << bit) for bit in range(32)]
     for name, data in (("payload", frame.payload), ("tag", frame.tag)):
         flips = [(int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
         forgeries += [frame._replace(**{name: bad}) for bad in flips + [data[:n] for n in range(len(data))]]
-    seal = receiver()
-    assert [forgery for forgery in forgeries if seal.open(NOW_MS, forgery)] == []
-    assert accepts(seal, NOW_MS, frame)
+    for forgery in forgeries:
+        assert (seal := receiver()).open(NOW_MS, forgery) is None and accepts(seal, NOW_MS, frame)
+
+
+def test_one_who_guesses_at_tags_as_fast_as_the_radio_allows_has_one_try_a_second():
+    """A guess was looked at if the right tag would have been accepted in its place."""
+    seal, looked_at = receiver(), 0
+    for now_ms in range(NOW_MS, NOW_MS + 600_000, 10):
+        frame = sealed(now_ms)
+        looked_at += seal.open(now_ms, frame) is not None
+        assert seal.open(now_ms, frame._replace(tag=bytes(byte ^ 1 for byte in frame.tag))) is None
+    assert 600 <= looked_at <= 600 + GUESSES_AT_ONCE
+    assert accepts(seal, now_ms + 1_000, sealed(now_ms + 1_000))
 
 
 @given(st.integers(), st.integers(-2, 3), st.integers(), st.binary(max_size=40), st.binary(max_size=8))

@@ -34,6 +34,7 @@ class Server(uvicorn.Server):
                 app,
                 http=protocol,
                 ws="none",
+                proxy_headers=False,  # or any local client could choose its address in the audit log
                 backlog=ACCEPTED_AT_ONCE,
                 log_config=None,
                 lifespan="off",

@@ -1,12 +1,15 @@
 """Prometheus metrics, worked out at each scrape from the same status and tally that the API gives.
 
-Counters come from the store, so they do not fall back to zero when the base restarts. There is no
+Counters come from the store, so they do not fall back to zero when the base restarts. A query has all
+its counters from its admission, at zero, or `increase` would miss their first step. A gauge shows only the
+newest window, and a scrape sees few of those, so whatever must not be missed is a counter. There is no
 label for a node: a thousand series for each figure would be of no use to an alert.
 """
 
 import shutil
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from itertools import product
 from typing import Any
 
 from prometheus_client import CollectorRegistry, generate_latest
@@ -17,6 +20,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.mqtt import Publisher
 
 NODE_STATES = ("dormant", "quiet", "sending", "doubted", "unreachable")
+STATUSES = ("complete", "incomplete")
 SENSOR_STATES = ("ok", "no readings", "unknown")
 
 
@@ -77,8 +81,11 @@ class Metrics(Collector):
         states = Counter(query.state for query, _ in queries)
         yield _family(GaugeMetricFamily, "queries", "Queries.", ["state"], states)
         labels = ["query", "status", "revision"]
-        yield _family(CounterMetricFamily, "reports", "Reports published.", labels, tally.reports())
-        yield _family(CounterMetricFamily, "rows", "Rows published.", ["query"], tally.rows())
+        names = [query.name for query, _ in queries if query.admitted]
+        reports = dict.fromkeys(product(names, STATUSES, (False, True)), 0) | tally.reports()
+        rows = dict.fromkeys(names, 0) | dict(tally.rows())
+        yield _family(CounterMetricFamily, "reports", "Reports published.", labels, reports)
+        yield _family(CounterMetricFamily, "rows", "Rows published.", ["query"], rows)
         for name, meaning, figure in (
             ("window_rows", "Rows in the newest window.", lambda report: report.total_rows),
             ("window_provisional_rows", "Of those, the rows in doubt.", lambda r: r.provisional_rows or 0),

@@ -11,6 +11,7 @@ since any that were already on their way would overtake one that is refused.
 
 import logging
 import select
+import sys
 import threading
 import time
 from contextlib import suppress
@@ -34,6 +35,7 @@ AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
 LONGEST_RECONNECT_S = 5
+KEEP_ALIVE_S = 10  # a broker that says nothing is given up after twice this
 AFTER_REFUSAL_S = 2
 REFUSING_HANG_UPS = 2  # on one report. The first may be an outage
 LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
@@ -65,6 +67,7 @@ class Publisher:
         client.username_pw_set(broker.user, broker.password)
         client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
         client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
+        client.on_connect_fail, self._why_unreachable = self._on_connect_fail, ""
         client.on_publish = lambda _client, _data, _id, reason, _more: self._answers.put(reason)
         if broker.tls:
             client.tls_set()
@@ -90,7 +93,7 @@ class Publisher:
 
     def run(self, stop: threading.Event) -> None:
         self._save()  # so that a broker which has had nothing yet is known to wait
-        self._client.connect_async(self._broker.host, self._broker.port)
+        self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
         while not stop.is_set():
             batch = self._results.archive.reports(self.acknowledged, limit=BATCH_REPORTS)
@@ -128,11 +131,17 @@ class Publisher:
             disk.put(self._cursor, b"%d" % self.acknowledged)
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:
-        self._was_accepted = not reason.is_failure
+        self._was_accepted, self._why_unreachable = not reason.is_failure, ""
         if reason.is_failure:
             log("mqtt refused", logging.ERROR, broker=self._broker.host, reason=str(reason))
         else:
             log("mqtt connected", broker=self._broker.host, after=self.acknowledged)
+
+    def _on_connect_fail(self, _client: Client, _data: Any) -> None:
+        """Called while the error is being handled. Each cause is logged once in an outage."""
+        if (why := repr(sys.exception())) != self._why_unreachable:
+            log("mqtt unreachable", logging.ERROR, broker=self._broker.host, reason=why)
+        self._why_unreachable = why
 
     def _on_disconnect(
         self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any
