@@ -5,8 +5,10 @@ any restart of the base, and the command line needs only the folder to find them
 
 Once the run has stopped, anyone may take its port and hear what a client sends. So each role also has a
 temporary token, which a resumed run does not honour. The console and the command line send only that.
+A client that has only a lasting token sends a `proof` of it instead, which ends with the run too.
 """
 
+import hmac
 import json
 import secrets
 import socket
@@ -14,6 +16,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field
 from enum import StrEnum
+from functools import cached_property
 from pathlib import Path
 from typing import Self
 
@@ -30,6 +33,11 @@ class Role(StrEnum):
 
 def _new_token() -> str:
     return secrets.token_hex(16)
+
+
+def proof(token: str, nonce: str) -> str:
+    """Stands for the token where that nonce is asked for, and tells nothing of it."""
+    return hmac.new(token.encode(), nonce.encode(), "sha256").hexdigest()
 
 
 @dataclass(frozen=True)
@@ -65,10 +73,23 @@ class Access:
 
     def without_tokens(self, text: str) -> str:
         """For a log. A client may have put one where it does not belong."""
-        lasting = self.operator_token, self.viewer_token
-        for token in filter(None, (*lasting, self.temporary_operator_token, self.temporary_viewer_token)):
+        for token in self._roles:
             text = text.replace(token, "[token]")
         return text
+
+    @property
+    def nonce(self) -> str:
+        """Anyone may know it, but nobody can tell that of the next resumption."""
+        return proof(self.temporary_operator_token, "nonce")
+
+    @cached_property
+    def _roles(self) -> dict[str, Role]:
+        """By all that is accepted as a token."""
+        lasting = {self.operator_token: Role.OPERATOR, self.viewer_token: Role.VIEWER}
+        roles = lasting | {self.temporary_token(role): role for role in Role}
+        return {
+            form: role for each, role in roles.items() if each for form in (each, proof(each, self.nonce))
+        }
 
     @property
     def url(self) -> str:
@@ -84,10 +105,9 @@ class Access:
 
     def role_in(self, headers: Mapping[str, str]) -> Role | None:
         scheme, _, token = headers.get("authorization", "").partition(" ")
-        for role, lasting in ((Role.OPERATOR, self.operator_token), (Role.VIEWER, self.viewer_token)):
-            for known in (lasting, self.temporary_token(role)):
-                if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
-                    return role
+        for known, role in self._roles.items():
+            if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
+                return role
         return None
 
 

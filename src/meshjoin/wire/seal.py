@@ -5,6 +5,9 @@ clock or the flash. The clock only bounds a frame's age: its epoch, the second i
 part of the nonce, and its low bits are sent. While a frame is fresh, a sliding window for each sender
 catches repeats. A receiver that has lost a window, to a reboot or a full table, accepts nothing from the
 epochs before that.
+
+A tag has only 32 bits, so a receiver limits how many wrong ones it will look at. Whoever uses up that
+allowance makes it deaf for a moment, as a jammer would, which costs time and never a right answer.
 """
 
 from functools import lru_cache
@@ -21,6 +24,7 @@ EPOCH_MS = 1_000
 FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, and be retried
 WINDOW_FRAMES = 64
 REBOOT_JUMP = 1 << 16  # a count this far from the sender's latest is from another of its lives
+GUESS_EVERY_MS, GUESSES_AT_ONCE = 1_000, 64  # so a forgery takes 136 years at one receiver, on average
 _COUNTS, _EPOCH_BITS = 1 << COUNT_BITS, 32 - COUNT_BITS
 
 
@@ -42,12 +46,13 @@ class Seal:
         # By sender, oldest first: latest count, counts seen, latest epoch, and first epoch accepted.
         self._windows: dict[int, tuple[int, int, int, int]] = {}
         self._forgotten_before = booted_ms // EPOCH_MS
+        self._deaf_until_ms = 0
 
     def close(self, now_ms: int, dst: int, payload: bytes, wants_ack: bool) -> Frame:
         """Frames that are closed one after another have consecutive counts."""
         epoch, count = now_ms // EPOCH_MS, self._count
         self._count = (count + 1) % _COUNTS
-        sealed = self._cipher.encrypt(_nonce(self._node, dst, epoch, count), payload, None)
+        sealed = self._cipher.encrypt(_nonce(self._node, dst, epoch, count), payload, _flags(wants_ack))
         counter = epoch % (1 << _EPOCH_BITS) << COUNT_BITS | count
         return Frame(self._node, dst, counter, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack)
 
@@ -55,15 +60,19 @@ class Seal:
         return (self._count - frame.counter) % _COUNTS
 
     def open(self, now_ms: int, frame: Frame) -> bytes | None:
-        """None unless the frame is genuine, recent, and meant for this node."""
+        """None unless the frame is genuine, recent, and meant for this node, and it is not deaf."""
         epoch = _epoch_of(now_ms, frame)
         if (
             frame.dst not in (self._node, BROADCAST)
             or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
             or epoch < max(0, (now_ms - self._fresh_ms) // EPOCH_MS)
+            or now_ms < self._deaf_until_ms
         ):
             return None
-        return _decrypt(self._cipher, epoch, frame)
+        if (payload := _decrypt(self._cipher, epoch, frame)) is None:
+            earliest_ms = now_ms - (GUESSES_AT_ONCE - 1) * GUESS_EVERY_MS
+            self._deaf_until_ms = max(self._deaf_until_ms, earliest_ms) + GUESS_EVERY_MS
+        return payload
 
     def is_new(self, now_ms: int, frame: Frame) -> bool:
         """Whether this genuine frame comes for the first time. Notes that it has come."""
@@ -84,6 +93,14 @@ class Seal:
         return True
 
 
+def overhear(key: bytes, now_ms: int, frame: Frame) -> bytes | None:
+    """The payload of a frame from a run's log, which does not say whether it wanted an acknowledgement."""
+    tries = (frame._replace(wants_ack=wants_ack) for wants_ack in (False, True))
+    return next(
+        filter(None, (_decrypt(_cipher(key), _epoch_of(now_ms, frame), each) for each in tries)), None
+    )
+
+
 @lru_cache(maxsize=4)
 def _cipher(key: bytes) -> AESCCM:
     return AESCCM(key, TAG_BYTES)
@@ -94,7 +111,7 @@ def _decrypt(cipher: AESCCM, epoch: int, frame: Frame) -> bytes | None:
     """Remembered, because in a simulation all who hear a broadcast open it, one after another."""
     nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
     try:
-        return cipher.decrypt(nonce, frame.payload + frame.tag, None)
+        return cipher.decrypt(nonce, frame.payload + frame.tag, _flags(frame.wants_ack))
     except InvalidTag:
         return None
 
@@ -112,3 +129,8 @@ def _epoch_of(now_ms: int, frame: Frame) -> int:
 
 def _nonce(src: int, dst: int, epoch: int, count: int) -> bytes:
     return (src << 80 | (dst & 0xFFFF) << 64 | epoch << COUNT_BITS | count).to_bytes(12)
+
+
+def _flags(wants_ack: bool) -> bytes:
+    """What the tag covers of the header, besides the nonce."""
+    return b"\x01" * wants_ack

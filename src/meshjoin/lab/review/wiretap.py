@@ -31,9 +31,9 @@ from meshjoin.scenario.rows import read_text
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed, unwrap
-from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Beacon, Chunk, Detour, Message, Packed, Upward, Wave
-from meshjoin.wire.seal import COUNT_BITS, LONGEST_FRESH_MS, Seal
+from meshjoin.wire.seal import COUNT_BITS, overhear
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
@@ -72,8 +72,7 @@ class Tapped(NamedTuple):
 class _Line:
     """What one node has been saying to another."""
 
-    def __init__(self, dst: int, key: bytes) -> None:
-        self.seal = Seal(BASE if dst == BROADCAST else dst, key, 0, senders=1, fresh_ms=LONGEST_FRESH_MS)
+    def __init__(self) -> None:
         self.first_tries: dict[int, int] = {}  # places, by counter, oldest first
         self.parts: dict[int, dict[int, tuple[int, bytes]]] = {}  # by first count, then by number
         self.original = -1  # of the latest frame
@@ -93,7 +92,7 @@ class Listener:
         _keep_newest(line.first_tries, REMEMBERED_FRAMES)
         if line.original != self._place:
             return Heard(Role.RETRY, line.original)
-        parts = self._packet(line, frame, line.seal.open(now_ms, frame))
+        parts = self._packet(line, frame, overhear(self._key, now_ms, frame))
         with suppress(Malformed):
             message = codec.decode(b"".join(data for _, data in parts), now_ms, self._shape)
             return Heard(Role.FIRST, self._place, message, tuple(place for place, _ in parts))
@@ -105,7 +104,7 @@ class Listener:
 
     def _line(self, src: int, dst: int) -> _Line:
         if (src, dst) not in self._lines:
-            self._lines[src, dst] = _Line(dst, self._key)
+            self._lines[src, dst] = _Line()
         return self._lines[src, dst]
 
     def _packet(self, line: _Line, frame: Frame, payload: bytes | None) -> list[tuple[int, bytes]]:

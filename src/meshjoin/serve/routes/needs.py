@@ -36,7 +36,8 @@ async def _backend(request: Request) -> Backend:
 
 async def _any_role(request: Request, _: Annotated[object, Depends(_bearer)]) -> Role:
     if request.state.role is None:
-        raise HTTPException(401, "this needs a valid token", {"WWW-Authenticate": "Bearer"})
+        challenge = f'Bearer nonce="{request.app.state.backend.access.nonce}"'
+        raise HTTPException(401, "this needs a valid token", {"WWW-Authenticate": challenge})
     return request.state.role
 
 
