@@ -5,7 +5,7 @@ import os
 import signal
 from contextlib import closing
 
-from meshjoin.base.program import Base
+from meshjoin.base.with_radio import BaseWithRadio
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, deployment_of, line_of, query
 
 FLAG_WHERE = query("flag_where", select="DISTINCT s.node AS probe")
@@ -68,7 +68,7 @@ def test_an_explanation_is_of_the_moment_that_it_was_begun_however_late_it_is_fi
 
 def test_a_live_base_explains_in_another_process_and_in_a_new_one_if_that_is_killed(tmp_path):
     deployment = deployment_of("base", "rain", "soil")
-    with closing(Base(deployment, bytes(16), tmp_path / "base.sqlite", "auto", 0, 1)) as base:
+    with closing(BaseWithRadio(deployment, bytes(16), tmp_path / "base.sqlite", "auto", 0, 1)) as base:
         before = set(multiprocessing.active_children())
         first = base.desk.begin_preview(0, FLASH_FLOOD)()
         [explainer] = set(multiprocessing.active_children()) - before

@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.base.health.detector import ALIVE, SUSPECT
 from meshjoin.deployment import Radio
-from meshjoin.gateway.radio import Arrival
+from meshjoin.gateway.interface import Arrival
 from meshjoin.net.timing import usual_shape
 from meshjoin.node.join import start_batch
 from meshjoin.wire import messages as m

@@ -2,7 +2,8 @@
 
 from random import Random
 
-from meshjoin.gateway.radio import FETCHING_MS, Radio
+from meshjoin.gateway.interface import FETCHING_MS
+from meshjoin.gateway.radio import Radio
 from meshjoin.net.ports import Outbox
 from meshjoin.wire import messages as m
 from tests.support.basin import SETTINGS, compiled

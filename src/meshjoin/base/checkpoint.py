@@ -8,12 +8,12 @@ from contextlib import suppress
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.results.batches import pack_batches
-from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.interface import Gateway
 from meshjoin.store.store import Store, StoreError
 
 
 class Checkpoint:
-    def __init__(self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Radio) -> None:
+    def __init__(self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Gateway) -> None:
         self._store, self._knowledge, self._inbox, self._radio = store, knowledge, inbox, radio
         self._frames_before = self.stored_frames
 

@@ -21,7 +21,7 @@ from meshjoin.base.replanning import Replanning
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.round import Event, Phase, Round
 from meshjoin.deployment import Settings
-from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.plan import TRIES_PER_LEVEL
 from meshjoin.planner.rounds import time_left_ms
 
@@ -35,7 +35,7 @@ PAST_HUSH_MS = 12_000  # before a round ends, in which questions about the past 
 class Cycle:
     settings: Settings
     round: Round
-    radio: Radio
+    radio: Gateway
     controller: Controller
     replanning: Replanning
     monitor: Monitor

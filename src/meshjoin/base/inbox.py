@@ -20,7 +20,7 @@ from meshjoin.base.repair.needs import Rechecks
 from meshjoin.base.results.batches import JoinedBatch
 from meshjoin.base.round import Round
 from meshjoin.deployment import BASE, Deployment
-from meshjoin.gateway.radio import Arrival
+from meshjoin.gateway.interface import Arrival
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed

@@ -1,4 +1,4 @@
-"""The base station: events in, frames out, like a node, but with mains power and a disk.
+"""The base station: what its gateway has heard comes in, and orders for that gateway go out.
 
 It builds the parts, and hands each event to the one that it concerns. `Cycle` has what happens in a round.
 """
@@ -29,13 +29,12 @@ from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import Round
 from meshjoin.deployment import BASE, Deployment
-from meshjoin.gateway.radio import Radio
-from meshjoin.net.ports import Outbox
+from meshjoin.gateway.interface import Arrival, Connect
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.store.store import CatalogCopy, Store
-from meshjoin.wire.frame import Frame
+from meshjoin.wire.messages import Broken
 
 IDLE_STEP_MS = 1_000
 FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
@@ -49,7 +48,7 @@ class Base:
         store_path: Path,
         strategy: str,
         now_ms: int,
-        seed: int,
+        connect: Connect,
         durable: bool = True,
         given_out: int = 0,
         leg: int = 0,
@@ -72,10 +71,7 @@ class Base:
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
-        self.outbox = Outbox()
-        self._radio = radio = Radio(
-            settings, key, self.outbox, now_ms, seed, self.controller.log, self._note_later_life
-        )
+        radio = connect(self.controller.log, self._note_later_life)
         round_, controller, monitor = Round(timing, size), self.controller, self.monitor
         self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, radio, now_ms)
         knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair)
@@ -105,7 +101,7 @@ class Base:
             settings, round_, radio, controller, replanning, monitor, self.batteries, repair, intake,
             self.windows, self.past, self.desk, self._checkpoint,
         )  # fmt: skip
-        self._step_at_ms = self.wake_at_ms = now_ms
+        self.step_at_ms = now_ms
 
     @property
     def rejected_frames(self) -> int:
@@ -149,27 +145,22 @@ class Base:
         self._workers.close()
         self.store.close()
 
-    def on_timer(self, now_ms: int, battery_mj: float) -> None:
-        self._radio.on_timer(now_ms)
-        if self._step_at_ms <= now_ms:
-            if not (is_free := self.orders.retry(now_ms)) or now_ms - self._step_at_ms > FROZEN_MS:
+    def step(self, now_ms: int) -> None:
+        """Due at `step_at_ms`. An early call does nothing."""
+        if self.step_at_ms <= now_ms:
+            if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
                 self.windows.back_ms = now_ms
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS
-            self._step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
-        self._rearm()
+            self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 
-    def on_frame(self, now_ms: int, frame: Frame) -> None:
-        if (arrival := self._radio.on_frame(now_ms, frame)) and frame.src in self._deployment.index_of:
-            self._inbox.take(now_ms, self._deployment.index_of[frame.src], arrival)
-        self._rearm()
+    def on_arrival(self, now_ms: int, neighbour: int, arrival: Arrival) -> None:
+        """The gateway has heard that node."""
+        if neighbour in self._deployment.index_of:
+            self._inbox.take(now_ms, self._deployment.index_of[neighbour], arrival)
 
-    def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
-        for broken in self._radio.on_sent(now_ms, dst, acked):
-            self._inbox.take_fact(now_ms, BASE, broken)
-        self._rearm()
-
-    def _rearm(self) -> None:
-        self.wake_at_ms = min(self._step_at_ms, self._radio.wake_at_ms)
+    def on_unreached(self, now_ms: int, broken: Broken) -> None:
+        """The gateway has given a neighbour up."""
+        self._inbox.take_fact(now_ms, BASE, broken)
 
     def _note_later_life(self) -> None:
         self.store.note_lost(

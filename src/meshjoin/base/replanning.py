@@ -7,7 +7,7 @@ from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.round import Phase, Round
-from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.plan import Effort
 
 REPLAN_AHEAD_SHARE = 0.5  # of a round, that must be left for a change of the queries to be planned at once
@@ -20,7 +20,7 @@ class Replanning:
     knowledge: MeshKnowledge
     repair: Repair
     inbox: Inbox
-    radio: Radio
+    radio: Gateway
     is_commissioning: bool
     """The base started before the survey's end, so the mesh has no plan from an earlier life."""
     _effort: Effort | None = None

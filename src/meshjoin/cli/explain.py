@@ -61,7 +61,7 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
     from rich.console import Console
     from rich.progress import track
 
-    from meshjoin.base.program import Base
+    from meshjoin.base.with_radio import BaseWithRadio
     from meshjoin.scenario.read import read_scenario
     from meshjoin.serve.schemas import Explanation
 
@@ -72,7 +72,7 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
     with tempfile.TemporaryDirectory() as scratch:
         store_path = Path(scratch, "base.sqlite")
         with closing(
-            Base(scenario.deployment, bytes(16), store_path, strategy, 0, scenario.seed, False)
+            BaseWithRadio(scenario.deployment, bytes(16), store_path, strategy, 0, scenario.seed, False)
         ) as base:
             console = Console(stderr=True)
             quiet = not console.is_terminal

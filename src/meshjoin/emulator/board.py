@@ -34,7 +34,7 @@ class Software:
 
     node: str = "meshjoin.node.program:Node"
     saved_times: str = "meshjoin.node.log:saved_times"
-    base: str = "meshjoin.base.program:Base"
+    base: str = "meshjoin.base.with_radio:BaseWithRadio"
     archive: str = "meshjoin.base.results.archive:Archive"
 
 

@@ -1,10 +1,10 @@
-"""The base's end of the network: the same stack as a node's, with nothing above it to forward to."""
+"""A gateway's end of the network: the same stack as a node's, with the base above it instead of a parent."""
 
 from collections.abc import Callable, Iterator, Sequence
 from random import Random
-from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Settings
+from meshjoin.gateway.interface import FETCHING_MS, Arrival, flood_after
 from meshjoin.net.children import Children
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import Dissemination, plan_area_bytes
@@ -22,16 +22,6 @@ from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import sealed_ms
 
 RAM_BYTES = 1 << 26
-FETCHING_MS = 40_000  # at most, for the plan that the mesh is running
-
-
-class Arrival(NamedTuple):
-    """What one packet has brought."""
-
-    facts: list[m.Fact]
-    batch: Batch | None = None  # of the present plan
-    reply: m.Reply | None = None  # that the facts came in
-    is_detour: bool = False
 
 
 class _Shelf:
@@ -51,6 +41,8 @@ class _Shelf:
 
 
 class Radio:
+    """A `Gateway`."""
+
     def __init__(
         self,
         settings: Settings,
@@ -76,14 +68,10 @@ class Radio:
         self._plan: Fragments | None = None
         self._on_later_life = on_later_life
         self.survey_frames: list[tuple[int, int]] = []
-        """When each came, and from which node."""
         self._started_ms, self.timing = now_ms, transport.timing
         self.batch_frame_ms = 0
-        """When a frame last came of a packet so long that it can only hold a batch."""
         self.heard_flood = m.Flood(0)
-        """The latest that the neighbours know of."""
         self.last_frame_ms = self.last_heard_ms = now_ms
-        """When a frame for the base last came, and when any did."""
 
     @property
     def wake_at_ms(self) -> int:
@@ -108,15 +96,31 @@ class Radio:
     def log(self) -> bytes:
         return self._plans.read()
 
+    @property
+    def is_fetching(self) -> bool:
+        return self._plans.is_fetching
+
+    @property
+    def flood_s(self) -> int:
+        """The stamp of its own latest flood."""
+        return self._flooding.flood.stamp_s
+
+    @property
+    def plan(self) -> Fragments | None:
+        return self._plan
+
     def is_catching_up(self, now_ms: int) -> bool:
-        return self.is_soliciting or (self._plans.is_fetching and now_ms - self._started_ms < FETCHING_MS)
+        return self.is_soliciting or (self.is_fetching and now_ms - self._started_ms < FETCHING_MS)
 
     def hello(self) -> m.Hello:
         return self._discovery.hello()
 
     def due_ms(self, end_ms: int) -> int | None:
-        """Of the last child that has yet to deliver that round."""
         return self._children.due_ms(end_ms)
+
+    def next_end_ms(self, after_ms: int) -> int:
+        """Of the first later round in which a child is expected, or NEVER."""
+        return self._children.next_end_ms(after_ms)
 
     def note_rejected(self) -> None:
         self._transport.rejected_frames += 1
@@ -128,7 +132,7 @@ class Radio:
             self._discovery.pass_on(now_ms, self._plans.tail)
 
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
-        return m.Flood(max(now_ms // 1000, self._flooding.flood.stamp_s + 1), is_harsh, is_thorough)
+        return flood_after(self.flood_s, now_ms, is_harsh, is_thorough)
 
     def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
         self._flooding.start(now_ms, flood, pages)

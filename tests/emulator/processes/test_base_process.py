@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.board import MESHJOIN, Firmware
 from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
 from meshjoin.emulator.processes.service import BaseHandle, Service
@@ -20,7 +20,7 @@ KEY = bytes(16)
 
 
 def base_at(path):
-    return closing(Base(DEPLOYMENT, KEY, path, "auto", 0, 1, durable=False))
+    return closing(BaseWithRadio(DEPLOYMENT, KEY, path, "auto", 0, 1, durable=False))
 
 
 @pytest.mark.parametrize("is_full", [False, True])

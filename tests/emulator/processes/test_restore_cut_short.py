@@ -10,8 +10,8 @@ from pkgutil import resolve_name
 
 import pytest
 
-from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.scenario.model import Fault
@@ -98,7 +98,7 @@ def test_confirmed_changes_outlast_a_restore_after_which_the_base_never_returns(
     assert verify(as_it_happened(scenario, run), run, operated=True).violations == ()
 
 
-class StuckOverTheEnd(Base):
+class StuckOverTheEnd(BaseWithRadio):
     def on_timer(self, now_ms, battery_mj):
         self.store._db.execute(f"PRAGMA query_only = {300_000 < now_ms < 500_000}")
         super().on_timer(now_ms, battery_mj)
@@ -112,7 +112,7 @@ def test_a_run_does_not_end_while_its_store_takes_no_commit(tmp_path, caplog):
     assert caplog.text.count("store cannot be written") == 1
 
 
-class StuckWithNothingToDo(Base):
+class StuckWithNothingToDo(BaseWithRadio):
     has_failed = False
 
     def on_timer(self, now_ms, battery_mj):
@@ -149,7 +149,7 @@ def test_a_loss_that_the_scenario_puts_over_its_end_leaves_the_queries_on_record
     assert verify(as_it_happened(scenario, tmp_path), tmp_path).violations == ()
 
 
-class ChangedEveryMinute(Base):
+class ChangedEveryMinute(BaseWithRadio):
     changed_ms = 0
 
     def on_timer(self, now_ms, battery_mj):

@@ -16,8 +16,8 @@ from types import SimpleNamespace
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.board import MESHJOIN, Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -174,7 +174,7 @@ def test_a_store_that_is_found_damaged_as_the_run_ends_is_made_good_from_a_backu
     assert_ends_with_every_window(scenario, run)
 
 
-class StuckLater(Base):
+class StuckLater(BaseWithRadio):
     """Its store takes back the catalog, and then nothing for longer than the extra time."""
 
     def on_timer(self, now_ms, battery_mj):
@@ -385,7 +385,7 @@ sys.stdin.read()"""
 def base_that_outlasts_a_reader(deployment, key, store_path, *args, **options):
     """The reader ends once it has kept the base from starting."""
     try:
-        return Base(deployment, key, store_path, *args, **options)
+        return BaseWithRadio(deployment, key, store_path, *args, **options)
     except StoreError:
         os.kill(int(store_path.with_name("reader").read_text()), signal.SIGKILL)
         raise

@@ -8,7 +8,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from meshjoin.base.program import Base
+from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -67,7 +67,7 @@ def test_a_log_that_is_left_without_its_store_stops_the_run_and_nothing_is_spoil
     assert_ends_with_every_window(scenario, run)
 
 
-class CopiedOver(Base):
+class CopiedOver(BaseWithRadio):
     """A backup lands on its store as a checkpoint begins, which then puts its own first page back.
     All that the backup lacks, and the checkpoint does not write, is a row that no export reads."""
 
@@ -92,7 +92,7 @@ def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint
     assert_ends_with_every_window(scenario, run)
 
 
-class SwappedWhileStarting(Base):
+class SwappedWhileStarting(BaseWithRadio):
     """Its store is open by then."""
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, *others, **options):
@@ -113,7 +113,7 @@ def test_a_store_that_is_lost_while_the_base_is_starting_is_made_good(tmp_path, 
         boot(base, now_ms)
 
     monkeypatch.setattr(RemoteBase, "boot", boot_on_another_store)
-    software = Software(base=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'Base'}")
+    software = Software(base=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'BaseWithRadio'}")
     script(live := LiveRun(scenario, run, Options(200, software=software)), (160, lambda: back_up(run)))
     assert live.failures == 0
     assert_has_every_window(scenario, run, unexplained=1)

@@ -14,7 +14,7 @@ from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.flooded import FloodedRequests
 from meshjoin.base.repair.needs import FEW_SOURCES, MANY_SOURCES, Lacking, Needs, Rechecks, Urgency
 from meshjoin.base.round import Round
-from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.interface import Gateway
 from meshjoin.wire.messages import Flood
 
 STALLED_TRIES = 40  # without an answer
@@ -29,7 +29,7 @@ class Escalation:
     downlink: Downlink
     flooded: FloodedRequests
     rechecks: Rechecks
-    radio: Radio
+    radio: Gateway
     _silent_ms: dict[int, int] = field(default_factory=dict, init=False)  # since when each owes an answer
 
     def suspect_the_deaf(self, now_ms: int) -> None:

@@ -18,7 +18,7 @@ from meshjoin.base.repair.standing import Standings
 from meshjoin.base.results.examiner import Standing
 from meshjoin.base.round import Phase, Round
 from meshjoin.deployment import BASE
-from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.workload import Workload
 
 
@@ -30,7 +30,7 @@ class Repair:
         controller: Controller,
         monitor: Monitor,
         batteries: Batteries,
-        radio: Radio,
+        radio: Gateway,
         now_ms: int,
     ) -> None:
         deployment = workload.deployment

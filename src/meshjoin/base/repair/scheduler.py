@@ -37,7 +37,7 @@ from meshjoin.base.repair.needs import (
 )
 from meshjoin.base.repair.routing import routes_down
 from meshjoin.base.round import Phase, Round
-from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.interface import Gateway
 from meshjoin.net.timing import next_multiple
 from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
@@ -63,7 +63,7 @@ class Scheduler:
     downlink: Downlink
     flooded: FloodedRequests
     rechecks: Rechecks
-    radio: Radio
+    radio: Gateway
 
     def __post_init__(self) -> None:
         self.escalation = Escalation(

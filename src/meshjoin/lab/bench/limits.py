@@ -13,7 +13,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 
-from meshjoin.base.program import Base
+from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.deployment import Hardware, Radio, Settings
 from meshjoin.lab.bench.case import Case
 from meshjoin.lab.bench.edits import Faster, with_own_history
@@ -109,7 +109,9 @@ def refusals(case: Case) -> list[str]:
     """What a base that must last the season says to the case's queries."""
     scenario = case.scenario(must_last_season=True)
     with tempfile.TemporaryDirectory(prefix="meshjoin-bench-") as scratch:
-        base = Base(scenario.deployment, bytes(16), Path(scratch, "base.sqlite"), "auto", 0, 0, durable=False)
+        base = BaseWithRadio(
+            scenario.deployment, bytes(16), Path(scratch, "base.sqlite"), "auto", 0, 0, durable=False
+        )
         decisions = [base.submit(0, query.sql) for query in scenario.queries]
         base.close()
     return [decision.reason for decision in decisions if decision and decision.reason]

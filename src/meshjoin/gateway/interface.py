@@ -1,0 +1,80 @@
+"""All that the base knows of the radio: a gateway, which it can tell three things and ask about a few more.
+
+The gateway has the key, the link layer, the tree's root and the query plan's source. So it does whatever has
+to be done within a frame's time, whether the base is there or not. `Radio` is one in the base's own process,
+and `RemoteGateway` stands for one at the end of a wire. No call waits for the gateway, and what is asked may
+be a little out of date. Only an `Arrival` can enter a proof.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Protocol
+
+from meshjoin.net.timing import Timing
+from meshjoin.node.fragments import Fragments
+from meshjoin.wire import messages as m
+from meshjoin.wire.batch import Batch
+
+FETCHING_MS = 40_000  # at most, for the plan that the mesh is running
+
+
+class Arrival(NamedTuple):
+    """What one packet has brought."""
+
+    facts: list[m.Fact]
+    batch: Batch | None = None  # of the present plan
+    reply: m.Reply | None = None  # that the facts came in
+    is_detour: bool = False
+
+
+class Gateway(Protocol):
+    timing: Timing
+    last_heard_ms: int
+    """When any frame last came."""
+    last_frame_ms: int
+    """When one for this gateway did."""
+    batch_frame_ms: int
+    """When a frame last came of a packet so long that it can only hold a batch."""
+    heard_flood: m.Flood
+    """The latest that the neighbours know of: its stamp, and whether the air is harsh."""
+    survey_frames: list[tuple[int, int]]
+    """How long after the survey began each came, and from which node."""
+
+    def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
+        """Spreads this query plan, and reads the children's waves by it."""
+
+    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None: ...
+
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None: ...
+
+    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
+        """With a stamp that the mesh will take for new."""
+
+    def hello(self) -> m.Hello: ...
+
+    def due_ms(self, end_ms: int) -> int | None:
+        """Of the last child that has yet to deliver that round."""
+
+    def is_catching_up(self, now_ms: int) -> bool:
+        """It has yet to find its neighbours, or the plan that they run."""
+
+    @property
+    def is_soliciting(self) -> bool: ...
+
+    @property
+    def log(self) -> bytes:
+        """The query plan that the next one should be added to."""
+
+    @property
+    def rejected_frames(self) -> int: ...
+
+    @property
+    def repeated_frames(self) -> int: ...
+
+
+Connect = Callable[[bytes, Callable[[], None]], Gateway]
+"""Gives a base that is starting its gateway. It takes the stored query plan, and what to call if the mesh
+runs another, which this store cannot have made."""
+
+
+def flood_after(latest_s: int, now_ms: int, is_harsh: bool, is_thorough: bool) -> m.Flood:
+    return m.Flood(max(now_ms // 1000, latest_s + 1), is_harsh, is_thorough)
