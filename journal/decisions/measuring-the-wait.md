@@ -13,6 +13,7 @@ the link estimator seemed to mend three incidents, and gained nothing on new see
 | **the unsettled pairs of which the verifier would excuse neither source** | it rests on the faults, and on nothing that the base believes |
 
 The stopwatch looks at the base's open windows twice a second, and changes no frame. So a wait is up to 0.5 s too long. No wait is shorter than
-the time until its window is opened, which is when the wave is in, or after 15 s.
+the time until its window is opened, which is when the wave is in, or after 15 s. At first, windows that ended while the base was down
+were counted too. They made up half of the long waits, although they may name anyone, so they are left out.
 
 `--compare` draws whole trials for its intervals, because one incident delays several windows in a row.

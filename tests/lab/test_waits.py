@@ -51,6 +51,11 @@ def test_a_source_that_may_be_named_is_not_waited_for():
     assert wait.wait_ms <= 15_500 < mesh.reports(300)[0].reported_at - 330_000 and not wait.is_late
 
 
+def test_a_window_whose_deadline_meets_an_outage_of_the_base_has_no_wait():
+    waits = waits_by_end_s(*stormy_line(Fault(335_000, 400_000, "crash", (0,))))
+    assert list(waits) == [270, 420]
+
+
 def test_hard_seeds_have_damage_and_are_a_small_part_of_all():
     seeds = list(islice(hard_seeds(980_001), 50))
     assert all((r := draw_trial(seed, True).recipe).patchy or r.mass_failures for seed in seeds)

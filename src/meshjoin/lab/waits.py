@@ -6,7 +6,7 @@ designs apart on far fewer trials.
 
 What was lacking is read at the base, and who may be named is worked out from the faults, as the verifier
 does. So a base gains nothing by believing a source to be cut off: a report that wrongly names one has waited
-for the whole deadline.
+for the whole deadline. One that may name everyone, as after an outage of the base, has no wait.
 """
 
 from functools import cache
@@ -66,6 +66,8 @@ class Stopwatch:
         deadline_ms, opened_ms, late = self._deployment.settings.deadline_ms, dict[int, int](), set()
         for report in (each for each in read_record(run).reports if each.revision == 0):
             end_ms, at_ms = report.window_end, report.reported_at
+            if not self._owed(report.window_start, end_ms).any():
+                continue
             opened_ms[end_ms] = min(opened_ms.get(end_ms, at_ms), self._opened_ms.get(end_ms, at_ms), at_ms)
             if unexcused_at_first(set(report.missing), report, self._deployment, self._outages):
                 late.add(end_ms)
