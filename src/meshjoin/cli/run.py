@@ -53,6 +53,12 @@ Speed = Annotated[
     float | None,
     Option(min=0.01, max=1e6, help="Times real time.", show_default="what suits this machine"),
 ]
+# Gains a store that outlives its disk. Off, since only the operator knows of a second disk: the log then lies
+# beside the store. Turn it on wherever there is one. See journal/decisions/commit-log.md.
+CommitLog = Annotated[
+    Path | None,
+    Option(metavar="FILE", help="Keep the store's second copy there: on another disk.", show_default="in the run"),
+]
 # Gains reports for those who follow a broker. The gain was not measured. Off, since it needs a broker's
 # address. Turn it on to feed another system. See journal/decisions/serving.md.
 Mqtt = Annotated[
@@ -122,6 +128,7 @@ def run(
     keep_serving: Annotated[
         bool, Option("--keep-serving", help="Go on serving the console after the run, until Ctrl-C.")
     ] = False,
+    commit_log: CommitLog = None,
     mqtt: Mqtt = None,
     cluster: Cluster = None,
     medium_port: MediumPort = 0,
@@ -152,7 +159,7 @@ def run(
         )
         nodes, seed = len(loaded.deployment.stations), loaded.seed if seed is None else seed
         options = Options(
-            speed or default_speed(nodes), strategy, seed, service, machines=machines, resume=resume
+            speed or default_speed(nodes), strategy, seed, service, machines=machines, resume=resume, commit_log=commit_log
         )
         live = LiveRun(loaded, out, options)
         access.save(out)

@@ -13,6 +13,7 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import Deployment
 from meshjoin.emulator.run_folder import STORE_NAME, Summary
+from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Report
 
 MOST_NAMED = 3  # queries or nodes, in one line
@@ -57,8 +58,8 @@ class RunDisplay:
         if now_ms >= self._clock_line_due_ms and not self._console.is_terminal:
             self._clock_line_due_ms += CLOCK_LINE_EVERY_MS
             self._say(self._progress.tasks[0].description)
-        # What cannot be read now, as on a full disk, is shown the next time.
-        with suppress(sqlite3.OperationalError), self._archive.visit() as has_store:
+        # What cannot be read now, as on a full disk or before a rebuild, is shown the next time.
+        with suppress(sqlite3.OperationalError, UnreadableStore), self._archive.visit() as has_store:
             if has_store:
                 self._show_results()
 

@@ -16,7 +16,7 @@ from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import BACK_UP_EVERY_MS, Backups
 from meshjoin.emulator.energy import Batteries
-from meshjoin.emulator.losses import Losses, ends_of, key_of
+from meshjoin.emulator.losses import Losses, Progress, ends_of, key_of
 from meshjoin.emulator.medium import Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
@@ -51,6 +51,8 @@ class BaseMote(Mote):
         self.planned_losses = {key_of(fault) for fault in scenario.faults if station.node in fault.nodes}
         self.number_now: Callable[[], int] = lambda: 0
         """In a resumed run, the clock that the base takes its numbers from."""
+        self.judged: Progress = (0, 0)
+        """Of the store, when it was last looked at for a restore."""
         self._note_outage = note_outage
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
@@ -90,7 +92,7 @@ class BaseMote(Mote):
 
         What it took is logged first, and all else in one later entry. Until then any step may recur."""
         archive, losses = self._folder.insist(self._own_archive), self.losses
-        found = self._folder.insist(archive.progress)
+        self.judged = found = self._folder.insist(archive.progress)
         if not losses.is_restore(found):
             return
         self._publish_again()

@@ -32,18 +32,21 @@ from meshjoin.query.boxes import Readings
 from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_faults
+from meshjoin.store.paths import remove_log
 
 STORE_NAME = "base.sqlite"
 KEY_NAME = "mesh.key"
 LOG_NAME = "resume.log"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
+_COPIES = [copy + state for copy in (STORE_NAME, "base.commits") for state in ("", ".new", ".replaced")]
 OUR_FILES = (
     *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin"),
     *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv"),
     *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
     *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
-    *(db + part for db in (STORE_NAME, "base.backups/draft") for part in ("", "-wal", "-shm", "-journal")),
+    *(db + part for db in (*_COPIES, "base.backups/draft") for part in ("", "-wal", "-shm", "-journal")),
+    f"{STORE_NAME}.lock",
     *("base.backups", "base.backups/#.copy", "base.backups/#.log"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
     *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor", "clients.cursor"),
@@ -99,11 +102,12 @@ def clear(path: Path) -> None:
             name = entry.relative_to(path).as_posix().removesuffix(disk.DRAFT_SUFFIX)
             if not (entry in named or _OURS.fullmatch(name)):
                 raise FileExistsError(f"no run wrote {entry}, so its folder is left alone: move it out first")
+        remove_log(path / STORE_NAME)  # which may be on another disk
         for entry in sorted(reversed(entries), key=lambda entry: entry.name == "run.json"):  # that goes last
             if entry.is_dir() and not entry.is_symlink():
                 entry.rmdir()
             else:
-                entry.unlink()
+                entry.unlink(missing_ok=True)
 
 
 def _row_files(path: Path) -> set[Path]:

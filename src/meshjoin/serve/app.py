@@ -31,6 +31,7 @@ ANY_PROBLEM = NO_TOKEN | problems(
     http_403="The token is read-only, and this needs an operator's.",
     http_413="The request is too large.",
     http_422="The request is malformed.",
+    http_503="The base's disk failed in mid-commit. The change may yet take effect: repeat it.",
     http_507="The base's disk is full, and nothing has changed.",
 )
 
@@ -77,11 +78,11 @@ def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
     router = APIRouter(tags=["operations"])
 
     @router.get(
-        "/healthz", responses={503: {"model": Health, "description": "The base's clock has stopped."}}
+        "/healthz", responses={503: {"model": Health, "description": "The base has stopped, or cannot commit."}}
     )
     async def get_health(response: Response) -> Health:
         health = backend.health()
-        response.status_code = 503 if health.status == "stalled" else 200
+        response.status_code = 200 if health.status in ("ok", "ended") else 503
         return health
 
     text: dict[int | str, dict[str, Any]] = {200: {"content": {"text/plain": {}}}}
@@ -107,9 +108,9 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error
-        return problem(500, "the base's store is damaged, and must be restored: the run's output says how")
+        return problem(500, "both copies of the base's store are damaged: the run's output says what to do")
     if isinstance(error, UncertainCommit):
-        return problem(500, f"{error}. The change may yet take effect: repeat it once the disk works")
+        return problem(503, f"{error}. The change may yet take effect: repeat it once the disk works")
     if isinstance(error, StoreError):
         return problem(507, f"{error}. Nothing has changed: try again when there is room")
     return problem(500, "the service failed: its log has the details")

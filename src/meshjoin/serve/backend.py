@@ -29,6 +29,7 @@ from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
 from meshjoin.serve.unconfirmed import Unconfirmed
+from meshjoin.store.copies import Copies
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import Notice, QueryRecord, Report
 
@@ -136,7 +137,10 @@ class Backend:
             return schemas.Health(status="ended", now_ms=self.host.now_ms)
         now_ms, moved_s = self._clock
         stalled = time.monotonic() - moved_s > STALLED_AFTER_S
-        return schemas.Health(status="stalled" if stalled else "ok", now_ms=now_ms)
+        if stalled:
+            return schemas.Health(status="stalled", now_ms=now_ms)
+        copies = Copies.of(self.host.store_path)
+        return schemas.Health(status="unwritable" if copies and copies.failure else "ok", now_ms=now_ms)
 
     def status(self) -> schemas.Status:
         return self._statuses.get("base", self._ask_status)

@@ -21,18 +21,18 @@ def log_of(store_path: Path) -> Path:
     return _link_of(store_path).resolve()
 
 
-def place_log(store_path: Path, log_path: Path) -> None:
-    """From now on the log is that file. No base may be running, and the store must not be behind the log."""
-    link, log_path = _link_of(store_path), log_path.resolve()
-    if log_path == log_of(store_path):
-        return
-    if log_path.is_dir() or not log_path.parent.is_dir():
-        raise OSError(f"the commit log must be a file in a folder that exists, and {log_path} is not")
+def link_log(store_path: Path, log_path: Path) -> None:
+    """From now on the log is that file, and the one before it is deleted. See `recovery.place_log`."""
     _require_unshared(store_path, log_path)
     remove_log(store_path)
-    link.unlink(missing_ok=True)
-    link.symlink_to(log_path)
+    (link := _link_of(store_path)).unlink(missing_ok=True)
+    if link.resolve() != log_path:
+        link.symlink_to(log_path)
     disk.sync(link.parent)
+
+
+def was_a_log(path: Path) -> bool:
+    return _owner_of(path).is_symlink()
 
 
 def claim_log(store_path: Path) -> None:
@@ -48,7 +48,7 @@ def claim_log(store_path: Path) -> None:
 
 def remove_log(store_path: Path) -> None:
     """Unless it is another folder's. A link to it stays."""
-    if not _other_owner(store_path, log_path := log_of(store_path)):
+    if not other_owner(store_path, log_path := log_of(store_path)):
         remove(log_path)
         _owner_of(log_path).unlink(missing_ok=True)
 
@@ -93,7 +93,7 @@ def _owner_of(log_path: Path) -> Path:
     return Path(f"{log_path}.owner")
 
 
-def _other_owner(store_path: Path, log_path: Path) -> Path | None:
+def other_owner(store_path: Path, log_path: Path) -> Path | None:
     """One that has been moved or lost no longer counts."""
     other = _owner_of(log_path).resolve()
     is_other = _owner_of(log_path).is_symlink() and other != store_path.resolve()
@@ -101,8 +101,8 @@ def _other_owner(store_path: Path, log_path: Path) -> Path | None:
 
 
 def _require_unshared(store_path: Path, log_path: Path) -> None:
-    if other := _other_owner(store_path, log_path):
+    if other := other_owner(store_path, log_path):
         raise UnreadableStore(
-            f"{log_path} is the commit log of {other}. Give {store_path} one of its own with --commit-log, "
-            f"or delete the link {_link_of(store_path)}. Nothing has been changed"
+            f"{log_path} is the commit log of {other}. Give {store_path} one of its own with --commit-log. "
+            "Nothing has been changed"
         )

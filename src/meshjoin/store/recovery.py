@@ -27,7 +27,7 @@ from meshjoin.store.file import (
     size_of,
 )
 from meshjoin.store.log import SqliteLog
-from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, SCHEMA_VERSION, migrate
+from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, SCHEMA_VERSION, upgrade_store
 from meshjoin.store.rebuilding import Draft
 from meshjoin.store.tables import MESH, SCHEMA, has_schema, mark_of, state_of
 
@@ -96,6 +96,23 @@ def recover_stopped(path: Path, key: bytes, durable: bool, is_thorough: bool) ->
     read_up_to_bytes = ANY_SIZE if is_thorough else QUICKLY_READ_BYTES if durable else 0
     with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
         recover(path, key, durable, read_up_to_bytes)
+
+
+def place_log(path: Path, log_path: Path, key: bytes) -> None:
+    """Moves the log there, while no base runs. If the store's own log is there already, it counts as a copy."""
+    if (log_path := log_path.resolve()) == (before := paths.log_of(path)):
+        return
+    with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
+        if log_path.is_dir() or not log_path.parent.is_dir():
+            raise UnreadableStore(f"a commit log is a file in a folder that exists, and {log_path} is not")
+        with ExitStack() as stack:
+            found = _examine(stack, log_path, 0, is_log=True)
+        if log_path.exists() and not (found.mesh == mark_of(key) if found.position else paths.was_a_log(log_path)):
+            raise UnreadableStore(f"{log_path} exists, and is not this run's commit log. Choose another file")
+        if before.exists() and not paths.other_owner(path, before):  # the store may need it
+            recover(path, key, read_up_to_bytes=ANY_SIZE)
+        paths.link_log(path, log_path)
+        recover(path, key)
 
 
 def create(path: Path, key: bytes, durable: bool) -> None:
@@ -213,8 +230,4 @@ def _migrate(store: _Copy) -> None:
     """The log is then of another version, and is made anew."""
     assert store.db
     has_schema(store.db, store.path, OLDEST_VERSION)
-    with closing(connect(store.path, isolation_level=None)) as db:
-        try:
-            migrate(db)
-        except sqlite3.OperationalError as error:  # of the step, or of the disk: not of the store
-            raise StoreError(f"the base's store cannot be upgraded: {error}") from error
+    upgrade_store(store.path)

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Lookup
-from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.errors import DamagedStore, UnreadableStore
 from meshjoin.store.file import require_whole, with_checksum, without_checksum
 from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION
 
@@ -184,7 +184,7 @@ def has_schema(db: sqlite3.Connection, path: Path, oldest: int = SCHEMA_VERSION)
     except sqlite3.OperationalError:
         raise  # says nothing about what the file holds
     except sqlite3.DatabaseError as error:
-        raise UnreadableStore(f"{path} is not a store: {error}") from None
+        raise DamagedStore(f"{path} is not a store: {error}") from None
     if tables and not oldest <= version <= SCHEMA_VERSION:
         advice = "Read it with the meshjoin that wrote it"
         if version > SCHEMA_VERSION:

@@ -4,7 +4,10 @@ It is a fresh interpreter, not a fork, because it needs the heavy libraries that
 carry. It is started anew after every crash, on the same store, and so is its service.
 """
 
+import os
+import signal
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from pkgutil import resolve_name
@@ -13,10 +16,12 @@ from typing import Any
 from meshjoin import disk
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Firmware, Usage
+from meshjoin.emulator.losses import Progress
 from meshjoin.emulator.processes.children import attach
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from meshjoin.emulator.processes.worker import Answer, Rendezvous, answer, deliver, serve
+from meshjoin.store.errors import UnreadableStore
 
 
 @dataclass(frozen=True)
@@ -48,7 +53,7 @@ class BaseProcess:
         self._handle.now_ms = now_ms
         result: object = None
         if method == "boot":
-            self._boot(now_ms)
+            self._boot(now_ms, *args)
         elif method == "poll":
             self._start_service()
             self._handle.run_calls(self._base)
@@ -64,18 +69,27 @@ class BaseProcess:
             result = self._base.is_stuck
         return answer(self._base, Usage(rejected_frames=self._base.rejected_frames), [], result)
 
-    def _boot(self, now_ms: int) -> None:
+    def _boot(self, now_ms: int, judged: Progress) -> None:
+        """Only on the store that the emulator has judged: it has been told what that one lacks."""
         setup, firmware = self._setup, self._setup.firmware
         make, seed = resolve_name(firmware.software.base), firmware.seed_for(BASE, now_ms)
         arguments = setup.deployment, firmware.key, setup.store_path, setup.strategy, now_ms, seed
 
         def start() -> Any:
             disk.prove_room(setup.store_path.parent)
+            if self._progress() != tuple(judged):
+                os.kill(os.getpid(), signal.SIGKILL)  # to the emulator a crash, after which it looks again
             return make(*arguments, given_out=setup.numbers.now() if setup.numbers else 0, leg=setup.leg)
 
         self._base = disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
         if now_ms == 0:
             self._start_service()
+
+    def _progress(self) -> Progress | None:
+        setup = self._setup
+        with suppress(UnreadableStore):
+            return resolve_name(setup.firmware.software.archive)(setup.store_path, setup.deployment).progress()
+        return None
 
     def _start_service(self) -> None:
         """After a restart it waits for the first poll, which follows the changes that the store has lost,

@@ -11,6 +11,7 @@ import os
 import secrets
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -22,7 +23,7 @@ from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
 from meshjoin.emulator.flash import last_change_ms
-from meshjoin.emulator.losses import ends_of
+from meshjoin.emulator.losses import Progress, ends_of
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
     Died,
@@ -52,6 +53,8 @@ from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Fault, Scenario
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.recovery import place_log
 
 WATCH_HOSTS_EVERY_S = 0.02
 PROGRESS_EVERY_S = 0.25
@@ -81,19 +84,30 @@ class Options:
     software: Software = MESHJOIN
     machines: Machines = field(default_factory=ThisMachine)
     resume: bool = False
+    commit_log: Path | None = None  # if not where it was, or beside the store
 
 
-def _take_over(out: Path, scenario: Scenario, software: Software) -> tuple[FolderLock, RunLog]:
-    """Whatever forbids resuming is found before anything is changed."""
-    lock = FolderLock(out)
-    try:
-        store_path, node_folder = out / STORE_NAME, out / NODES_NAME
-        archive = resolve_name(software.archive)(store_path, scenario.deployment)
-        archive.require_sound()
+def _take_over(out: Path, scenario: Scenario, options: Options) -> tuple[FolderLock, RunLog]:
+    """Whatever forbids resuming is found before anything is changed, unless the store cannot be read."""
+    lock, store_path, node_folder = FolderLock(out), out / STORE_NAME, out / NODES_NAME
+    archive = resolve_name(options.software.archive)(store_path, scenario.deployment)
+
+    def log_that_fits(progress: Progress) -> RunLog:
         archive.require_own(key_of(out))
-        written_ms = {store_path: archive.progress()[0], node_folder: last_change_ms(node_folder)}
-        run_log = RunLog(out, scenario, written_ms)
+        run_log = RunLog(out, scenario, {store_path: progress[0], node_folder: last_change_ms(node_folder)})
         archive.require_leg(ends_of(run_log.legs))
+        return run_log
+
+    try:
+        found = None
+        with suppress(UnreadableStore):
+            found = archive.progress()
+        run_log = found and log_that_fits(found)
+        if options.commit_log:
+            place_log(store_path, options.commit_log, key_of(out))
+        archive.recover(key_of(out))
+        if (recovered := archive.progress()) != found or not run_log:
+            run_log = log_that_fits(recovered)
         require_home(node_folder, scenario.deployment.settings.hardware.flash_bytes)
         return lock, run_log
     except Exception:
@@ -106,9 +120,11 @@ class LiveRun:
         self._options = options
         # The checks allow more around a fault's edges in a faster run, so the fastest part is what counts.
         speed = max(options.speed, stopped_run(out)["speed"]) if options.resume else options.speed
-        lock, earlier_log = _take_over(out, scenario, options.software) if options.resume else (None, None)
+        lock, earlier_log = _take_over(out, scenario, options) if options.resume else (None, None)
         facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": speed}
         folder = RunFolder(out, scenario.deployment, options.software, lock, **facts)
+        if options.commit_log and not options.resume:
+            place_log(folder.store_path, options.commit_log, b"")
         self._log = earlier_log or RunLog(out, scenario)
         self.world = World(scenario, folder, options.seed)
         self._past = self._log.restore(self.world) if options.resume else Past()
@@ -155,7 +171,7 @@ class LiveRun:
             finally:
                 self._weigh()
                 self._shut_down([host for host in self._hosts if not (lingers and BASE in host.nodes)])
-                summary = self._write_folder()
+                summary = self._write_folder(is_served=lingers)
             if linger and lingers:
                 linger(summary)
                 self._serve_until_stopped(base)
@@ -165,12 +181,13 @@ class LiveRun:
             self.world.folder.lock.close()
         return summary
 
-    def _write_folder(self) -> Summary:
+    def _write_folder(self, is_served: bool) -> Summary:
+        """A base that still serves has just read both copies of its store itself."""
         folder, base = self.world.folder, self.world.base
         folder.insist(partial(self._log.write, with_accounts=True))
-        base.accept_store()
+        if not is_served:
+            base.recover(is_thorough=True)
         if self.is_over:  # then the log goes, and with it the means to make good a loss or damage
-            folder.insist(folder.archive().require_sound)
             base.note_restore(self.world.agenda.now_ms - 2)  # which would prolong the run
         if self.is_over:
             base.put_back_catalog()
@@ -208,16 +225,15 @@ class LiveRun:
     def _serve_again(self, base: RemoteBase) -> None:
         """Only on the store that the run left, since no loss can be made good any more."""
         base.kill()
-        archive = self.world.folder.archive()
-        archive.require_sound()
-        if archive.progress() != self.world.base.judged:
+        self.world.base.recover()
+        if self.world.folder.archive().progress() != self.world.base.judged:
             raise OSError(f"{self.world.folder.store_path} is not the store that the run left")
         log.warning("The base's process has stopped, and is started again.")
         base.boot(self.world.agenda.now_ms)
 
     def _settle(self, base: RemoteBase, closing: bool) -> None:
-        if closing and self.world.motes[BASE].running:
-            base.call("close", self.world.agenda.now_ms)
+        if self.world.motes[BASE].running:
+            base.call("close" if closing else "scrub", self.world.agenda.now_ms)
         self._wait_until(self._all_settled)
 
     def _start_hosts(self) -> RemoteBase:
@@ -302,6 +318,7 @@ class LiveRun:
         while not self.is_over and self._give_up_at_s is None:
             self._keep_pace_until(finish_ms(self.world) * 1000, progress)
             if self.is_over and not self.world.base.powered:  # no boot is left to notice one
+                self.world.base.recover()
                 self.world.base.note_restore(self.world.agenda.now_ms - 2)
 
     def _keep_pace_until(self, finish_us: int, progress: Callable[[int], None] | None) -> None:
@@ -312,7 +329,7 @@ class LiveRun:
                 pass
             if time.monotonic() >= progress_at_s:
                 self.world.folder.insist(disk.require_room, self.world.folder.path)
-                if progress and not self.world.base.is_store_disturbed():
+                if progress:
                     disk.if_there_is_room(partial(progress, agenda.now_ms))
                 progress_at_s = time.monotonic() + PROGRESS_EVERY_S
             awaited: Account = "idle"
